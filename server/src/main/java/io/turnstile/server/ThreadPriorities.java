@@ -33,17 +33,18 @@ final class ThreadPriorities {
 
   /** No prefix is a prefix of another. Linux truncates thread names to 15 characters. */
   private static final Map<String, Integer> NICE_INCREMENT_BY_NAME_PREFIX =
-      Map.of(
-          "ForkJoinPool-", WORKER_NICE_INCREMENT,
-          "C1 Compiler", WORKER_NICE_INCREMENT,
-          "C2 Compiler", WORKER_NICE_INCREMENT,
-          "store-files", WORKER_NICE_INCREMENT,
-          "shard-flush", WORKER_NICE_INCREMENT,
-          "rocksdb:high", WORKER_NICE_INCREMENT,
-          "peer-bulk", WORKER_NICE_INCREMENT,
-          "copy-", WORKER_NICE_INCREMENT,
-          "rocksdb:low", COMPACTION_NICE_INCREMENT,
-          "rocksdb:bottom", COMPACTION_NICE_INCREMENT);
+      Map.ofEntries(
+          Map.entry("ForkJoinPool-", WORKER_NICE_INCREMENT),
+          Map.entry("C1 Compiler", WORKER_NICE_INCREMENT),
+          Map.entry("C2 Compiler", WORKER_NICE_INCREMENT),
+          Map.entry("store-files", WORKER_NICE_INCREMENT),
+          Map.entry("shard-flush", WORKER_NICE_INCREMENT),
+          Map.entry("shard-scan", WORKER_NICE_INCREMENT),
+          Map.entry("rocksdb:high", WORKER_NICE_INCREMENT),
+          Map.entry("peer-bulk", WORKER_NICE_INCREMENT),
+          Map.entry("copy-", WORKER_NICE_INCREMENT),
+          Map.entry("rocksdb:low", COMPACTION_NICE_INCREMENT),
+          Map.entry("rocksdb:bottom", COMPACTION_NICE_INCREMENT));
 
   /** Linked on first use, because linking would delay the node's start. */
   private static final class SystemCalls {

@@ -19,6 +19,7 @@ final class BaseSnapshot {
   private static final int MAX_CACHED_ROW_BYTES = 4096;
 
   private final ShardEngine.Snapshot snapshot;
+  private final KeyGaps gaps;
 
   /**
    * Recent results by key hash, mainly for the catalog rows that every transaction reads. The
@@ -31,8 +32,9 @@ final class BaseSnapshot {
   private final ReferenceCount references;
 
   /** {@code executor} closes the snapshot, because that waits for a mutex that compactions take. */
-  BaseSnapshot(ShardEngine.Snapshot snapshot, Executor executor) {
+  BaseSnapshot(ShardEngine.Snapshot snapshot, KeyGaps gaps, Executor executor) {
     this.snapshot = snapshot;
+    this.gaps = gaps;
     references =
         new ReferenceCount(
             () -> {
@@ -47,7 +49,13 @@ final class BaseSnapshot {
     if (row != null && Arrays.equals(row.key(), key)) {
       return row.value();
     }
+    if (gaps.isAbsent(key)) {
+      return null;
+    }
     byte[] value = snapshot.get(key);
+    if (value == null) {
+      gaps.recordAbsentKey(key, snapshot);
+    }
     if (key.length + (value == null ? 0 : value.length) <= MAX_CACHED_ROW_BYTES) {
       cachedRows[slot] = new CachedRow(key.clone(), value);
     }
@@ -56,6 +64,10 @@ final class BaseSnapshot {
 
   ShardEngine.Snapshot getSnapshot() {
     return snapshot;
+  }
+
+  KeyGaps getGaps() {
+    return gaps;
   }
 
   ReferenceCount getReferences() {

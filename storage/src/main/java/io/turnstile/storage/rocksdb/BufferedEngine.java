@@ -59,7 +59,7 @@ final class BufferedEngine implements ShardEngine {
     this.database = database;
     this.pool = pool;
     this.drainExecutor = drainExecutor;
-    current = new Layers(WriteBuffer.EMPTY, WriteBuffer.EMPTY, createBase());
+    current = new Layers(WriteBuffer.EMPTY, WriteBuffer.EMPTY, createBase(new KeyGaps()));
   }
 
   @Override
@@ -158,7 +158,7 @@ final class BufferedEngine implements ShardEngine {
     synchronized (drainLock) {
       drainBothBuffers();
       database.write(mutations, state);
-      BaseSnapshot base = createBase();
+      BaseSnapshot base = createBase(new KeyGaps());
       synchronized (this) {
         drainedWriteNumber = ++writeNumber;
         replaceBase(base);
@@ -189,7 +189,7 @@ final class BufferedEngine implements ShardEngine {
       while (drainedWriteNumber < frozen.writeNumber()) {
         WriteBuffer version = findNextVersion(frozen);
         database.writeSorted(version, drainedOffset, pool);
-        BaseSnapshot base = createBase();
+        BaseSnapshot base = createBase(getBaseGaps().excludeWrites(frozen));
         boolean isFinished = version.writeNumber() == frozen.writeNumber();
         drainedWriteNumber = version.writeNumber();
         drainedOffset = isFinished ? 0 : version.endOffset();
@@ -208,6 +208,10 @@ final class BufferedEngine implements ShardEngine {
   private static boolean shouldFlushAfter(WriteBuffer drained) {
     return drained.endOffset() > drained.getFreeBytes()
         && drained.endOffset() < drained.getEntryCount() * WIDE_ROW_BYTES;
+  }
+
+  private synchronized KeyGaps getBaseGaps() {
+    return current.base().getGaps();
   }
 
   private synchronized WriteBuffer getFrozenBuffer() {
@@ -249,8 +253,8 @@ final class BufferedEngine implements ShardEngine {
     current = new Layers(current.active(), WriteBuffer.EMPTY, base);
   }
 
-  private BaseSnapshot createBase() {
-    return new BaseSnapshot(database.createSnapshot(), drainExecutor);
+  private BaseSnapshot createBase(KeyGaps gaps) {
+    return new BaseSnapshot(database.createSnapshot(), gaps, drainExecutor);
   }
 
   /** All open snapshots after one write. */

@@ -4,6 +4,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,15 @@ final class BufferedIterator implements KeyValueIterator {
     private final byte[] records;
     private final SortedRun run;
     private final int endIndex;
+
+    /** Lower for a newer run. */
+    private final int age;
+
     private int index;
     private byte[] key;
 
-    RunCursor(byte[] records, SortedRun run, int index, int endIndex) {
+    RunCursor(byte[] records, SortedRun run, int index, int endIndex, int age) {
+      this.age = age;
       this.records = records;
       this.run = run;
       this.index = index;
@@ -42,11 +48,8 @@ final class BufferedIterator implements KeyValueIterator {
   /** 1 for a forward scan and -1 for a reverse scan. */
   private final int step;
 
-  /** The cursors that have entries left, newest first. */
+  /** The cursors that have entries left, by their next key and then newest first. */
   private final List<RunCursor> cursors = new ArrayList<>();
-
-  /** The newest cursor at the next buffered key. */
-  private @Nullable RunCursor nextCursor;
 
   private boolean isBaseConsumed = true;
   private boolean hasBaseEntry;
@@ -70,14 +73,14 @@ final class BufferedIterator implements KeyValueIterator {
         int start = run.findLowerBound(range.start());
         int end = run.findLowerBound(range.end());
         if (start < end) {
-          cursors.add(
+          cursors.addFirst(
               isReverse
-                  ? new RunCursor(buffer.records(), run, end - 1, start - 1)
-                  : new RunCursor(buffer.records(), run, start, end));
+                  ? new RunCursor(buffer.records(), run, end - 1, start - 1, cursors.size())
+                  : new RunCursor(buffer.records(), run, start, end, cursors.size()));
+          reorderFirstCursor();
         }
       }
     }
-    selectNextCursor();
   }
 
   @Override
@@ -87,7 +90,7 @@ final class BufferedIterator implements KeyValueIterator {
         hasBaseEntry = base.advance();
         isBaseConsumed = false;
       }
-      RunCursor cursor = nextCursor;
+      RunCursor cursor = cursors.isEmpty() ? null : cursors.getFirst();
       int order = cursor == null ? 1 : hasBaseEntry ? compareKeys(cursor.key, base.getKey()) : -1;
       isBaseConsumed = hasBaseEntry && order >= 0;
       if (cursor == null || order > 0) {
@@ -125,22 +128,24 @@ final class BufferedIterator implements KeyValueIterator {
   }
 
   private void skipBufferedKey() {
-    for (int i = cursors.size() - 1; i >= 0; i--) {
-      if (Arrays.equals(cursors.get(i).key, key) && !cursors.get(i).advance(step)) {
-        cursors.remove(i);
+    do {
+      if (cursors.getFirst().advance(step)) {
+        reorderFirstCursor();
+      } else {
+        cursors.removeFirst();
       }
-    }
-    selectNextCursor();
+    } while (!cursors.isEmpty() && Arrays.equals(cursors.getFirst().key, key));
   }
 
-  private void selectNextCursor() {
-    RunCursor selected = null;
-    for (RunCursor cursor : cursors) {
-      if (selected == null || compareKeys(cursor.key, selected.key) < 0) {
-        selected = cursor;
-      }
+  private void reorderFirstCursor() {
+    for (int i = 1; i < cursors.size() && isBefore(cursors.get(i), cursors.get(i - 1)); i++) {
+      Collections.swap(cursors, i, i - 1);
     }
-    nextCursor = selected;
+  }
+
+  private boolean isBefore(RunCursor left, RunCursor right) {
+    int order = compareKeys(left.key, right.key);
+    return order != 0 ? order < 0 : left.age < right.age;
   }
 
   private int compareKeys(byte[] left, byte[] right) {

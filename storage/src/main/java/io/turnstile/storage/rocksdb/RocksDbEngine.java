@@ -29,6 +29,7 @@ final class RocksDbEngine implements ShardEngine {
   private final Path directory;
   private final RocksDB database;
   private final Consumer<RocksDbEngine> onClosed;
+  private final ReadAheadIterator.Resources readAhead;
   private final NativeGuard guard;
   private final SpaceReclaimer reclaimer;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -39,9 +40,11 @@ final class RocksDbEngine implements ShardEngine {
       Path directory,
       RocksDB database,
       Executor reclaimExecutor,
+      ReadAheadIterator.Resources readAhead,
       Consumer<RocksDbEngine> onClosed) {
     this.directory = directory;
     this.database = database;
+    this.readAhead = readAhead;
     this.onClosed = onClosed;
     guard = new NativeGuard(directory);
     reclaimer = new SpaceReclaimer(database, guard, reclaimExecutor);
@@ -188,16 +191,19 @@ final class RocksDbEngine implements ShardEngine {
 
     @Override
     public KeyValueIterator scan(KeyRange range, boolean isReverse) {
-      return guard.call(
-          () ->
-              new RocksDbIterator(
-                  database, guard, openIterators, snapshot, range, isReverse, true));
+      return new ReadAheadIterator(openIterator(range, isReverse, true), readAhead);
     }
 
     @Override
     public KeyValueIterator scanWithoutCaching(KeyRange range) {
+      return openIterator(range, false, false);
+    }
+
+    private RocksDbIterator openIterator(KeyRange range, boolean isReverse, boolean fillsCache) {
       return guard.call(
-          () -> new RocksDbIterator(database, guard, openIterators, snapshot, range, false, false));
+          () ->
+              new RocksDbIterator(
+                  database, guard, openIterators, snapshot, range, isReverse, fillsCache));
     }
 
     @Override

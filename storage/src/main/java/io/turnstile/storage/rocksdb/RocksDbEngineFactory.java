@@ -21,12 +21,27 @@ import org.rocksdb.RocksDBException;
 public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoCloseable {
   private static final int DRAIN_THREAD_COUNT = 2;
 
+  /** About this many keep up with the one thread that consumes a scan. */
+  private static final int MAX_SCAN_THREAD_COUNT = 4;
+
+  /** A scan runs a dropped task itself. */
+  private static final int MAX_QUEUED_SCAN_TASK_COUNT = 32;
+
+  /** For the tasks of which each engine queues a bounded number. */
+  private static final int UNBOUNDED = Integer.MAX_VALUE;
+
   private final CompletableFuture<RocksDbSettings> settings;
   private final Set<RocksDbEngine> openEngines = ConcurrentHashMap.newKeySet();
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final ExecutorService drainExecutor =
-      createThreadPool("shard-flush-", DRAIN_THREAD_COUNT);
-  private final ExecutorService reclaimExecutor = createThreadPool("shard-reclaim-", 1);
+      createThreadPool("shard-flush-", DRAIN_THREAD_COUNT, UNBOUNDED);
+  private final ExecutorService reclaimExecutor = createThreadPool("shard-reclaim-", 1, UNBOUNDED);
+  private final ExecutorService scanExecutor =
+      createThreadPool(
+          "shard-scan-",
+          Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_SCAN_THREAD_COUNT),
+          MAX_QUEUED_SCAN_TASK_COUNT);
+  private final ReadAheadIterator.Resources readAhead;
   private final BufferPool bufferPool;
   private boolean isClosed;
 
@@ -35,11 +50,13 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
    *
    * @param nativeLibraryDirectory where the native library is extracted
    * @param memoryBytes the budget for all memtables and cached blocks outside the Java heap
-   * @param writeBufferBytes the budget for all write buffers, on the heap
+   * @param writeBufferBytes the budget for all write buffers, on the heap; scans take up to a
+   *     sixteenth more
    */
   public RocksDbEngineFactory(
       Path nativeLibraryDirectory, long memoryBytes, long writeBufferBytes) {
     bufferPool = new BufferPool(writeBufferBytes, openEngines::size);
+    readAhead = ReadAheadIterator.Resources.create(scanExecutor, writeBufferBytes / 16);
     settings =
         CompletableFuture.supplyAsync(
             () -> {
@@ -90,6 +107,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
       openEngines.forEach(RocksDbEngine::close);
       drainExecutor.close();
       reclaimExecutor.close();
+      scanExecutor.close();
       settings.join().close();
     } finally {
       closeLock.writeLock().unlock();
@@ -102,6 +120,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
             directory,
             RocksDB.open(options, directory.toString()),
             reclaimExecutor,
+            readAhead,
             openEngines::remove);
     openEngines.add(engine);
     return engine;
@@ -112,14 +131,15 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
         directory, () -> CheckpointReader.readState(getOptions(), directory, shouldVerify));
   }
 
-  /** Each engine queues a bounded number of tasks. */
-  private static ExecutorService createThreadPool(String namePrefix, int threadCount) {
+  /** A task that finds the queue full, or the pool closed, is dropped. */
+  private static ExecutorService createThreadPool(
+      String namePrefix, int threadCount, int queueCapacity) {
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,
         0,
         TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
+        new LinkedBlockingQueue<>(queueCapacity),
         Thread.ofPlatform().name(namePrefix, 0).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }

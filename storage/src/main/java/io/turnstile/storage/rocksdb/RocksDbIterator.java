@@ -13,7 +13,8 @@ import org.rocksdb.Snapshot;
 
 /**
  * A bounded scan. It copies a value only on request, because a merge of all shards would otherwise
- * hold one value of each on the heap.
+ * hold one value of each on the heap. The monitor excludes {@link #close} during {@link
+ * #readBatch}, which another thread may run.
  */
 final class RocksDbIterator implements KeyValueIterator {
   private static final byte[] EMPTY = {};
@@ -26,6 +27,11 @@ final class RocksDbIterator implements KeyValueIterator {
   private final ReadOptions options;
   private final RocksIterator iterator;
   private boolean isPositioned;
+
+  /** Whether the native iterator is at an entry that did not fit in the last batch. */
+  private boolean isEntryUnread;
+
+  private boolean isValid;
   private boolean isExhausted;
   private byte[] key = EMPTY;
   private byte @Nullable [] value = EMPTY;
@@ -73,9 +79,30 @@ final class RocksDbIterator implements KeyValueIterator {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     isExhausted = true;
     guard.release(this::freeMemory);
+  }
+
+  boolean isExhausted() {
+    return isExhausted;
+  }
+
+  /**
+   * Returns the next entries; none at the end, or if the next one exceeds {@code capacityBytes}.
+   */
+  synchronized EntryBatch readBatch(int capacityBytes) {
+    var batch = new EntryBatch(capacityBytes);
+    guard.run(
+        () -> {
+          while (!isExhausted && moveToNextEntry()) {
+            if (!batch.tryAppend(iterator)) {
+              isEntryUnread = true;
+              break;
+            }
+          }
+        });
+    return batch;
   }
 
   void freeMemory() {
@@ -88,24 +115,7 @@ final class RocksDbIterator implements KeyValueIterator {
   }
 
   private boolean readNextEntry() throws RocksDBException {
-    if (!isPositioned) {
-      if (isReverse) {
-        iterator.seekToLast();
-      } else {
-        iterator.seekToFirst();
-      }
-      isPositioned = true;
-    } else if (iterator.isValid()) {
-      if (isReverse) {
-        iterator.prev();
-      } else {
-        iterator.next();
-      }
-    }
-    if (!iterator.isValid()) {
-      // An error also makes the iterator invalid, and must not look like the end of the range.
-      iterator.status();
-      isExhausted = true;
+    if (!moveToNextEntry()) {
       return false;
     }
     key = iterator.key();
@@ -113,8 +123,36 @@ final class RocksDbIterator implements KeyValueIterator {
     return true;
   }
 
+  private boolean moveToNextEntry() throws RocksDBException {
+    if (isEntryUnread) {
+      isEntryUnread = false;
+      return true;
+    }
+    if (!isPositioned) {
+      if (isReverse) {
+        iterator.seekToLast();
+      } else {
+        iterator.seekToFirst();
+      }
+      isPositioned = true;
+    } else if (isValid) {
+      if (isReverse) {
+        iterator.prev();
+      } else {
+        iterator.next();
+      }
+    }
+    isValid = iterator.isValid();
+    if (!isValid) {
+      // An error also makes the iterator invalid, and must not look like the end of the range.
+      iterator.status();
+      isExhausted = true;
+    }
+    return isValid;
+  }
+
   private byte[] readValue() {
-    if (isExhausted || !iterator.isValid()) {
+    if (isExhausted || !isValid) {
       throw new IllegalStateException("the iterator has no current entry");
     }
     return iterator.value();

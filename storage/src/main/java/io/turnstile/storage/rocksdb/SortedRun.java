@@ -1,8 +1,6 @@
 package io.turnstile.storage.rocksdb;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import static io.turnstile.storage.KeyPrefixes.readPrefix;
 
 /**
  * An immutable index of the newest record of each key in a range of {@link BufferRecords}, in key
@@ -15,8 +13,6 @@ import java.nio.ByteOrder;
 final class SortedRun {
   private static final int OFFSET_BITS = 24;
   private static final int MAX_OFFSET = (1 << OFFSET_BITS) - 1;
-  private static final VarHandle BIG_ENDIAN_LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** The size limit of the records array. */
   static final int MAX_RECORDS_BYTES = MAX_OFFSET + 1;
@@ -27,10 +23,14 @@ final class SortedRun {
   /** The number of longs in use. */
   private final int length;
 
+  /** Rejects a key below the run, such as a catalog row's, without touching {@code entries}. */
+  private final long firstKeyHigh;
+
   private SortedRun(byte[] records, long[] entries, int length) {
     this.records = records;
     this.entries = entries;
     this.length = length;
+    firstKeyHigh = length == 0 ? 0 : entries[0];
   }
 
   /** Indexes the records from {@code startOffset} inclusive to {@code endOffset} exclusive. */
@@ -71,6 +71,9 @@ final class SortedRun {
   /** Returns the index of {@code key}, or else {@code -(insertion point) - 1}. */
   int searchKey(byte[] key) {
     long keyHigh = readPrefix(key, 0, key.length);
+    if (Long.compareUnsigned(keyHigh, firstKeyHigh) < 0) {
+      return -1;
+    }
     long keyLow = readPrefix(key, Long.BYTES, key.length);
     int low = 0;
     int high = getEntryCount();
@@ -152,17 +155,5 @@ final class SortedRun {
     return leftHigh != rightHigh
         ? Long.compareUnsigned(leftHigh, rightHigh)
         : Long.compare(leftLow >>> OFFSET_BITS, rightLow >>> OFFSET_BITS);
-  }
-
-  /** Reads 8 big-endian bytes from {@code start}, with zeros for those from {@code end} on. */
-  private static long readPrefix(byte[] bytes, int start, int end) {
-    if (end - start >= Long.BYTES) {
-      return (long) BIG_ENDIAN_LONG.get(bytes, start);
-    }
-    long prefix = 0;
-    for (int i = start; i < end; i++) {
-      prefix |= (bytes[i] & 0xFFL) << (56 - 8 * (i - start));
-    }
-    return prefix;
   }
 }

@@ -3,8 +3,10 @@ package io.turnstile.storage.rocksdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.storage.KeyValueIterator;
@@ -129,6 +131,76 @@ final class RocksDbEngineTest {
     }
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void findsKeysWrittenAfterLookupsThatFoundNone(long seed) {
+    var random = new Random(seed);
+    var contents = new TreeMap<String, String>();
+    int[] lastNumbers = new int[5];
+    Queue<Version> versions = new ArrayDeque<>();
+    for (int i = 1; i <= 3000; i++) {
+      int partition = random.nextInt(lastNumbers.length);
+      boolean isDelete = random.nextInt(4) == 0;
+      lastNumbers[partition] += random.nextInt(3);
+      byte[] key = createNumberedKey(partition, lastNumbers[partition] - random.nextInt(3));
+      if (isDelete) {
+        contents.remove(HEX.formatHex(key));
+      }
+      // The rare large value bypasses the write buffer.
+      byte[] value = new byte[random.nextInt(500) == 0 ? 20_000 : random.nextInt(400)];
+      engine.write(
+          List.of(
+              isDelete
+                  ? new Mutation(Mutation.Kind.DELETE, key, new byte[0])
+                  : createPut(key, value, contents)),
+          encodeState(i));
+      if (random.nextInt(100) == 0) {
+        engine.flush();
+      }
+      if (random.nextInt(10) == 0) {
+        versions.add(new Version(engine.createSnapshot(), new TreeMap<>(contents)));
+      }
+      for (Version version : versions) {
+        for (int offset = -6; offset <= 2; offset++) {
+          checkLookup(version, createNumberedKey(partition, lastNumbers[partition] + offset));
+        }
+      }
+      if (versions.size() > 5) {
+        versions.remove().snapshot().close();
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2})
+  void readsAheadInLongScansThatAreClosedEarlyOrMeetLargeRows(long seed) {
+    try (var largeFactory =
+        new RocksDbEngineFactory(Path.of("target", "native"), 100 << 20, 16 << 20)) {
+      engine.close();
+      engine = largeFactory.openEngine(directory.resolve("shard"));
+      var random = new Random(seed);
+      var contents = new TreeMap<String, String>();
+      for (int i = 0; i < 20_000; i++) {
+        byte[] value = new byte[random.nextInt(random.nextInt(2000) == 0 ? 300_000 : 100)];
+        random.nextBytes(value);
+        engine.write(List.of(createPut(createNumberedKey(0, i), value, contents)), encodeState(i));
+      }
+      engine.flush();
+      try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
+        for (int i = 0; i < 100; i++) {
+          try (KeyValueIterator rows = snapshot.scan(ALL_KEYS, false)) {
+            int rowCount = 1 + random.nextInt(5000);
+            for (int row = 0; row < rowCount; row++) {
+              rows.advance();
+            }
+            assertThat(rows.getKey()).isEqualTo(createNumberedKey(0, rowCount - 1));
+          }
+        }
+      }
+      checkAndClose(new Version(engine.createSnapshot(), contents), random);
+    }
+  }
+
   @Test
   void freesDiskSpaceAfterRangeDelete() {
     var random = new Random(1);
@@ -202,11 +274,21 @@ final class RocksDbEngineTest {
                 List.copyOf(version.contents().tailMap(HEX.formatHex(range.start())).entrySet()));
       }
       for (int i = 0; i < 40; i++) {
-        byte[] key = createKey(random);
-        assertThat(Optional.ofNullable(snapshot.get(key)).map(HEX::formatHex))
-            .isEqualTo(Optional.ofNullable(version.contents().get(HEX.formatHex(key))));
+        checkLookup(version, createKey(random));
       }
     }
+  }
+
+  private static void checkLookup(Version version, byte[] key) {
+    assertThat(Optional.ofNullable(version.snapshot().get(key)).map(HEX::formatHex))
+        .isEqualTo(Optional.ofNullable(version.contents().get(HEX.formatHex(key))));
+  }
+
+  private static byte[] createNumberedKey(int partition, int number) {
+    BinaryWriter key = KeyLayout.startKey(7);
+    KeyLayout.writeInteger(key, partition);
+    KeyLayout.writeInteger(key, number);
+    return key.toByteArray();
   }
 
   private static List<Mutation> createMutations(
