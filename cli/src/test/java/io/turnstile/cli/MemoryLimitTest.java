@@ -14,11 +14,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.parallel.Isolated;
 import org.postgresql.PGConnection;
 
 /** Clients use all kinds of memory at once, on a node whose heap is 384 MiB. */
-@Isolated // Its loads are bound by CPU, and the socket timeout must not measure other tests.
 final class MemoryLimitTest {
   private interface Client {
     void run(Connection connection) throws Exception;

@@ -4,7 +4,6 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.ReadFootprint;
-import io.turnstile.storage.KeyValueIterator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -98,7 +97,7 @@ final class CommitPlan {
   }
 
   /** Returns whether {@code write} changes what the open stage accessed, and validates that. */
-  boolean conflictsWithStage(Stage stage, Mutation write) {
+  private boolean conflictsWithStage(Stage stage, Mutation write) {
     byte[] key = write.key();
     return containsStoredKey(stage.getEntryKey(key))
         || (write.kind() == Mutation.Kind.DELETE
@@ -106,15 +105,6 @@ final class CommitPlan {
         || Keys.getPrefixes(key).stream()
             .map(stage::getMarkerKey)
             .anyMatch(this::containsStoredKey);
-  }
-
-  /** Returns whether the open stage has written a key with {@code prefix}, and validates that. */
-  boolean hasWrittenPrefix(Stage stage, byte[] prefix) {
-    KeyRange range = KeyRange.ofPrefix(stage.getEntryKey(prefix));
-    addRangeRead(range);
-    try (KeyValueIterator entries = snapshot.getStoredView().scan(range, false)) {
-      return entries.advance();
-    }
   }
 
   void discardStage(Stage stage) {

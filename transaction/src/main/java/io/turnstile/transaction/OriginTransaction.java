@@ -331,12 +331,20 @@ final class OriginTransaction implements Transaction {
 
   private CompletableFuture<Long> commitWrites() {
     checkReadSetIsComplete();
-    if (!writes.hasStages() && !writes.isTooLargeForOneRecord()) {
-      return submitWrites(freshness instanceof Freshness.Validated);
-    }
-    return refresh(0)
-        .thenCompose(_ -> writes.stageForCommit(getSnapshotPosition()))
-        .thenCompose(this::resubmitWrites);
+    return writes.hasStages() || shouldStageForCommit()
+        ? refresh(0).thenCompose(_ -> stageAndSubmitWrites())
+        : submitWrites(freshness instanceof Freshness.Validated);
+  }
+
+  private boolean shouldStageForCommit() {
+    return writes.shouldStageForCommit(lifecycle.getSnapshot().getDirectory());
+  }
+
+  private CompletableFuture<Long> stageAndSubmitWrites() {
+    return writes
+        .stageForCommit(getSnapshotPosition(), lifecycle.getSnapshot().getDirectory())
+        .thenCompose(this::refresh)
+        .thenComposeAsync(_ -> submitWrites(false), context.workers());
   }
 
   private CompletableFuture<Long> submitWrites(boolean isRetryable) {
@@ -358,7 +366,10 @@ final class OriginTransaction implements Transaction {
   }
 
   private CompletableFuture<Long> resubmitWrites(long position) {
-    return refresh(position).thenComposeAsync(_ -> submitWrites(false), context.workers());
+    return refresh(position)
+        .thenComposeAsync(
+            _ -> shouldStageForCommit() ? stageAndSubmitWrites() : submitWrites(false),
+            context.workers());
   }
 
   private CommitPlan createPlan() {

@@ -35,8 +35,16 @@ final class ReadSet {
       return read.getFirstKey();
     }
 
-    boolean isPoint() {
-      return read instanceof PointRead;
+    boolean isRange() {
+      return read instanceof RangeRead;
+    }
+
+    boolean hasFoundNothing() {
+      return switch (read) {
+        case PointRead point -> point.digest() == point.seed();
+        case RangeRead scan -> scan.lastKey == null;
+        case ExistenceRead _ -> false;
+      };
     }
 
     boolean isExistence() {
@@ -46,12 +54,6 @@ final class ReadSet {
     /** Throws {@code CONFLICT} if the read's result differs in {@code snapshot}. */
     void checkResult(Snapshot snapshot) {
       checkSameResult(read, snapshot);
-    }
-
-    /** Adds the read to {@code plan}; throws {@code CONFLICT} if its result differs there. */
-    void validate(CommitPlan plan) {
-      checkResult(plan.getSnapshot());
-      read.addTo(plan);
     }
   }
 
@@ -268,12 +270,16 @@ final class ReadSet {
     reads.forEach(read -> read.addTo(plan));
   }
 
+  static TransactionException createConflict(long relationId) {
+    return new TransactionException(
+        TransactionException.Reason.CONFLICT,
+        "could not serialize access: a concurrent transaction changed data read from relationId="
+            + relationId);
+  }
+
   private static void checkSameResult(Read read, Snapshot snapshot) {
     if (!read.hasSameResult(snapshot)) {
-      throw new TransactionException(
-          TransactionException.Reason.CONFLICT,
-          "could not serialize access: a concurrent transaction changed data read from relationId="
-              + Keys.getRelationId(read.getFirstKey()));
+      throw createConflict(Keys.getRelationId(read.getFirstKey()));
     }
   }
 

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,13 +31,7 @@ final class StageService {
   /** Each published stage costs the relation's readers a lookup, so loaders wait for the mover. */
   private static final int MAX_PUBLISHED_STAGES = 3;
 
-  /**
-   * Each staged row is looked up in the relation's other open stages, so this node's loaders take
-   * turns. Stages of other nodes do not count, because their owner may be dead.
-   */
-  private static final int MAX_OPEN_STAGES = 2;
-
-  /** Counted in retry intervals: 20 s, because the awaited transaction may be idle or blocked. */
+  /** Counted in retry intervals: 20 s, because the mover's node may be dead. */
   private static final int MAX_WAIT_COUNT = 400;
 
   private static final Duration OPEN_RETRY_INTERVAL = Duration.ofMillis(50);
@@ -52,9 +45,6 @@ final class StageService {
   private final Stage.Owner owner;
   private final long takeoverTimeoutNanos;
   private final Set<Long> liveStageIds = ConcurrentHashMap.newKeySet();
-
-  /** A loader that waits for its turn restarts its timeout whenever another one finishes. */
-  private final AtomicLong releasedStageCount = new AtomicLong();
 
   // Used by one maintenance step at a time.
   private final Map<Long, Observation> observations = new HashMap<>();
@@ -93,75 +83,33 @@ final class StageService {
   /** Lets maintenance delete the stage, unless it was published. */
   void releaseStage(Stage stage) {
     liveStageIds.remove(stage.stageId());
-    releasedStageCount.incrementAndGet();
     context.eventLoop().execute(this::startStepIfIdle);
   }
 
   /** Adds {@code stages} to the directory, and returns a position that includes them. */
-  CompletableFuture<Long> openStages(
-      List<Stage> stages, Set<Long> ownStageIds, long minimumPosition) {
-    return openStages(stages, ownStageIds, minimumPosition, 0, 0);
+  CompletableFuture<Long> openStages(List<Stage> stages, long minimumPosition) {
+    return openStages(stages, minimumPosition, 0);
   }
 
   private CompletableFuture<Long> openStages(
-      List<Stage> stages,
-      Set<Long> ownStageIds,
-      long minimumPosition,
-      int turnWaitCount,
-      int moverWaitCount) {
-    long releasedCount = releasedStageCount.get();
-    var waitsForTurn = new AtomicBoolean();
+      List<Stage> stages, long minimumPosition, int waitCount) {
     var waitsForMover = new AtomicBoolean();
     return commits
         .commit(
             minimumPosition,
             plan -> {
-              StageDirectory directory = plan.readDirectory();
-              waitsForTurn.set(
-                  turnWaitCount < MAX_WAIT_COUNT && !hasTurn(directory, stages, ownStageIds));
               waitsForMover.set(
-                  !waitsForTurn.get()
-                      && moverWaitCount < MAX_WAIT_COUNT
-                      && isMoverBehind(directory, stages));
-              for (Stage stage :
-                  waitsForTurn.get() || waitsForMover.get() ? List.<Stage>of() : stages) {
+                  waitCount < MAX_WAIT_COUNT && isMoverBehind(plan.readDirectory(), stages));
+              for (Stage stage : waitsForMover.get() ? List.<Stage>of() : stages) {
                 plan.updateDirectory(current -> current.withLast(stage));
                 plan.invalidateRelation(stage.relationId());
               }
             })
         .thenCompose(
             position ->
-                waitsForTurn.get() || waitsForMover.get()
-                    ? createDelay()
-                        .thenCompose(
-                            _ ->
-                                openStages(
-                                    stages,
-                                    ownStageIds,
-                                    position,
-                                    releasedCount != releasedStageCount.get()
-                                        ? 0
-                                        : turnWaitCount + (waitsForTurn.get() ? 1 : 0),
-                                    moverWaitCount + (waitsForMover.get() ? 1 : 0)))
+                waitsForMover.get()
+                    ? createDelay().thenCompose(_ -> openStages(stages, position, waitCount + 1))
                     : CompletableFuture.completedFuture(position));
-  }
-
-  /** A transaction that has a stage never waits for its turn, or two could wait for each other. */
-  private boolean hasTurn(StageDirectory directory, List<Stage> stages, Set<Long> ownStageIds) {
-    List<Stage> localStages =
-        directory.stages().stream()
-            .filter(
-                other ->
-                    other.state() == Stage.State.OPEN && liveStageIds.contains(other.stageId()))
-            .toList();
-    return localStages.stream().anyMatch(other -> ownStageIds.contains(other.stageId()))
-        || stages.stream()
-            .allMatch(
-                stage ->
-                    localStages.stream()
-                            .filter(other -> other.relationId() == stage.relationId())
-                            .count()
-                        < MAX_OPEN_STAGES);
   }
 
   private static boolean isMoverBehind(StageDirectory directory, List<Stage> stages) {

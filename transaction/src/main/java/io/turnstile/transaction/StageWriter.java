@@ -5,36 +5,30 @@ import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Futures;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.TransactionException.Reason;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stages one statement's writes and reads, with one {@link Stage} per relation, and reads the
- * writes back. Each chunk commits only if its reads still hold; from then on its entries and
- * markers make any conflicting writer discard the stage. The transaction can therefore forget both,
- * and its commit only has to find the stages still open.
+ * writes back. After a {@link StageFlush}, its entries and markers make any conflicting writer
+ * discard the stage. The transaction can therefore forget both, and its commit only has to find the
+ * stages still open.
  *
  * <p>The transaction's thread calls the methods. One flush runs at a time, in the background.
  */
 final class StageWriter implements AutoCloseable {
-  /** A share of a flush that commits as one record. */
-  private record Chunk(List<Mutation> writes, List<ReadSet.PrefixRead> reads) {}
-
   private final OriginServices services;
   private final Set<Long> ownStageIds;
   private final Set<Long> lockedRelationIds;
@@ -77,14 +71,13 @@ final class StageWriter implements AutoCloseable {
     flushingWrites = writes;
     stagedBytes += writes.getSizeBytes();
     List<Stage> newStages = new ArrayList<>();
-    List<Chunk> chunks = splitIntoChunks(writes, reads, newStages);
-    Map<Long, Stage> stages = Map.copyOf(stagesByRelation);
+    var flush =
+        new StageFlush(
+            services, groupByRelation(writes, reads, newStages), ownStageIds, lockedRelationIds);
     return services
         .stages()
-        .openStages(newStages, ownStageIds, minimumPosition)
-        .thenCompose(position -> commitChunks(chunks, stages, position))
-        .thenCompose(services.snapshots()::acquireSnapshot)
-        .thenApplyAsync(snapshot -> checkExistences(snapshot, reads), services.context().workers())
+        .openStages(newStages, minimumPosition)
+        .thenCompose(flush::commitAndValidate)
         .handleAsync(this::finishFlush, services.context().workers());
   }
 
@@ -133,148 +126,40 @@ final class StageWriter implements AutoCloseable {
     return highestKey == null || Arrays.compareUnsigned(key, highestKey) > 0;
   }
 
-  private List<Chunk> splitIntoChunks(
+  private List<StagedAccesses> groupByRelation(
       WriteBuffer writes, List<ReadSet.PrefixRead> reads, List<Stage> newStages) {
-    // A read of a written key shares the write's chunk, whose entry then serves as its marker.
-    List<ReadSet.PrefixRead> sortedReads = new ArrayList<>(reads);
-    sortedReads.sort(Comparator.comparing(ReadSet.PrefixRead::prefix, Arrays::compareUnsigned));
-    List<Mutation> mutations = writes.getMutations();
-    List<Chunk> chunks = new ArrayList<>();
-    int chunkBytes = services.context().limits().chunkBytes();
-    long sizeBytes = chunkBytes;
-    for (int writeIndex = 0, readIndex = 0;
-        writeIndex < mutations.size() || readIndex < sortedReads.size(); ) {
-      if (sizeBytes >= chunkBytes) {
-        chunks.add(new Chunk(new ArrayList<>(), new ArrayList<>()));
-        sizeBytes = 0;
+    Map<Long, List<Mutation>> writesByRelation =
+        writes.getMutations().stream()
+            .collect(Collectors.groupingBy(write -> Keys.getRelationId(write.key())));
+    Map<Long, List<ReadSet.PrefixRead>> readsByRelation =
+        reads.stream().collect(Collectors.groupingBy(read -> Keys.getRelationId(read.prefix())));
+    Set<Long> relationIds = new TreeSet<>(writesByRelation.keySet());
+    relationIds.addAll(readsByRelation.keySet());
+    List<StagedAccesses> relations = new ArrayList<>();
+    for (long relationId : relationIds) {
+      List<Mutation> relationWrites = writesByRelation.getOrDefault(relationId, List.of());
+      if (!relationWrites.isEmpty()
+          && isAboveHighestKey(relationId, relationWrites.getLast().key())) {
+        highestKeys.put(relationId, relationWrites.getLast().key());
       }
-      int order =
-          writeIndex == mutations.size() || readIndex == sortedReads.size()
-              ? (writeIndex == mutations.size() ? 1 : -1)
-              : Arrays.compareUnsigned(
-                  mutations.get(writeIndex).key(), sortedReads.get(readIndex).prefix());
-      if (order <= 0) {
-        Mutation write = mutations.get(writeIndex++);
-        chunks.getLast().writes().add(write);
-        sizeBytes += write.key().length + write.value().length;
-        long relationId = ensureStage(write.key(), newStages);
-        if (isAboveHighestKey(relationId, write.key())) {
-          highestKeys.put(relationId, write.key());
-        }
-      }
-      if (order >= 0) {
-        ReadSet.PrefixRead read = sortedReads.get(readIndex++);
-        chunks.getLast().reads().add(read);
-        sizeBytes += read.prefix().length;
-        ensureStage(read.prefix(), newStages);
-      }
+      relations.add(
+          new StagedAccesses(
+              ensureStage(relationId, newStages),
+              relationWrites,
+              readsByRelation.getOrDefault(relationId, List.of())));
     }
-    return chunks;
+    return relations;
   }
 
-  private long ensureStage(byte[] key, List<Stage> newStages) {
-    long relationId = Keys.getRelationId(key);
-    if (!stagesByRelation.containsKey(relationId)) {
-      Stage stage = services.stages().createStage(relationId);
+  private Stage ensureStage(long relationId, List<Stage> newStages) {
+    Stage stage = stagesByRelation.get(relationId);
+    if (stage == null) {
+      stage = services.stages().createStage(relationId);
       stagesByRelation.put(relationId, stage);
       ownStageIds.add(stage.stageId());
       newStages.add(stage);
     }
-    return relationId;
-  }
-
-  /** Commits the chunks in a few concurrent sequences, so that they never fill a connection. */
-  private CompletableFuture<Long> commitChunks(
-      List<Chunk> chunks, Map<Long, Stage> stages, long openPosition) {
-    List<CompletableFuture<Long>> sequences =
-        new ArrayList<>(Collections.nCopies(4, CompletableFuture.completedFuture(openPosition)));
-    for (int i = 0; i < chunks.size(); i++) {
-      Chunk chunk = chunks.get(i);
-      int index = i % sequences.size();
-      sequences.set(
-          index,
-          sequences
-              .get(index)
-              .thenCompose(
-                  _ ->
-                      services
-                          .commits()
-                          .commit(openPosition, plan -> planChunk(plan, chunk, stages))));
-    }
-    return sequences.stream()
-        .reduce((first, second) -> first.thenCombine(second, Math::max))
-        .orElseThrow();
-  }
-
-  private void planChunk(CommitPlan plan, Chunk chunk, Map<Long, Stage> stages) {
-    StageDirectory directory = plan.readDirectory();
-    stages.values().forEach(stage -> directory.requireOpenStage(stage.stageId()));
-    List<Stage> otherStages =
-        directory.stages().stream()
-            .filter(stage -> stage.state() == Stage.State.OPEN)
-            .filter(stage -> !ownStageIds.contains(stage.stageId()))
-            .toList();
-    Set<ByteBuffer> writtenKeys = new HashSet<>();
-    for (Mutation write : chunk.writes()) {
-      Stage stage = Objects.requireNonNull(stages.get(Keys.getRelationId(write.key())));
-      resolveOverlaps(plan, otherStages, stage, other -> plan.conflictsWithStage(other, write));
-      plan.addStoredWrite(
-          new Mutation(
-              Mutation.Kind.PUT, stage.getEntryKey(write.key()), Stage.encodeEntry(write)));
-      writtenKeys.add(ByteBuffer.wrap(write.key()));
-    }
-    for (ReadSet.PrefixRead read : chunk.reads()) {
-      if (!read.isExistence()) {
-        read.validate(plan);
-      }
-      if (!read.isPoint() || !writtenKeys.contains(ByteBuffer.wrap(read.prefix()))) {
-        Stage stage = Objects.requireNonNull(stages.get(Keys.getRelationId(read.prefix())));
-        resolveOverlaps(
-            plan, otherStages, stage, other -> plan.hasWrittenPrefix(other, read.prefix()));
-        byte[] markerKey =
-            read.isExistence()
-                ? stage.getExistenceMarkerKey(read.prefix())
-                : stage.getMarkerKey(read.prefix());
-        plan.addStoredWrite(new Mutation(Mutation.Kind.PUT, markerKey, Keys.EMPTY_VALUE));
-      }
-    }
-  }
-
-  /**
-   * Checks existence reads after their markers have committed, because from then on a deletion
-   * discards the stage. A chunk that validated them would never pass while the row is updated.
-   */
-  private static Snapshot checkExistences(Snapshot snapshot, List<ReadSet.PrefixRead> reads) {
-    try {
-      reads.stream()
-          .filter(ReadSet.PrefixRead::isExistence)
-          .forEach(read -> read.checkResult(snapshot));
-      return snapshot;
-    } catch (RuntimeException e) {
-      snapshot.close();
-      throw e;
-    }
-  }
-
-  /**
-   * Ends one of two open stages that overlap, so publishing needs no comparison. The later one
-   * fails, unless its transaction has locked the relation.
-   */
-  private void resolveOverlaps(
-      CommitPlan plan, List<Stage> others, Stage stage, Predicate<Stage> overlaps) {
-    for (Stage other : others) {
-      if (other.relationId() != stage.relationId() || !overlaps.test(other)) {
-        continue;
-      }
-      if (lockedRelationIds.contains(stage.relationId())) {
-        plan.discardStage(other);
-      } else {
-        throw new TransactionException(
-            Reason.CONFLICT,
-            "could not serialize access: a concurrent bulk write uses the same keys of relationId="
-                + stage.relationId());
-      }
-    }
+    return stage;
   }
 
   private synchronized long finishFlush(@Nullable Snapshot snapshot, @Nullable Throwable failure) {

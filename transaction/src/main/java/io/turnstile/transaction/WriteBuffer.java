@@ -87,6 +87,11 @@ final class WriteBuffer {
     return new Split(kept, removed);
   }
 
+  boolean hasWriteIn(KeyRange range) {
+    byte[] key = newestWrites.ceilingKey(range.start());
+    return key != null && range.contains(key);
+  }
+
   List<byte[]> getKeysWrittenSince(int version) {
     return history.subList(version, history.size()).stream()
         .map(write -> write.mutation().key())

@@ -50,6 +50,9 @@ final class WriteSet implements AutoCloseable {
   /** Approximate heap bytes of a buffered write besides its key and value. */
   private static final long WRITE_OVERHEAD_BYTES = 128;
 
+  /** The hashes that validate the lookups of one write in one open stage. */
+  private static final long STAGE_LOOKUP_BYTES = 3 * Long.BYTES;
+
   /** The writes of {@code buffer} override those of {@code staged}. */
   private record Layer(@Nullable StageWriter staged, WriteBuffer buffer) {}
 
@@ -66,6 +69,7 @@ final class WriteSet implements AutoCloseable {
   private Mark statementStart = new Mark(0, 0, 0, 0, null);
   private long bufferedBytes;
   private long bufferedWriteCount;
+  private int lastStagedReadIndex;
 
   /** The heap of the reads and writes that {@link #lastFlush} holds until it ends. */
   private long flushingHeapBytes;
@@ -210,11 +214,11 @@ final class WriteSet implements AutoCloseable {
     stageLayer(topIndex, fromVersion, isContinued, statementStart.readCount, snapshotPosition);
   }
 
-  /** Stages whatever would make the commit record large. Marks are invalid afterward. */
-  CompletableFuture<Long> stageForCommit(long snapshotPosition) {
+  /** Stages until {@link #shouldStageForCommit} is false. Marks are invalid afterward. */
+  CompletableFuture<Long> stageForCommit(long snapshotPosition, StageDirectory directory) {
     return lastFlush.thenComposeAsync(
         position -> {
-          if (!isTooLargeForOneRecord()) {
+          if (!shouldStageForCommit(directory)) {
             return CompletableFuture.completedFuture(position);
           }
           int index = 0;
@@ -224,15 +228,36 @@ final class WriteSet implements AutoCloseable {
             }
           }
           long sizeBytes = bufferedBytes;
-          stageLayer(index, 0, false, 0, snapshotPosition);
-          return bufferedBytes < sizeBytes ? stageForCommit(snapshotPosition) : lastFlush;
+          int fromReadIndex = isTooLargeForOneRecord() ? 0 : lastStagedReadIndex;
+          stageLayer(index, 0, true, fromReadIndex, snapshotPosition);
+          return bufferedBytes < sizeBytes
+              ? stageForCommit(snapshotPosition, directory)
+              : lastFlush;
         },
         services.context().workers());
   }
 
-  boolean isTooLargeForOneRecord() {
-    return bufferedBytes > limits.stagingThresholdBytes()
-        || reads.estimateHeapBytes() > 4 * limits.stagingThresholdBytes();
+  /**
+   * Returns whether the buffered writes are too costly for the commit record. That record looks
+   * each write up in the relation's open stages, and is built again whenever a stage opens or is
+   * published.
+   */
+  boolean shouldStageForCommit(StageDirectory directory) {
+    if (isTooLargeForOneRecord()) {
+      return true;
+    }
+    if (directory.stages().isEmpty() && !hasStages()) {
+      return false;
+    }
+    long openStageCount =
+        directory.stages().stream()
+            .filter(stage -> stage.state() == Stage.State.OPEN)
+            .filter(stage -> !stageIds.contains(stage.stageId()))
+            .map(stage -> Keys.getRelationRange(stage.relationId()))
+            .filter(range -> layers.stream().anyMatch(layer -> layer.buffer().hasWriteIn(range)))
+            .count();
+    return bufferedWriteCount * (openStageCount + (hasStages() ? 1 : 0))
+        > limits.chunkBytes() / STAGE_LOOKUP_BYTES;
   }
 
   /** Throws {@code CONFLICT} if a concurrent writer has invalidated a staged read. */
@@ -271,6 +296,11 @@ final class WriteSet implements AutoCloseable {
     stageWriters.forEach(StageWriter::close);
   }
 
+  private boolean isTooLargeForOneRecord() {
+    return bufferedBytes > limits.stagingThresholdBytes()
+        || reads.estimateHeapBytes() > 4 * limits.stagingThresholdBytes();
+  }
+
   private boolean isStagingStatement() {
     return statementStart.layerIndex < layers.size() - 1;
   }
@@ -298,6 +328,7 @@ final class WriteSet implements AutoCloseable {
       layers.add(index + 1, new Layer(writer, new WriteBuffer()));
     }
     updateBufferedBytes();
+    lastStagedReadIndex = fromReadIndex;
     List<ReadSet.PrefixRead> stagedReads = reads.removePrefixReads(fromReadIndex);
     flushingHeapBytes = previousHeapBytes - estimateHeapBytes() - reads.estimateHeapBytes();
     lastFlush =

@@ -6,13 +6,20 @@ import static io.turnstile.transaction.TestKeys.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogRecord;
+import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class StagingTest {
@@ -53,6 +60,59 @@ final class StagingTest {
     scheduler.await(first.commit());
     scheduler.await(second.commit());
     waitUntilStagesAreGone(2 * ROW_COUNT);
+  }
+
+  @Test
+  void manyLoadersOnOneNodeDoNotWaitForEachOther() {
+    List<Transaction> loads = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      loads.add(loadRows(1, 1000 * i, 100));
+    }
+    assertThat(cluster.scheduler.getNowNanos()).isLessThan(Duration.ofSeconds(10).toNanos());
+    loads.forEach(load -> scheduler.await(load.commit()));
+    waitUntilStagesAreGone(800);
+  }
+
+  /** Both stages receive the keys before either is validated, so each finds the other. */
+  @Test
+  void exactlyOneOfTwoSimultaneousLoadsOfTheSameKeysCommits() {
+    List<Transaction> loads = List.of(cluster.beginStrict(1), cluster.beginStrict(2));
+    for (Transaction load : loads) {
+      for (int i = 0; i < 100; i++) {
+        assertThat(load.get(createKey(1, i))).isNull();
+        load.put(createKey(1, i), encodeValue(1));
+      }
+    }
+    var commits = loads.stream().map(Transaction::commit).toList();
+    scheduler.runUntil(
+        () -> commits.stream().allMatch(CompletableFuture::isDone), Duration.ofSeconds(10));
+    assertThat(commits).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+    loads.forEach(Transaction::close);
+    waitUntilStagesAreGone(100);
+  }
+
+  /** The first load reads a prefix of {@code componentCount} components of a key of the second. */
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,true", "2,true", "0,false", "1,false", "2,false"})
+  void laterOfAStagedPrefixReadAndAStagedWriteFails(int componentCount, boolean isReaderFirst) {
+    Transaction reader = cluster.beginStrict(1);
+    Transaction writer = cluster.beginStrict(2);
+    byte[] prefix = createKey(1, Arrays.copyOf(new long[] {50, 7}, componentCount));
+    try (KeyValueIterator rows = reader.scan(KeyRange.ofPrefix(prefix), false)) {
+      assertThat(rows.advance()).isFalse();
+    }
+    for (int i = 0; i < 100; i++) {
+      reader.put(createKey(2, i), encodeValue(1));
+      writer.put(createKey(1, i, 7), encodeValue(1));
+    }
+    Transaction first = isReaderFirst ? reader : writer;
+    scheduler.await(first.stageWritesIfNeeded());
+    // The next flush waits until the previous one is validated.
+    IntStream.range(0, 100).forEach(i -> first.put(createKey(3, i), encodeValue(1)));
+    scheduler.await(first.stageWritesIfNeeded());
+
+    cluster.assertFails((isReaderFirst ? writer : reader).commit(), Reason.CONFLICT);
+    scheduler.await(first.commit());
   }
 
   @Test

@@ -83,6 +83,10 @@ final class TestScheduler implements EventLoop, Clock {
     };
   }
 
+  long getNowNanos() {
+    return nowNanos;
+  }
+
   void runUntil(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = nowNanos + timeout.toNanos();
     while (!condition.getAsBoolean()) {
