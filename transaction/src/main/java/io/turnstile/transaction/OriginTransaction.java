@@ -6,7 +6,6 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Futures;
 import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.storage.ShardException;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.util.Arrays;
 import java.util.List;
@@ -374,13 +373,9 @@ final class OriginTransaction implements Transaction {
 
   private CommitPlan createPlan() {
     var plan = new CommitPlan(lifecycle.getSnapshot());
-    try {
-      reads.addTo(plan);
-      writes.checkStagesAreOpen(lifecycle.getSnapshot());
-      writes.addTo(plan);
-    } catch (ShardException e) {
-      throw new TransactionException(Reason.NOT_SERVING, String.valueOf(e.getMessage()));
-    }
+    reads.addTo(plan);
+    writes.checkStagesAreOpen(lifecycle.getSnapshot());
+    writes.addTo(plan);
     return plan;
   }
 
@@ -416,8 +411,6 @@ final class OriginTransaction implements Transaction {
       writes.checkStagesAreOpen(newSnapshot);
       reads.checkSameResults(newSnapshot);
       unusedSnapshot = lifecycle.replaceSnapshot(newSnapshot);
-    } catch (IllegalStateException e) {
-      throw new TransactionException(Reason.NOT_SERVING, String.valueOf(e.getMessage()));
     } finally {
       unusedSnapshot.close();
     }

@@ -20,7 +20,7 @@ final class Snapshot implements AutoCloseable {
 
     private volatile Entry entry = new Entry(-1, StageDirectory.EMPTY);
 
-    private StageDirectory readDirectory(ReadView view, long position) {
+    private StageDirectory readDirectory(ServingView view, long position) {
       Entry cached = entry;
       if (cached.position() == position) {
         return cached.directory();
@@ -33,7 +33,7 @@ final class Snapshot implements AutoCloseable {
     }
   }
 
-  private final ReadView view;
+  private final ServingView view;
   private final DirectoryCache directoryCache;
   private final ScanPageCache scanPages;
   private final long position;
@@ -42,7 +42,7 @@ final class Snapshot implements AutoCloseable {
 
   Snapshot(ReadView view, DirectoryCache directoryCache, ScanPageCache scanPages) {
     this.scanPages = scanPages;
-    this.view = view;
+    this.view = new ServingView(view);
     this.directoryCache = directoryCache;
     position = view.getCursor().position().value();
   }
@@ -51,7 +51,7 @@ final class Snapshot implements AutoCloseable {
     return position;
   }
 
-  ReadView getStoredView() {
+  ServingView getStoredView() {
     return view;
   }
 

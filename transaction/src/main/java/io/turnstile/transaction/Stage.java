@@ -4,7 +4,6 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
 import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.storage.ReadView;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +82,7 @@ record Stage(long stageId, long relationId, State state, Owner owner, long heart
 
   /** Returns {@code lower} with this stage's entries in {@code view} applied to it. */
   KeyValueIterator overlay(
-      KeyValueIterator lower, ReadView view, KeyRange range, boolean isReverse) {
+      KeyValueIterator lower, ServingView view, KeyRange range, boolean isReverse) {
     KeyRange entryRange = findEntryRange(range);
     if (entryRange == null) {
       return lower;

@@ -161,6 +161,15 @@ final class StagingTest {
   }
 
   @Test
+  void closedShardFailsAFlushAsNotServing() {
+    Transaction load = cluster.beginStrict(1);
+    IntStream.range(0, 100).forEach(i -> load.put(createKey(1, i), encodeValue(1)));
+    CompletableFuture<?> commit = load.commit();
+    cluster.nodes.get(1).replica.closeShard();
+    cluster.assertFails(commit, Reason.NOT_SERVING);
+  }
+
+  @Test
   void refusesALoadAboveTheLimit() {
     assertThatThrownBy(() -> loadRows(1, 0, 10 * ROW_COUNT)).hasMessageContaining("maxBytes=20000");
   }

@@ -13,6 +13,7 @@ import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Registration;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
+import io.turnstile.storage.ShardException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,7 @@ final class TestReplica {
   private NavigableMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
   private Cursor appliedCursor;
   private int openViewCount;
+  private boolean isShardClosed;
 
   TestReplica(Cursor initialCursor, Supplier<Membership> clusterView, Executor applyChannel) {
     this.initialCursor = initialCursor;
@@ -63,6 +65,10 @@ final class TestReplica {
 
   NavigableMap<byte[], byte[]> getContents() {
     return contents;
+  }
+
+  void closeShard() {
+    isShardClosed = true;
   }
 
   int getOpenViewCount() {
@@ -181,6 +187,9 @@ final class TestReplica {
     @Override
     public byte[] get(byte[] key) {
       assertThat(isClosed).isFalse();
+      if (isShardClosed) {
+        throw new ShardException(ShardException.Kind.CLOSED, "the shard is closed");
+      }
       return entries.get(key);
     }
 

@@ -2,7 +2,6 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.storage.ShardException;
 import io.turnstile.transaction.TransactionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +16,6 @@ public final class SqlErrors {
     return switch (failure) {
       case SqlException exception -> exception;
       case TransactionException exception -> translateTransactionFailure(exception);
-      case ShardException exception -> createNotServing(String.valueOf(exception.getMessage()));
       case StackOverflowError _ ->
           new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
       default -> {
