@@ -60,6 +60,11 @@ final class FaultInjector {
                 fault ->
                     !targetsOnlyJoiners
                         || (fault != Fault.ELECTION && fault != Fault.CLUSTER_POWER_LOSS))
+            .filter(
+                fault ->
+                    fault != Fault.PAUSE_BEYOND_RETENTION
+                        || cluster.getScenario().changeLog().retentionBytes()
+                            <= SHORT_RETENTION_BYTES)
             .toList();
   }
 
@@ -145,14 +150,11 @@ final class FaultInjector {
     }
   }
 
-  /** Pauses a node until the others have purged its position, if the retention is that short. */
+  /** Pauses a node until the others have purged its position. */
   private void pauseBeyondRetention(SimulatedNode node, SimulatedNode.Instance instance) {
-    if (cluster.getScenario().changeLog().retentionBytes() > SHORT_RETENTION_BYTES) {
-      return;
-    }
     LogPosition position = cluster.getModel().getCommittedPosition();
     instance.process().setPaused(true);
-    var _ =
+    boolean isPurged =
         world
             .getQueue()
             .runUntil(
@@ -163,6 +165,9 @@ final class FaultInjector {
                         .flatMap(other -> other.core().getChangeLog().getBounds().stream())
                         .allMatch(bounds -> bounds.start().position().isAfter(position)),
                 MAX_PAUSE);
+    if (isPurged) {
+      world.countEvent("purgedDuringPause");
+    }
     instance.process().setPaused(false);
   }
 

@@ -22,6 +22,7 @@ class SimulatorTest {
             "faultInPhase.COPYING",
             "faultInPhase.SERVING",
             "destructiveFaults",
+            "purgedDuringPause",
             "corruptedChunks",
             "gateClosings",
             "failed.CONFLICT",
