@@ -27,5 +27,20 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <includes>
+        <include>*:lz4-java</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>**/*.so</include>
+          <include>**/*.dylib</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

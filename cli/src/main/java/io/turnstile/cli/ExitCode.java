@@ -1,6 +1,9 @@
 package io.turnstile.cli;
 
-/** The exit codes of all commands. A node that halts itself exits with 7. */
+/**
+ * The exit codes of all commands. A node that halts itself exits with 7, and a JVM without heap
+ * with 137.
+ */
 public final class ExitCode {
   public static final int SUCCESS = 0;
   public static final int FAILURE = 1;

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,6 +24,15 @@ import picocli.CommandLine.Spec;
 @Command(name = "local", description = "Run a cluster of processes on this machine.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class LocalCommand {
+  static final class DirectoryOption {
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "D",
+        description = "The cluster's directory.")
+    private Path path;
+  }
+
   private static final int DEFAULT_BASE_PORT = 15_432;
   private static final int DEFAULT_NODE_COUNT = 3;
 
@@ -32,12 +42,7 @@ final class LocalCommand {
       name = "start",
       description = "Start a local cluster, or its stopped nodes, and wait until all serve.")
   void startCluster(
-      @Option(
-              names = "--dir",
-              required = true,
-              paramLabel = "D",
-              description = "The cluster's directory.")
-          Path directory,
+      @Mixin DirectoryOption directoryOption,
       @Option(
               names = "--nodes",
               paramLabel = "N",
@@ -61,6 +66,7 @@ final class LocalCommand {
               description = "Flags for each 'turnstile start', after '--'. They are remembered.")
           @Nullable List<String> startFlags)
       throws IOException, InterruptedException {
+    Path directory = directoryOption.path;
     nodeCount.ifPresent(
         count -> Options.checkRange("--nodes", count, 1, LocalCluster.MAX_NODE_COUNT));
     basePort.ifPresent(port -> Options.checkRange("--base-port", port, 1, 64_536));
@@ -110,12 +116,7 @@ final class LocalCommand {
 
   @Command(name = "add", description = "Start joiners, all at once.")
   void addNodes(
-      @Option(
-              names = "--dir",
-              required = true,
-              paramLabel = "D",
-              description = "The cluster's directory.")
-          Path directory,
+      @Mixin DirectoryOption directoryOption,
       @Option(
               names = "--count",
               defaultValue = "1",
@@ -130,6 +131,7 @@ final class LocalCommand {
               description = "For --wait. Default: ${DEFAULT-VALUE}.")
           Duration timeout)
       throws IOException, InterruptedException {
+    Path directory = directoryOption.path;
     Options.checkRange("--count", count, 1, LocalCluster.MAX_NODE_COUNT);
     var cluster = LocalCluster.open(directory);
     if (cluster.getNodes().stream().noneMatch(LocalNode::isRunning)) {
@@ -145,15 +147,9 @@ final class LocalCommand {
   }
 
   @Command(name = "stop", description = "Stop all nodes. Their data stays.")
-  void stopCluster(
-      @Option(
-              names = "--dir",
-              required = true,
-              paramLabel = "D",
-              description = "The cluster's directory.")
-          Path directory)
+  void stopCluster(@Mixin DirectoryOption directoryOption)
       throws IOException, InterruptedException {
-    LocalCluster.open(directory).stopAll();
+    LocalCluster.open(directoryOption.path).stopAll();
   }
 
   private void printNodes(List<LocalNode> nodes, String state) {

@@ -53,6 +53,16 @@ public final class LocalPorts {
     throw new CommandException(ExitCode.FAILURE, "no free port range for nodeCount=" + nodeCount);
   }
 
+  /** Ends a reservation before this process ends. */
+  public static void releaseBasePort(int basePort, int nodeCount) throws IOException {
+    for (ServerSocket reservation : List.copyOf(reservations)) {
+      int nodeIndex = reservation.getLocalPort() - basePort - 3 * RANGE_SIZE;
+      if (nodeIndex >= 0 && nodeIndex < nodeCount && reservations.remove(reservation)) {
+        reservation.close();
+      }
+    }
+  }
+
   /** Otherwise another cluster's node on one of these ports could be taken for {@code node}. */
   static void checkPortsAreFree(LocalNode node) {
     long deadlineNanos = System.nanoTime() + RELEASE_TIMEOUT.toNanos();
@@ -87,7 +97,7 @@ public final class LocalPorts {
    * Binds without listening. A process that another thread is starting inherits the socket for a
    * moment, and a listening one would then block the port.
    */
-  public static boolean isPortFree(int port) {
+  private static boolean isPortFree(int port) {
     try (var socket = new Socket()) {
       socket.setReuseAddress(true);
       socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));

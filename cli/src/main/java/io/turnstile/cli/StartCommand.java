@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -138,6 +139,7 @@ final class StartCommand implements Callable<Integer> {
   /** Halts, because the exit code would otherwise be that of the signal. */
   private static void shutDown(Node node) {
     int exitCode = ExitCode.SUCCESS;
+    haltOnNextSignal();
     try {
       CompletableFuture.runAsync(node::shutDown, task -> new Thread(task, "drain").start())
           .get(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
@@ -147,6 +149,24 @@ final class StartCommand implements Callable<Integer> {
       exitCode = ExitCode.FAILURE;
     }
     Runtime.getRuntime().halt(exitCode);
+  }
+
+  /** The JVM ignores signals while its shutdown hooks run. */
+  private static void haltOnNextSignal() {
+    Logger logger = LoggerFactory.getLogger(StartCommand.class);
+    try {
+      for (String signalName : List.of("TERM", "INT")) {
+        Signals.setHandler(
+            signalName,
+            () -> {
+              logger.warn("Stopping at once; the next start recovers as after a crash");
+              Runtime.getRuntime().halt(ExitCode.FAILURE);
+            });
+      }
+      logger.info("A second signal ends the shutdown at once");
+    } catch (ReflectiveOperationException e) {
+      logger.warn("Cannot handle a second signal", e);
+    }
   }
 
   private NodeConfiguration createConfiguration() throws UnknownHostException {

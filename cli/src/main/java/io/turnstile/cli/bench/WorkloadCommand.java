@@ -3,6 +3,7 @@ package io.turnstile.cli.bench;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.workload.Json;
 import io.turnstile.workload.SqlEndpoint;
+import io.turnstile.workload.WorkloadException;
 import io.turnstile.workload.check.CheckResult;
 import io.turnstile.workload.check.SaleChecker;
 import io.turnstile.workload.sale.HistoryFile;
@@ -58,6 +59,10 @@ public final class WorkloadCommand {
       throws IOException {
     List<WriterHistory> histories =
         historyFiles.stream().flatMap(file -> HistoryFile.read(file).stream()).toList();
+    if (histories.stream().noneMatch(WriterHistory::hasAcknowledgedAttempt)) {
+      throw new WorkloadException(
+          "--history " + historyFiles + " holds no acknowledged write, so none could be missing");
+    }
     CheckResult result = SaleChecker.checkNodes(connection.getEndpoints(), histories);
     spec.commandLine().getOut().println(result.describe());
     spec.commandLine().getOut().println(Json.format(result));

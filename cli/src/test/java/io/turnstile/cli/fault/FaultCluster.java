@@ -23,9 +23,7 @@ import io.turnstile.workload.sale.SaleLoader;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
 import java.net.Proxy;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,8 +54,9 @@ final class FaultCluster implements AfterEachCallback {
   static final long MEMORY_BYTES = 512 << 20;
 
   private static final int MAX_NODE_COUNT = 10;
-  private static final int PROXY_PORT_OFFSET = 600;
-  private static final int LOCK_PORT_OFFSET = 800;
+
+  /** The proxies listen on the SQL ports of as many further nodes. */
+  private static final int PROXY_PORT_OFFSET = MAX_NODE_COUNT;
 
   /** Closed in reverse order after the nodes have been killed. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -336,34 +335,10 @@ final class FaultCluster implements AfterEachCallback {
     return LocalDeployment.getEndpoints(cluster, nodeIndexes.mapToObj(this::getNode).toList());
   }
 
-  /** A bound lock port keeps concurrent tests from taking the ports of a node that is down. */
-  private int reserveBasePort() throws IOException {
-    for (int rangeStart = 15_000; rangeStart < 20_000; rangeStart += 1000) {
-      for (int offset = 0; offset < LocalCluster.MAX_NODE_COUNT; offset += MAX_NODE_COUNT) {
-        int basePort = rangeStart + offset;
-        Optional<ServerSocket> lock = bindPort(basePort + LOCK_PORT_OFFSET);
-        if (lock.isPresent()) {
-          resources.push(lock.get());
-          if (arePortsFree(basePort)) {
-            return basePort;
-          }
-        }
-      }
-    }
-    throw new IOException("no free port range between 15000 and 20000");
-  }
-
-  private static boolean arePortsFree(int basePort) {
-    return IntStream.range(0, LOCK_PORT_OFFSET)
-        .filter(offset -> offset % LocalCluster.MAX_NODE_COUNT < MAX_NODE_COUNT)
-        .allMatch(offset -> LocalPorts.isPortFree(basePort + offset));
-  }
-
-  private static Optional<ServerSocket> bindPort(int port) {
-    try {
-      return Optional.of(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
-    } catch (IOException portInUse) {
-      return Optional.empty();
-    }
+  private int reserveBasePort() {
+    int portCount = PROXY_PORT_OFFSET + MAX_NODE_COUNT;
+    int basePort = LocalCluster.findFreeBasePort(portCount);
+    resources.push(() -> LocalPorts.releaseBasePort(basePort, portCount));
+    return basePort;
   }
 }

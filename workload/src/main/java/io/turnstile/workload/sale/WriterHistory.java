@@ -4,6 +4,7 @@ import io.turnstile.workload.load.Outcome;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The attempts of one writer, numbered from 1, in 16 bytes each. A writer has one attempt in flight
@@ -62,6 +63,11 @@ public final class WriterHistory {
 
   public synchronized int getAttemptCount() {
     return attemptCount;
+  }
+
+  public synchronized boolean hasAcknowledgedAttempt() {
+    return IntStream.rangeClosed(1, attemptCount)
+        .anyMatch(number -> getAttempt(number).outcome() == Outcome.ACKNOWLEDGED);
   }
 
   public synchronized Attempt getAttempt(int attemptNumber) {
