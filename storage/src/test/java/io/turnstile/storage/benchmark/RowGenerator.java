@@ -103,10 +103,12 @@ final class RowGenerator {
   }
 
   /** Eight streams each write a range of 4,096 rows, and then take the next eight ranges. */
+  static byte[] createHistoryKey(long index) {
+    return createKey(
+        5, (index & ~32767L) + (index / 512 % 8) * 4096 + index / 4096 % 8 * 512 + index % 512);
+  }
+
   private Mutation createHistoryRow() {
-    long index = rowIndex++;
-    long orderId =
-        (index & ~32767L) + (index / 512 % 8) * 4096 + index / 4096 % 8 * 512 + index % 512;
     var value = new BinaryWriter(512);
     value.writeBytes(createOrderValue());
     writeText(value, chooseWord() + " " + chooseWord());
@@ -118,10 +120,10 @@ final class RowGenerator {
     for (int i = random.nextInt(1, 5); i > 0; i--) {
       writeText(value, "{\"seat\":" + random.nextInt(9999) + ",\"code\":\"" + createText(24));
     }
-    return createPut(createKey(5, orderId), value.toByteArray());
+    return createPut(createHistoryKey(rowIndex++), value.toByteArray());
   }
 
-  private byte[] createOrderValue() {
+  byte[] createOrderValue() {
     var value = new BinaryWriter(128);
     value.writeRaw(createAuditValue(), 0, 32);
     writeText(value, "held");
@@ -138,7 +140,7 @@ final class RowGenerator {
     return value.toByteArray();
   }
 
-  private byte[] createAuditValue() {
+  byte[] createAuditValue() {
     var value = new BinaryWriter(48);
     value.writeLong(random.nextLong());
     value.writeLong(random.nextLong());
@@ -177,7 +179,7 @@ final class RowGenerator {
     return key.toByteArray();
   }
 
-  private static byte[] createKey(int relationId, long... components) {
+  static byte[] createKey(int relationId, long... components) {
     BinaryWriter key = KeyLayout.startKey(relationId);
     for (long component : components) {
       KeyLayout.writeInteger(key, component);
@@ -185,7 +187,7 @@ final class RowGenerator {
     return key.toByteArray();
   }
 
-  private static Mutation createPut(byte[] key, byte[] value) {
+  static Mutation createPut(byte[] key, byte[] value) {
     return new Mutation(Mutation.Kind.PUT, key, value);
   }
 

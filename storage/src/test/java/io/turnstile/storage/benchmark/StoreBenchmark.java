@@ -1,12 +1,8 @@
 package io.turnstile.storage.benchmark;
 
-import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
-import io.turnstile.log.Cursor;
-import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.runtime.DiskFile;
@@ -26,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -51,21 +46,19 @@ public final class StoreBenchmark {
   /** 24 transactions in a thousand keep their views for about a second. */
   private static final int SLOW_VIEW_COUNT = Integer.getInteger("slowViewCount", 80);
 
-  private static final LogKey LOG_KEY = new LogKey(1L << 50, 1, new LogPosition(1));
-
   private final Latencies latencies = new Latencies();
   private final ThreadUsage usage = new ThreadUsage();
   private final RowGenerator rows = createGenerator(1);
   private final Path directory;
   private final ChangeLog changeLog;
   private final Store store;
-  private Cursor cursor = Cursor.createInitial(new UUID(1, 1));
-  private long logicalBytes;
+  private final LogFeeder feeder;
 
   private StoreBenchmark(Path directory, ChangeLog changeLog, Store store) {
     this.directory = directory;
     this.changeLog = changeLog;
     this.store = store;
+    feeder = new LogFeeder(changeLog);
   }
 
   /** The argument is a new directory, which is deleted at the end. */
@@ -96,8 +89,7 @@ public final class StoreBenchmark {
   }
 
   private void runPhases() throws IOException {
-    changeLog.reset(cursor);
-    store.createShards(SHARD_COUNT, cursor).join();
+    store.createShards(SHARD_COUNT, feeder.getCursor()).join();
     store.open(SHARD_COUNT, false, (_, reason) -> System.err.println(reason)).join();
     store.setReadsEnabled(!IS_JOINER).join();
     loadSeats();
@@ -128,9 +120,9 @@ public final class StoreBenchmark {
       for (int seat = 0; seat < RowGenerator.SEATS_PER_EVENT; seat++) {
         seats.add(rows.createSeat(event, seat));
       }
-      appendBatch(List.of(seats));
+      feeder.appendBatch(List.of(seats));
     }
-    store.waitUntilApplied(cursor.position()).join();
+    store.waitUntilApplied(feeder.getCursor().position()).join();
   }
 
   /** Open loop at {@link #ROWS_PER_SECOND}, or if that is 0, with 200 batches in flight. */
@@ -145,18 +137,19 @@ public final class StoreBenchmark {
             });
     usage.startInterval();
     long startNanos = System.nanoTime();
-    long startBytes = logicalBytes;
+    long startBytes = feeder.getLogicalBytes();
     Queue<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
     for (long row = 0; row < rowCount; row += ROWS_PER_BATCH) {
       if (ROWS_PER_SECOND > 0) {
         LockSupport.parkNanos(
             startNanos + (long) (row * 1e9 / ROWS_PER_SECOND) - System.nanoTime());
       }
-      appendBatch(Stream.generate(rows::createTransaction).limit(ROWS_PER_BATCH / 4).toList());
+      feeder.appendBatch(
+          Stream.generate(rows::createTransaction).limit(ROWS_PER_BATCH / 4).toList());
       long appendNanos = System.nanoTime();
       inFlight.add(
           store
-              .waitUntilApplied(cursor.position())
+              .waitUntilApplied(feeder.getCursor().position())
               .thenRun(() -> latencies.recordSince("apply", appendNanos)));
       if (inFlight.size() > (ROWS_PER_SECOND > 0 ? 10_000 : 200)) {
         inFlight.remove().join();
@@ -168,7 +161,8 @@ public final class StoreBenchmark {
     reader.join();
     printResults(
         "%s %.0f rows/s %.0f MB/s"
-            .formatted(name, rowCount / seconds, (logicalBytes - startBytes) / 1e6 / seconds),
+            .formatted(
+                name, rowCount / seconds, (feeder.getLogicalBytes() - startBytes) / 1e6 / seconds),
         rowCount);
   }
 
@@ -226,7 +220,8 @@ public final class StoreBenchmark {
       store.installShard(index, source, checkpoints.get(index).cursor(), _ -> true).join();
       latencies.recordSince("install", startNanos);
     }
-    latencies.measureAction("catchUp", () -> store.waitUntilApplied(cursor.position()).join());
+    latencies.measureAction(
+        "catchUp", () -> store.waitUntilApplied(feeder.getCursor().position()).join());
     printResults("installs", ROW_COUNT);
   }
 
@@ -238,27 +233,12 @@ public final class StoreBenchmark {
     }
   }
 
-  private void appendBatch(List<List<Mutation>> transactions) {
-    List<LogRecord> records = new ArrayList<>();
-    for (List<Mutation> mutations : transactions) {
-      records.add(new LogRecord.Commit(LOG_KEY, mutations));
-      mutations.forEach(
-          mutation -> logicalBytes += mutation.key().length + mutation.value().length);
-    }
-    Batch batch = Batch.create(1, cursor, records);
-    ChangeLog.AppendResult result = changeLog.append(batch);
-    if (result != ChangeLog.AppendResult.APPENDED) {
-      throw new IllegalStateException("append returned result=" + result);
-    }
-    cursor = batch.getEndCursor();
-  }
-
   private void printResults(String name, long rowCount) {
     System.out.printf(
         "%s | %s appliedMB=%d diskMB=%d | %s%n",
         name,
         usage.summarizeInterval(rowCount),
-        logicalBytes / 1_000_000,
+        feeder.getLogicalBytes() / 1_000_000,
         store.getDiskBytes() / 1_000_000,
         latencies.drainSummary());
   }

@@ -15,8 +15,9 @@ final class ThreadUsage {
   private static final Map<String, String> GROUP_BY_NAME_PATTERN =
       Map.of(
           "store|store-apply.*|store-catch.*", "apply",
-          "store-files.*|shard-flush.*|rocksdb:high", "flush",
-          "rocksdb:low|rocksdb:bottom", "compaction",
+          "store-files.*|shard-flush.*", "drain",
+          "rocksdb:high", "flush",
+          "rocksdb:low|rocksdb:bottom|shard-reclaim.*", "compaction",
           "GC Thread.*|G1 .*", "gc",
           "reader", "reads");
 
@@ -61,6 +62,15 @@ final class ThreadUsage {
     var summary = new StringBuilder("us/row:");
     microsPerRow.forEach((group, micros) -> summary.append(" %s=%.2f".formatted(group, micros)));
     return summary + " writtenMB=" + writtenBytes / 1_000_000;
+  }
+
+  /** Returns the CPU time of all drains, flushes and compactions so far. */
+  synchronized long getBackgroundNanos() {
+    sampleThreads();
+    return sampleByThread.values().stream()
+        .filter(sample -> sample.group().matches("drain|flush|compaction"))
+        .mapToLong(Sample::cpuNanos)
+        .sum();
   }
 
   private static long readNumber(Path file, int wordIndex) throws IOException {
