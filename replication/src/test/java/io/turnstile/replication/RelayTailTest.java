@@ -3,6 +3,7 @@ package io.turnstile.replication;
 import static io.turnstile.replication.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.replication.TestCluster.Node;
@@ -10,6 +11,7 @@ import io.turnstile.runtime.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
@@ -161,6 +163,33 @@ class RelayTailTest {
     assertThat(node.log.read(start, 1)).isInstanceOf(ChangeLog.ReadResult.Damaged.class);
     waitUntil("the damage is repaired", () -> node.log.findDamage().isEmpty());
     assertThat(segment).hasBinaryContent(original);
+  }
+
+  /**
+   * Only the smallest read meets its timeout, so the read size must also shrink after a failure.
+   */
+  @Test
+  void repairsLongDamageOverSlowLink() throws IOException {
+    cluster.start(2, 0, 0);
+    cluster.commitBatches(1_000, 1_000);
+    Node node = cluster.getNode(2);
+    node.network.linkBytesPerSecond().set(2_000);
+    node.log.sync();
+    Path segment = node.environment.getDisk().listDirectory(node.getLogDirectory()).getFirst();
+    byte[] original = Files.readAllBytes(segment);
+    byte[] damaged = original.clone();
+    Arrays.fill(damaged, 100, 40_000, (byte) 0);
+    Files.write(segment, damaged);
+    Cursor start = Cursor.createInitial(TestCluster.CLUSTER_ID);
+    waitUntil(
+        "the damaged range is readable",
+        () -> canReadAll(node.log, start) && node.log.findDamage().isEmpty());
+    assertThat(segment).hasBinaryContent(original);
+  }
+
+  private static boolean canReadAll(ChangeLog log, Cursor start) {
+    return log.read(start, 1 << 20) instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
+        && (batches.isEmpty() || canReadAll(log, batches.getLast().getEndCursor()));
   }
 
   @Test

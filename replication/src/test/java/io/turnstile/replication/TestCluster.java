@@ -3,6 +3,7 @@ package io.turnstile.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
@@ -31,6 +32,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -41,8 +44,14 @@ final class TestCluster implements AutoCloseable {
   static final ChangeLogConfiguration LOG_CONFIGURATION =
       new ChangeLogConfiguration(1L << 30, Duration.ofDays(1), 64 << 10, 256 << 10, 0);
 
-  /** Holds back the responses of a node while it is paused. */
-  record PausableNetwork(NettyNetwork delegate, AtomicReference<CompletableFuture<Void>> resumption)
+  /**
+   * Holds back the responses of a node while it is paused. A read of a peer's log fails at once if
+   * its response would exceed the call's timeout at {@code linkBytesPerSecond}.
+   */
+  record PausableNetwork(
+      NettyNetwork delegate,
+      AtomicReference<CompletableFuture<Void>> resumption,
+      AtomicLong linkBytesPerSecond)
       implements Network {
     @Override
     public void bindCluster(UUID clusterId) {
@@ -64,7 +73,19 @@ final class TestCluster implements AutoCloseable {
     @Override
     public <A, B> CompletableFuture<B> call(
         Address address, RpcMethod<A, B> method, A request, Duration timeout) {
-      return delegate.call(address, method, request, timeout);
+      return delegate
+          .call(address, method, request, timeout)
+          .thenCompose(
+              response ->
+                  getBatchBytes(response) / linkBytesPerSecond.get() > timeout.toSeconds()
+                      ? CompletableFuture.failedFuture(new TimeoutException("timeout=" + timeout))
+                      : CompletableFuture.completedFuture(response));
+    }
+
+    private static long getBatchBytes(Object response) {
+      return response instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
+          ? batches.stream().mapToLong(batch -> batch.getBytes().length).sum()
+          : 0;
     }
 
     @Override
@@ -88,7 +109,9 @@ final class TestCluster implements AutoCloseable {
     final NettyNetwork sockets = NettyNetwork.listen(new Address("127.0.0.1", 0));
     final PausableNetwork network =
         new PausableNetwork(
-            sockets, new AtomicReference<>(CompletableFuture.completedFuture(null)));
+            sockets,
+            new AtomicReference<>(CompletableFuture.completedFuture(null)),
+            new AtomicLong(Long.MAX_VALUE));
     final CompletableFuture<String> lostReason = new CompletableFuture<>();
     final SegmentedChangeLog log;
     final PersistentMembershipView view;
