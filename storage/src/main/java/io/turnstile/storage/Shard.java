@@ -104,14 +104,14 @@ final class Shard {
     engine.flush();
   }
 
-  /** Moves the pin to the durable cursor, and flushes if that has stayed behind for too long. */
-  void advancePin(long nowNanos, StoreTuning tuning) {
-    readDurablePosition(nowNanos);
-    if (nowNanos - durableNanos >= tuning.flushInterval().toNanos()
-        || consumedLogBytes - durableLogBytes >= tuning.flushLogBytes()) {
-      flush();
-      readDurablePosition(nowNanos);
-    }
+  /** Returns when the durable cursor last advanced, or was seen to equal the cursor. */
+  long getDurableNanos() {
+    return durableNanos;
+  }
+
+  /** Returns the bytes of log that were applied since {@link #getDurableNanos}. */
+  long getUnflushedLogBytes() {
+    return consumedLogBytes - durableLogBytes;
   }
 
   void close() {
@@ -119,7 +119,8 @@ final class Shard {
     pin.cancel();
   }
 
-  private void readDurablePosition(long nowNanos) {
+  /** Moves the pin to the durable cursor. */
+  void advancePin(long nowNanos) {
     LogPosition position =
         ShardState.decode(engine.getDurableState(), directory).cursor().position();
     if (position.isAfter(durablePosition) || position.equals(getPosition())) {

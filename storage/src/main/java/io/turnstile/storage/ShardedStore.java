@@ -345,16 +345,26 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   private void maintainShards() {
+    long nowNanos = environment.getClock().getMonotonicNanos();
+    List<Shard> shards = applier.getShards();
     var totalBytes = new AtomicLong();
-    for (Shard shard : applier.getShards()) {
+    for (Shard shard : shards) {
       runShardTask(
           shard,
           () -> {
             totalBytes.addAndGet(shard.getEngine().getDiskBytes());
-            shard.advancePin(environment.getClock().getMonotonicNanos(), tuning);
+            shard.advancePin(nowNanos);
           });
     }
     diskBytes = totalBytes.get();
+    for (Shard shard : FlushSchedule.selectShards(shards, nowNanos, MAINTENANCE_INTERVAL, tuning)) {
+      runShardTask(
+          shard,
+          () -> {
+            shard.flush();
+            shard.advancePin(nowNanos);
+          });
+    }
   }
 
   /** Runs a task that a transient failure may omit. */

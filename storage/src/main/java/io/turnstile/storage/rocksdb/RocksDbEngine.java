@@ -30,21 +30,25 @@ final class RocksDbEngine implements ShardEngine {
   private final RocksDB database;
   private final Consumer<RocksDbEngine> onClosed;
   private final ReadAheadIterator.Resources readAhead;
+  private final CompactionPacer pacer;
   private final NativeGuard guard;
   private final SpaceReclaimer reclaimer;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
   private final Set<RocksDbIterator> openIterators = ConcurrentHashMap.newKeySet();
+  private volatile int compactionTrigger = RocksDbSettings.getCompactionTrigger(false);
 
   RocksDbEngine(
       Path directory,
       RocksDB database,
       Executor reclaimExecutor,
       ReadAheadIterator.Resources readAhead,
+      CompactionPacer pacer,
       Consumer<RocksDbEngine> onClosed) {
     this.directory = directory;
     this.database = database;
     this.readAhead = readAhead;
+    this.pacer = pacer;
     this.onClosed = onClosed;
     guard = new NativeGuard(directory);
     reclaimer = new SpaceReclaimer(database, guard, reclaimExecutor);
@@ -125,15 +129,29 @@ final class RocksDbEngine implements ShardEngine {
   public byte[] getDurableState() {
     return guard.call(
         () -> {
-          if (database.getLongProperty("rocksdb.background-errors") > 0) {
-            // Only a write returns the error of a flush or compaction, if it is still in effect.
-            try (var emptyBatch = new WriteBatch()) {
-              database.write(writeOptions, emptyBatch);
-            }
-          }
+          checkBackgroundErrors();
           reclaimer.compactIfWorthwhile();
+          pacer.setBacklog(directory, readBacklog());
           return readState(database, directory);
         });
+  }
+
+  /** Only a write returns the error of a flush or compaction, if it is still in effect. */
+  private void checkBackgroundErrors() throws RocksDBException {
+    if (database.getLongProperty("rocksdb.background-errors") > 0) {
+      try (var emptyBatch = new WriteBatch()) {
+        database.write(writeOptions, emptyBatch);
+      } catch (RocksDBException e) {
+        throw RocksDbFailures.translateBackgroundError(directory, e);
+      }
+    }
+  }
+
+  private CompactionPacer.Backlog readBacklog() throws RocksDBException {
+    return new CompactionPacer.Backlog(
+        database.getLongProperty("rocksdb.estimate-pending-compaction-bytes")
+            + reclaimer.getPendingBytes(),
+        Long.parseLong(database.getProperty("rocksdb.num-files-at-level0")) - compactionTrigger);
   }
 
   @Override
@@ -148,12 +166,12 @@ final class RocksDbEngine implements ShardEngine {
 
   @Override
   public void setReadsEnabled(boolean isEnabled) {
+    compactionTrigger = RocksDbSettings.getCompactionTrigger(isEnabled);
     guard.run(
         () ->
             database.setOptions(
                 MutableColumnFamilyOptions.builder()
-                    .setLevel0FileNumCompactionTrigger(
-                        RocksDbSettings.getCompactionTrigger(isEnabled))
+                    .setLevel0FileNumCompactionTrigger(compactionTrigger)
                     .build()));
   }
 
@@ -169,7 +187,7 @@ final class RocksDbEngine implements ShardEngine {
         () -> {
           openIterators.forEach(RocksDbIterator::freeMemory);
           database.close();
-
+          pacer.removeBacklog(directory);
           writeOptions.close();
           onClosed.accept(this);
         });

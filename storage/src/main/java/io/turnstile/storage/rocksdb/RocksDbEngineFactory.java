@@ -121,6 +121,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
             RocksDB.open(options, directory.toString()),
             reclaimExecutor,
             readAhead,
+            settings.join().getPacer(),
             openEngines::remove);
     openEngines.add(engine);
     return engine;

@@ -21,6 +21,25 @@ final class RocksDbFailures {
 
   private RocksDbFailures() {}
 
+  /**
+   * After a failed flush or compaction, RocksDB resumes by itself only if the disk was full. Other
+   * I/O errors keep it read-only until it is reopened, even when their cause has gone. The files
+   * are intact, so the result is not a {@link ShardException}, and halts the node.
+   */
+  static RuntimeException translateBackgroundError(Path directory, RocksDBException failure) {
+    ShardException translated = translate(directory, failure);
+    Status status = failure.getStatus();
+    boolean needsReopen =
+        translated.getKind() == ShardException.Kind.TRANSIENT
+            && status.getCode() == Status.Code.IOError
+            && status.getSubCode() != Status.SubCode.NoSpace;
+    return needsReopen
+        ? new IllegalStateException(
+            translated.getMessage() + "; the shard accepts no writes until the node restarts",
+            failure)
+        : translated;
+  }
+
   static ShardException translate(Path directory, RocksDBException failure) {
     String message = String.valueOf(failure.getMessage());
     Status status = failure.getStatus();

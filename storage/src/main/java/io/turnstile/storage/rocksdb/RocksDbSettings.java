@@ -1,12 +1,15 @@
 package io.turnstile.storage.rocksdb;
 
+import java.time.Duration;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -17,34 +20,40 @@ import org.rocksdb.WriteBufferManager;
 
 /**
  * The options of every shard of a node, and the memory budget that the shards share. The
- * measurements behind the values are in journal/rocksdb-settings.md.
+ * measurements behind the values are in journal/rocksdb-settings.md and journal/compaction.md.
  */
 final class RocksDbSettings implements AutoCloseable {
-  /** The sorted runs at which compaction starts. A range scan seeks in each of them. */
-  private static final int SERVING_RUN_COUNT = 8;
+  /** The files in level 0 at which compaction starts. A range scan seeks in each of them. */
+  private static final int SERVING_FILE_COUNT = 4;
 
   /**
    * A little higher, so that a copied shard is not compacted at once, yet reads well when ready.
    */
-  private static final int JOINING_RUN_COUNT = 10;
+  private static final int JOINING_FILE_COUNT = 6;
+
+  /**
+   * RocksDB rewrites each file that was moved to the last level once, only to drop sequence numbers
+   * and the versions that snapshots needed. Without a delay, that follows every bulk load.
+   */
+  private static final Duration LAST_LEVEL_REWRITE_DELAY = Duration.ofDays(7);
 
   private final Cache cache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter = new BloomFilter(10);
   private final CompressionOptions compression = new CompressionOptions().setLevel(1);
-  private final CompactionOptionsUniversal compaction =
-      new CompactionOptionsUniversal()
-          .setSizeRatio(50)
-          .setMinMergeWidth(3)
-          .setMaxSizeAmplificationPercent(100);
+  private final CompactionPacer pacer;
   private final Options options;
 
   RocksDbSettings(long memoryBytes) {
     configureThreadPools();
     cache = new LRUCache(memoryBytes, 4, false, 0.5);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, cache);
+    long memtableBytes = Math.clamp(memoryBytes / 48, 1 << 20, 64 << 20);
+    // Each compaction of level 0 rewrites the base level, so that level holds only a few flushes.
+    long baseLevelBytes = memtableBytes / 2;
+    pacer = new CompactionPacer(16 * baseLevelBytes);
     options =
-        new Options()
+        createOptions()
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
             .setMaxLogFileSize(1 << 20)
@@ -56,12 +65,19 @@ final class RocksDbSettings implements AutoCloseable {
             .setMaxFileOpeningThreads(1)
             .setMaxBackgroundJobs(3)
             .setBytesPerSync(1 << 20)
+            // Every checkpoint copies the manifest, which by default grows to 1 GiB.
+            .setMaxManifestFileSize(4 << 20)
+            .setRateLimiter(pacer.getLimiter())
+            // Otherwise RocksDB takes this from the rate limiter.
+            .setDelayedWriteRate(16 << 20)
             .setWriteBufferManager(writeBufferManager)
-            .setWriteBufferSize(Math.clamp(memoryBytes / 48, 1 << 20, 64 << 20))
+            .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(3)
             .setAllowConcurrentMemtableWrite(false)
-            .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setCompactionOptionsUniversal(compaction)
+            .setCompactionStyle(CompactionStyle.LEVEL)
+            .setLevelCompactionDynamicLevelBytes(true)
+            .setMaxBytesForLevelBase(baseLevelBytes)
+            .setTargetFileSizeBase(32 << 20)
             .setLevel0FileNumCompactionTrigger(getCompactionTrigger(false))
             .setLevel0SlowdownWritesTrigger(40)
             .setLevel0StopWritesTrigger(60)
@@ -79,24 +95,39 @@ final class RocksDbSettings implements AutoCloseable {
   }
 
   static int getCompactionTrigger(boolean areReadsEnabled) {
-    return areReadsEnabled ? SERVING_RUN_COUNT : JOINING_RUN_COUNT;
+    return areReadsEnabled ? SERVING_FILE_COUNT : JOINING_FILE_COUNT;
   }
 
   Options getOptions() {
     return options;
   }
 
+  CompactionPacer getPacer() {
+    return pacer;
+  }
+
   @Override
   public void close() {
     options.close();
-    compaction.close();
+    pacer.close();
     compression.close();
     filter.close();
     writeBufferManager.close();
     cache.close();
   }
 
-  /** Full compactions have their own threads, so that small ones never queue behind them. */
+  /** Sets the options that have no setter in Java. */
+  private static Options createOptions() {
+    var properties = new Properties();
+    properties.setProperty(
+        "bottommost_file_compaction_delay", String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()));
+    try (var databaseOptions = new DBOptions();
+        var familyOptions = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+      return new Options(databaseOptions, familyOptions);
+    }
+  }
+
+  /** Compactions into the last level have their own threads, so that small ones never wait. */
   private static void configureThreadPools() {
     int processorCount = Runtime.getRuntime().availableProcessors();
     Env.getDefault()

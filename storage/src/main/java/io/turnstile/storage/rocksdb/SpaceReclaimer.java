@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts a shard after range deletes have covered much of it. A range tombstone is tiny, so
- * universal compaction would keep a dropped table on disk, and in every copy, until the shard had
- * doubled. The estimate is not persisted. Thread-safe; callers are inside the guard.
+ * Compacts a shard after range deletes have covered much of it. A range tombstone is tiny, so a
+ * dropped table would stay on disk, and in every copy, until later writes had moved the tombstone
+ * through all levels. The estimate is not persisted. Thread-safe; callers are inside the guard.
  */
 final class SpaceReclaimer {
   private static final Logger logger = LoggerFactory.getLogger(SpaceReclaimer.class);
@@ -62,6 +62,11 @@ final class SpaceReclaimer {
       long reclaimedBytes = deletedBytes;
       executor.execute(() -> finishCompaction(tryCompact() ? reclaimedBytes : 0));
     }
+  }
+
+  /** Returns the deleted bytes that a queued or running compaction must read. */
+  synchronized long getPendingBytes() {
+    return isRunning ? deletedBytes : 0;
   }
 
   private boolean tryCompact() {

@@ -1,0 +1,142 @@
+package io.turnstile.storage.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.log.Mutation;
+import io.turnstile.runtime.SystemDisk;
+import io.turnstile.storage.ShardEngine;
+import io.turnstile.storage.ShardException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+final class CompactionTest {
+  private static final Path NATIVE_DIRECTORY = Path.of("target", "native");
+  private static final byte[] STATE = {1};
+
+  @TempDir Path directory;
+  private final RocksDbEngineFactory factory =
+      new RocksDbEngineFactory(NATIVE_DIRECTORY, 2 << 20, 256 << 10);
+
+  @BeforeAll
+  static void loadNativeLibrary() {
+    NativeLibrary.load(NATIVE_DIRECTORY);
+  }
+
+  @AfterEach
+  void closeFactory() {
+    factory.close();
+  }
+
+  @Test
+  void keepsStaticFilesWhileTheRelationsAroundThemChange() {
+    Path shard = directory.resolve("shard");
+    factory.createEngine(shard, STATE);
+    ShardEngine engine = factory.openEngine(shard);
+    engine.setReadsEnabled(true);
+    var random = new Random(1);
+    for (int i = 0; i < 6; i++) {
+      engine.write(List.of(createPut(2, i, 6 << 20, random)), STATE);
+      engine.flush();
+    }
+    updateOuterRelations(engine, random);
+    List<Path> staticFiles =
+        listFiles(shard).stream().filter(file -> file.toFile().length() > 6 << 20).toList();
+    updateOuterRelations(engine, random);
+    assertThat(staticFiles).anyMatch(listFiles(shard)::contains);
+  }
+
+  @Test
+  void opensAndCompactsShardsOfUniversalCompaction() throws RocksDBException {
+    List<Mutation> rows = new ArrayList<>();
+    var random = new Random(1);
+    try (var options =
+            new Options().setCreateIfMissing(true).setCompactionStyle(CompactionStyle.UNIVERSAL);
+        var flushOptions = new FlushOptions().setWaitForFlush(true);
+        RocksDB database = RocksDB.open(options, directory.toString())) {
+      database.put(new byte[] {0, 's'}, STATE);
+      for (int i = 0; i < 30; i++) {
+        rows.add(createPut(2, i, 3_000_000 / (i + 1), random));
+        database.put(rows.getLast().key(), rows.getLast().value());
+        database.flush(flushOptions);
+      }
+    }
+    assertThat(factory.verifyCheckpoint(directory)).isEqualTo(STATE);
+    ShardEngine engine = factory.openEngine(directory);
+    updateOuterRelations(engine, random);
+    try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
+      assertThat(rows)
+          .allSatisfy(row -> assertThat(snapshot.get(row.key())).isEqualTo(row.value()));
+    }
+  }
+
+  @Test
+  void doublesTheRateWithTheBacklog() {
+    long minRate = CompactionPacer.MIN_BYTES_PER_SECOND;
+    try (var pacer = new CompactionPacer(1000)) {
+      pacer.setBacklog(Path.of("a"), new CompactionPacer.Backlog(1000, -4));
+      pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(1000, 1));
+      assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(4 * minRate);
+      pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(0, 3));
+      assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(8 * minRate);
+      pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(Long.MAX_VALUE, 0));
+      assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(1024 * minRate);
+      pacer.removeBacklog(Path.of("a"));
+      pacer.removeBacklog(Path.of("b"));
+      assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(minRate);
+    }
+  }
+
+  @Test
+  void retriesOnlyTheBackgroundErrorsFromWhichRocksDbResumes() {
+    assertThat(translateIoError(Status.SubCode.NoSpace, "No space left on device"))
+        .isInstanceOfSatisfying(
+            ShardException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(ShardException.Kind.TRANSIENT));
+    assertThat(translateIoError(Status.SubCode.None, "Too many open files"))
+        .isNotInstanceOf(ShardException.class)
+        .hasMessageContaining("until the node restarts");
+  }
+
+  private RuntimeException translateIoError(Status.SubCode subCode, String message) {
+    return RocksDbFailures.translateBackgroundError(
+        directory,
+        new RocksDBException(message, new Status(Status.Code.IOError, subCode, message)));
+  }
+
+  /** Writes more bytes than the static relation holds, in more flushes than level 0 can hold. */
+  private static void updateOuterRelations(ShardEngine engine, Random random) {
+    for (int i = 0; i < 80; i++) {
+      engine.write(
+          List.of(createPut(1, i % 4, 300_000, random), createPut(3, i % 4, 300_000, random)),
+          STATE);
+      engine.flush();
+      var _ = engine.getDurableState();
+    }
+  }
+
+  private static List<Path> listFiles(Path shard) {
+    return new SystemDisk().listDirectory(shard);
+  }
+
+  private static Mutation createPut(int relationId, int index, int sizeBytes, Random random) {
+    byte[] value = new byte[sizeBytes];
+    random.nextBytes(value);
+    return new Mutation(
+        Mutation.Kind.PUT,
+        ByteBuffer.allocate(5).put((byte) relationId).putInt(index).array(),
+        value);
+  }
+}
