@@ -1,6 +1,5 @@
 package io.turnstile.log;
 
-import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import java.util.Arrays;
 import java.util.UUID;
@@ -42,11 +41,12 @@ public final class KeyLayout {
     }
   }
 
-  public static long readInteger(BinaryReader key) {
-    int signedByteCount = key.readUnsignedByte() - ZERO_TAG;
+  /** Reads the integer component at {@code offset}. */
+  public static long readInteger(byte[] key, int offset) {
+    int signedByteCount = (key[offset] & 0xFF) - ZERO_TAG;
     long value = signedByteCount < 0 ? -1 : 0;
-    for (int i = Math.abs(signedByteCount); i > 0; i--) {
-      value = value << 8 | key.readUnsignedByte();
+    for (int i = 1; i <= Math.abs(signedByteCount); i++) {
+      value = value << 8 | (key[offset + i] & 0xFF);
     }
     return value;
   }

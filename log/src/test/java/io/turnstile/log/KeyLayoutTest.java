@@ -2,7 +2,6 @@ package io.turnstile.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -51,9 +50,8 @@ class KeyLayoutTest {
               KeyLayout.hashPartition(left.encodePrefix())
                   == KeyLayout.hashPartition(right.encode()))
           .isEqualTo(hasSamePrefix);
-      var reader = new BinaryReader(left.encode());
-      reader.skipBytes(left.encodePrefix().length);
-      assertThat(KeyLayout.readInteger(reader)).isEqualTo(left.second);
+      assertThat(KeyLayout.readInteger(left.encode(), left.encodePrefix().length))
+          .isEqualTo(left.second);
     }
   }
 }

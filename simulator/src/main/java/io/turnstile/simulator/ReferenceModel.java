@@ -9,7 +9,6 @@ import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
-import io.turnstile.runtime.BinaryReader;
 import io.turnstile.storage.KeyValueIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -211,7 +210,7 @@ final class ReferenceModel {
   }
 
   private static boolean isStageMutation(Mutation mutation) {
-    return KeyLayout.readInteger(new BinaryReader(mutation.key())) < 0;
+    return KeyLayout.readInteger(mutation.key(), 0) < 0;
   }
 
   private static long hashEntry(byte[] key, byte[] value) {

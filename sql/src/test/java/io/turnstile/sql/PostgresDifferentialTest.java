@@ -56,6 +56,7 @@ class PostgresDifferentialTest {
         "modifications",
         "schema",
         "foreign-keys",
+        "edge-cases",
         "ticket-sale"
       })
   void scriptMatchesPostgres(String name) throws IOException {

@@ -3,7 +3,6 @@ package io.turnstile.transaction;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
-import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +16,7 @@ final class Keys {
   private Keys() {}
 
   static long getRelationId(byte[] key) {
-    return KeyLayout.readInteger(new BinaryReader(key));
+    return KeyLayout.readInteger(key, 0);
   }
 
   static KeyRange getRelationRange(long relationId) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -66,14 +67,20 @@ public final class CopyFormatter {
   }
 
   private void appendEscaped(String text) {
+    char delimiter = options.delimiter();
+    int plainStart = 0;
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       int letterIndex = character < ' ' ? FieldSplitter.ESCAPED_CHARACTERS.indexOf(character) : -1;
-      if (letterIndex >= 0 || character == '\\' || character == options.delimiter()) {
-        record.append('\\');
+      if (letterIndex >= 0 || character == '\\' || character == delimiter) {
+        record
+            .append(text, plainStart, index)
+            .append('\\')
+            .append(letterIndex < 0 ? character : FieldSplitter.ESCAPE_LETTERS.charAt(letterIndex));
+        plainStart = index + 1;
       }
-      record.append(letterIndex < 0 ? character : FieldSplitter.ESCAPE_LETTERS.charAt(letterIndex));
     }
+    record.append(text.substring(plainStart));
   }
 
   private boolean needsQuotes(String text) {
@@ -98,11 +105,13 @@ public final class CopyFormatter {
   }
 
   private byte[] finishRecord() {
-    char[] characters = new char[record.append('\n').length()];
-    record.getChars(0, characters.length, characters, 0);
+    String text = record.append('\n').toString();
     record.setLength(0);
+    if (encoder.charset().equals(StandardCharsets.UTF_8)) {
+      return text.getBytes(StandardCharsets.UTF_8);
+    }
     try {
-      ByteBuffer bytes = encoder.encode(CharBuffer.wrap(characters));
+      ByteBuffer bytes = encoder.encode(CharBuffer.wrap(text));
       byte[] result = new byte[bytes.remaining()];
       bytes.get(result);
       return result;

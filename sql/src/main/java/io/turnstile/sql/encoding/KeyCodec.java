@@ -1,7 +1,6 @@
 package io.turnstile.sql.encoding;
 
 import io.turnstile.log.KeyLayout;
-import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.type.Interval;
 import io.turnstile.sql.type.SqlType;
@@ -110,7 +109,7 @@ public final class KeyCodec {
         yield new UUID(buffer.getLong(start + 1), buffer.getLong(start + 9));
       }
       case BOOL -> end - start > 1;
-      default -> KeyLayout.readInteger(new BinaryReader(ByteBuffer.wrap(key, start, end - start)));
+      default -> KeyLayout.readInteger(key, start);
     };
   }
 

@@ -2,6 +2,7 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.function.Accumulator;
 import io.turnstile.sql.function.AggregateFunction;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public record Aggregation(
   private static final class AggregateState {
     private final Aggregate aggregate;
     private final Accumulator accumulator;
+    private final boolean isFiltered;
 
     /** Whether the result contains every input, as that of {@code string_agg} does. */
     private final boolean isCollecting;
@@ -53,12 +55,13 @@ public record Aggregation(
       this.aggregate = aggregate;
       accumulator = aggregate.function.factory().get();
       isCollecting = aggregate.function.name().endsWith("_agg");
+      isFiltered = !Leaves.Constant.TRUE.equals(aggregate.filter);
       seenKeys = aggregate.isDistinct ? new HashSet<>() : null;
       bufferedRows = aggregate.orderBy.isEmpty() ? null : new ArrayList<>();
     }
 
     void addRow(Frame frame, MemoryReservation memory) {
-      if (!aggregate.filter.isTrue(frame)) {
+      if (isFiltered && !aggregate.filter.isTrue(frame)) {
         return;
       }
       @Nullable Object[] arguments = frame.evaluateAll(aggregate.arguments);

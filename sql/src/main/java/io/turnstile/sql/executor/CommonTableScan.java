@@ -3,21 +3,33 @@ package io.turnstile.sql.executor;
 import io.turnstile.sql.expression.Frame;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
- * Reads a {@code WITH} query. It streams if {@code isStreamed}, which is known when planning ends;
- * otherwise it runs once however many scans read it.
+ * Reads a {@code WITH} query. It is {@code streamingScan} if {@code isStreamed}, which is known
+ * when planning ends; otherwise it runs once however many scans read it.
  */
 public record CommonTableScan(
-    String name, QueryPlan query, ResultCache cache, int[] slots, BooleanSupplier isStreamed)
+    String name,
+    QueryPlan query,
+    ResultCache cache,
+    int[] slots,
+    BooleanSupplier isStreamed,
+    PlanNode streamingScan)
     implements PlanNode {
   @Override
   public RowCursor open(Frame frame) {
     if (isStreamed.getAsBoolean()) {
-      return new StreamingOperators.Projection(query.root(), query.outputs(), slots).open(frame);
+      return streamingScan.open(frame);
     }
     return RowCursor.ofRows(
         frame, slots, cache.getResult(frame, memory -> query.collectRows(frame, memory)));
+  }
+
+  @Override
+  public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
+    return new CommonTableScan(
+        name, query, cache, slots, isStreamed, streamingScan.pruneOutputs(isSlotUsed));
   }
 
   @Override

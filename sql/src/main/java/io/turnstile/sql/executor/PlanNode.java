@@ -3,6 +3,7 @@ package io.turnstile.sql.executor;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** An operator. Immutable; the state of an execution is in its cursor and in the frame. */
 public interface PlanNode {
@@ -19,5 +20,10 @@ public interface PlanNode {
   /** Returns the expressions whose subqueries {@code EXPLAIN} lists under the operator. */
   default List<Expression> getExpressions() {
     return List.of();
+  }
+
+  /** Returns this node, or one that omits outputs which nothing reads and which have no effect. */
+  default PlanNode pruneOutputs(IntPredicate isSlotUsed) {
+    return this;
   }
 }

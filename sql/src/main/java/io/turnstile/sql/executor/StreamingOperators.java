@@ -5,10 +5,13 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Predicates;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators that pass on each row as it arrives. */
@@ -101,7 +104,7 @@ public final class StreamingOperators {
           () -> {
             boolean hasRow = cursor.advance();
             for (int i = 0; hasRow && i < slots.length; i++) {
-              Object value = expressions.get(i).evaluate(frame);
+              Object value = frame.evaluate(expressions.get(i));
               frame.getSlots()[slots[i]] = value;
               frame.reserveForValue(
                   slots[i],
@@ -111,6 +114,18 @@ public final class StreamingOperators {
             }
             return hasRow;
           });
+    }
+
+    @Override
+    public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
+      int[] indexes =
+          IntStream.range(0, slots.length)
+              .filter(i -> isSlotUsed.test(slots[i]) || expressions.get(i).isVolatile())
+              .toArray();
+      return new Projection(
+          input,
+          Arrays.stream(indexes).mapToObj(expressions::get).toList(),
+          Arrays.stream(indexes).map(i -> slots[i]).toArray());
     }
 
     @Override

@@ -117,10 +117,23 @@ public final class Frame implements AutoCloseable {
     }
   }
 
+  /** Like {@link Expression#evaluate}, without an interface call for the most common classes. */
+  public @Nullable Object evaluate(Expression expression) {
+    if (expression instanceof Leaves.Column column) {
+      return slots[column.slot()];
+    }
+    if (expression instanceof Leaves.Parameter parameter) {
+      return slots[parameter.slot()];
+    }
+    return expression instanceof Leaves.BoundLiteral literal
+        ? slots[literal.slot()]
+        : expression.evaluate(this);
+  }
+
   public @Nullable Object[] evaluateAll(List<Expression> expressions) {
     @Nullable Object[] row = new Object[expressions.size()];
     for (int i = 0; i < row.length; i++) {
-      row[i] = expressions.get(i).evaluate(this);
+      row[i] = evaluate(expressions.get(i));
     }
     return row;
   }

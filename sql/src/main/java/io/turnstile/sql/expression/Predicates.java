@@ -75,12 +75,15 @@ public final class Predicates {
       int order = 0;
       for (int i = 0; order == 0 && i < left.size(); i++) {
         Expression leftOperand = left.get(i);
-        Object leftValue = leftOperand.evaluate(frame);
-        Object rightValue = right.get(i).evaluate(frame);
+        Object leftValue = frame.evaluate(leftOperand);
+        Object rightValue = frame.evaluate(right.get(i));
         if (leftValue == null || rightValue == null) {
           return null;
         }
-        order = leftOperand.type().compare(leftValue, rightValue);
+        order =
+            leftValue instanceof Long integer
+                ? integer.compareTo((Long) rightValue)
+                : leftOperand.type().compare(leftValue, rightValue);
       }
       return operator.accepts(order);
     }

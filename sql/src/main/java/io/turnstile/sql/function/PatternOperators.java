@@ -6,38 +6,15 @@ import static io.turnstile.sql.type.SqlType.BYTEA;
 import static io.turnstile.sql.type.SqlType.CHAR;
 import static io.turnstile.sql.type.SqlType.TEXT;
 
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** {@code LIKE} and regular expression matching. Neither takes exponential time. */
-public final class PatternOperators {
-  private record CacheKey(String expression, boolean isCaseInsensitive) {}
-
-  private static final int MAX_CACHED_PATTERNS = 256;
-  private static final int MAX_EXPRESSION_LENGTH = 4096;
-  private static final int MAX_EXPANDED_LENGTH = 10_000;
-
-  /** Syntax whose meaning differs between PostgreSQL and RE2. */
-  private static final Pattern DIVERGENT_SYNTAX =
-      Pattern.compile(
-          "\\\\[0-9a-ceg-mo-qux-zBCE-RTUVX-Z]|\\(\\?[^:]|^\\*\\*\\*|\\[\\[(?:[.=]|:[<>])");
-
-  private static final Pattern COUNTED_REPETITION =
-      Pattern.compile("\\{(?:[0-9]+,)?([0-9]{1,9}),?\\}");
-  private static final Map<CacheKey, Pattern> CACHE = new ConcurrentHashMap<>();
-
+final class PatternOperators {
   private PatternOperators() {}
-
-  public static boolean matchesRegularExpression(String text, String expression) {
-    return getPattern(new CacheKey(expression, false)).matcher(text).find();
-  }
 
   static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(TEXT, CHAR)) {
@@ -66,9 +43,7 @@ public final class PatternOperators {
               BOOL,
               (String text, String expression) ->
                   isMatchExpected
-                      == getPattern(new CacheKey(expression, isCaseInsensitive))
-                          .matcher(text)
-                          .find());
+                      == RegularExpressions.hasMatch(text, expression, isCaseInsensitive));
         }
       }
     }
@@ -106,7 +81,7 @@ public final class PatternOperators {
         if (textIndex - retryTextIndex > 64) {
           context.checkCancellation();
         }
-        retryTextIndex += Character.charCount(text.codePointAt(retryTextIndex));
+        retryTextIndex = findRetryIndex(text, retryTextIndex, pattern, retryPatternIndex);
         textIndex = retryTextIndex;
         patternIndex = retryPatternIndex;
       }
@@ -115,6 +90,20 @@ public final class PatternOperators {
       patternIndex++;
     }
     return patternIndex == pattern.length();
+  }
+
+  /** Returns the next index after {@code textIndex} at which the rest of the pattern can match. */
+  private static int findRetryIndex(String text, int textIndex, String pattern, int patternIndex) {
+    if (patternIndex == pattern.length()) {
+      return text.length();
+    }
+    int nextIndex = textIndex + Character.charCount(text.codePointAt(textIndex));
+    char symbol = pattern.charAt(patternIndex);
+    if (symbol == '_' || symbol == '\\') {
+      return nextIndex;
+    }
+    int symbolIndex = text.indexOf(symbol, nextIndex);
+    return symbolIndex < 0 ? text.length() : symbolIndex;
   }
 
   /** Rewrites a pattern with the given escape character to one with a backslash. */
@@ -136,45 +125,5 @@ public final class PatternOperators {
       followsEscape = isEscape;
     }
     return result.toString();
-  }
-
-  private static Pattern getPattern(CacheKey key) {
-    if (CACHE.size() > MAX_CACHED_PATTERNS) {
-      CACHE.clear();
-    }
-    return CACHE.computeIfAbsent(key, PatternOperators::compilePattern);
-  }
-
-  private static Pattern compilePattern(CacheKey key) {
-    checkComplexity(key.expression);
-    boolean hasNonAscii = key.expression.chars().anyMatch(character -> character > 127);
-    if (DIVERGENT_SYNTAX.matcher(key.expression.replace("\\\\", "")).find()
-        || (key.isCaseInsensitive && hasNonAscii)) {
-      throw SqlException.createUnsupported("the regular expression \"" + key.expression + "\"");
-    }
-    try {
-      return Pattern.compile(
-          key.expression, Pattern.DOTALL | (key.isCaseInsensitive ? Pattern.CASE_INSENSITIVE : 0));
-    } catch (PatternSyntaxException exception) {
-      throw new SqlException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "invalid regular expression: " + exception.getDescription());
-    }
-  }
-
-  /** RE2 expands counted repetitions, so nested ones multiply the size of its program. */
-  private static void checkComplexity(String expression) {
-    double expansion = 1;
-    var matcher = COUNTED_REPETITION.matcher(expression);
-    while (matcher.find()) {
-      if (matcher.start() > 0 && expression.charAt(matcher.start() - 1) == ')') {
-        expansion *= Math.max(1, Integer.parseInt(matcher.group(1)));
-      }
-    }
-    if (expression.length() > MAX_EXPRESSION_LENGTH
-        || expansion * expression.length() > MAX_EXPANDED_LENGTH) {
-      throw new SqlException(
-          SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
-    }
   }
 }

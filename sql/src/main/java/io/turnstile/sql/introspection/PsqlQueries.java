@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.function.PatternOperators;
+import io.turnstile.sql.function.RegularExpressions;
 import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.type.TypeModifiers;
@@ -283,8 +283,8 @@ final class PsqlQueries {
 
   private static boolean matchesPattern(String name, @Nullable String literalBody) {
     return literalBody == null
-        || PatternOperators.matchesRegularExpression(
-            name, literalBody.replace("''", "'").replace("\\\\", "\\"));
+        || RegularExpressions.hasMatch(
+            name, literalBody.replace("''", "'").replace("\\\\", "\\"), false);
   }
 
   private static Stream<ColumnDefinition> listColumns(Relation relation) {

@@ -221,7 +221,7 @@ final class QueryParser {
     if (tokens.accept("group")) {
       tokens.expect("by");
       tokens.refuse("GROUP BY", "grouping sets", "distinct", "all");
-      groupBy = tokens.parseList(expressions::parseExpression);
+      groupBy = tokens.parseList(this::parseGroupKey);
     }
     ExpressionSyntax having = parseOptionalExpression("having");
     tokens.refuse("", "window");
@@ -230,6 +230,13 @@ final class QueryParser {
 
   @Nullable ExpressionSyntax parseOptionalExpression(String keyword) {
     return tokens.accept(keyword) ? expressions.parseExpression() : null;
+  }
+
+  private ExpressionSyntax parseGroupKey() {
+    if (tokens.isAt("(", ")")) {
+      throw SqlException.createUnsupported("an empty grouping set");
+    }
+    return expressions.parseExpression();
   }
 
   SelectItem parseSelectItem() {

@@ -92,7 +92,8 @@ final class FromBinder {
             query,
             commonTable.cache(),
             getSlots(columns),
-            commonTable::isStreamed);
+            commonTable::isStreamed,
+            new StreamingOperators.Projection(query.root(), query.outputs(), getSlots(columns)));
     commonTable.scanCount().incrementAndGet();
     return createDerived(scan, columns, query.outerSlots(), reference.alias());
   }
@@ -181,7 +182,13 @@ final class FromBinder {
               binder.useField(getUsingColumn(right, name)));
       List<Expression> commonPair = binder.getCoercions().coerceToCommonType(pair, "JOIN/USING");
       conjuncts.add(new ComparisonBinder(binder).applyOperator("=", pair));
-      Expression merged = commonPair.get(join.type() == JoinType.RIGHT ? 1 : 0);
+      // An inner join prefers the side that needs no conversion, which matters for 1 and 1.00.
+      boolean isRightPreferred =
+          join.type() == JoinType.RIGHT
+              || (join.type() == JoinType.INNER
+                  && !isUnconverted(pair, commonPair, 0)
+                  && isUnconverted(pair, commonPair, 1));
+      Expression merged = commonPair.get(isRightPreferred ? 1 : 0);
       fields.add(
           new Field(
               name,
@@ -199,6 +206,12 @@ final class FromBinder {
               right.tree.join(JoinTree.of(new Relation.OuterJoined(left.tree.filter(conjuncts))));
         };
     return new From(tree, new Namespace(namespace.tables(), fields));
+  }
+
+  private static boolean isUnconverted(
+      List<Expression> pair, List<Expression> commonPair, int index) {
+    return pair.get(index).type() == commonPair.get(index).type()
+        && pair.get(index).typeModifier() == Coercions.findCommonModifier(commonPair);
   }
 
   private static Expression getUsingColumn(From side, String name) {

@@ -209,12 +209,12 @@ final class JoinPlanner {
             DERIVED_ROW_COUNT + rowCount,
             rowCount,
             false,
-            () ->
-                Filter.of(
-                    shouldCache
-                        ? createLookup(derived.node(), relation, hashConditions, -1)
-                        : derived.node(),
-                    conditions));
+            () -> {
+              PlanNode node = derived.node().pruneOutputs(state::isUsed);
+              return Filter.of(
+                  shouldCache ? createLookup(node, relation, hashConditions, -1) : node,
+                  conditions);
+            });
       }
       case Relation.OuterJoined outerJoined ->
           new Step(

@@ -119,7 +119,9 @@ final class QueryPlanner {
       if (isModification) {
         state
             .getModifications()
-            .add(new CommonTableScan(table.name(), query, cache, new int[0], () -> false));
+            .add(
+                new CommonTableScan(
+                    table.name(), query, cache, new int[0], () -> false, query.root()));
       }
     }
     return scope;

@@ -207,22 +207,22 @@ final class SelectPlanner {
       node = joins.node();
       isOrdered = joins.isOrdered() && setFunctions.isEmpty();
     }
-    if (!setFunctions.isEmpty()) {
-      int[] slots = setFunctions.keySet().stream().mapToInt(Integer::intValue).toArray();
-      node = new NestedLoop(node, new FunctionScan(List.copyOf(setFunctions.values()), slots, -1));
-    }
-    node =
-        projectVolatileKeys(
-            node,
-            Stream.concat(distinctKeys.stream(), sortKeys.stream().map(Sort.Key::expression))
-                .toList());
     boolean isDistinctOn = !select.distinctOn().isEmpty();
+    // As in PostgreSQL, ORDER BY postpones the set-returning functions that no key uses.
+    boolean areSetFunctionsLast =
+        isDistinctOn
+            && !sortKeys.isEmpty()
+            && setFunctions.keySet().stream().noneMatch(collectSlots(getKeys().stream())::get);
+    node = projectVolatileKeys(areSetFunctionsLast ? node : expandSetFunctions(node), getKeys());
     if (select.isDistinct() && !isDistinctOn) {
       node = new Distinct(node, distinctKeys);
     }
     BitSet laterSlots =
         collectSlots(Stream.concat(outputs.expressions().stream(), distinctKeys.stream()));
     Arrays.stream(lockedKeySlots).forEach(laterSlots::set);
+    setFunctions
+        .values()
+        .forEach(function -> laterSlots.or(collectSlots(function.arguments().stream())));
     WaitPolicy waitPolicy =
         query.locking() == null ? WaitPolicy.WAIT : query.locking().waitPolicy();
     if (!sortKeys.isEmpty() && !isOrdered) {
@@ -234,6 +234,9 @@ final class SelectPlanner {
     if (isDistinctOn) {
       node = new Distinct(node, distinctKeys);
     }
+    if (areSetFunctionsLast) {
+      node = expandSetFunctions(node);
+    }
     if (lockedKeySlots.length > 0) {
       node =
           new LockRows(
@@ -244,7 +247,36 @@ final class SelectPlanner {
               rowBoundSlot,
               new AtomicInteger());
     }
+    if (query.offset() != null) {
+      node = projectVolatileOutputs(node);
+    }
     return rowBoundSlot < 0 ? node : new Limit(node, limit, offset, rowBoundSlot);
+  }
+
+  private List<Expression> getKeys() {
+    return Stream.concat(distinctKeys.stream(), sortKeys.stream().map(Sort.Key::expression))
+        .toList();
+  }
+
+  private PlanNode expandSetFunctions(PlanNode input) {
+    int[] slots = setFunctions.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return slots.length == 0
+        ? input
+        : new NestedLoop(input, new FunctionScan(List.copyOf(setFunctions.values()), slots, -1));
+  }
+
+  /** Makes calls such as {@code nextval} take effect for the rows that {@code OFFSET} skips too. */
+  private PlanNode projectVolatileOutputs(PlanNode input) {
+    PlanNode node = input;
+    for (int i = 0; i < outputs.expressions().size(); i++) {
+      Expression output = outputs.expressions().get(i);
+      if (output.isVolatile()) {
+        Column column = state.allocateColumn(output, output.format());
+        outputs.expressions().set(i, column);
+        node = new Projection(node, List.of(output), new int[] {column.slot()});
+      }
+    }
+    return node;
   }
 
   private Expression bindRowCount(@Nullable ExpressionSyntax syntax, String clauseName) {

@@ -3,7 +3,9 @@ package io.turnstile.sql.type;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Text format and range checks of the numeric types. */
@@ -108,7 +110,7 @@ public final class Numbers {
     if (value == 0) {
       return Math.copySign(1, value) < 0 ? "-0" : "0";
     }
-    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+    BigDecimal decimal = findShortestDecimal(value).stripTrailingZeros();
     int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= -4 && exponent < 15) {
       return decimal.toPlainString();
@@ -117,6 +119,29 @@ public final class Numbers {
         + (exponent < 0 ? "e-" : "e+")
         + (Math.abs(exponent) < 10 ? "0" : "")
         + Math.abs(exponent);
+  }
+
+  /**
+   * Java prints at least two digits, and accepts a decimal halfway between two values. PostgreSQL
+   * does neither, which matters only for subnormal values and from 2^53 on.
+   */
+  private static BigDecimal findShortestDecimal(double value) {
+    double magnitude = Math.abs(value);
+    if (magnitude >= Double.MIN_NORMAL && magnitude < 0x1p53) {
+      return BigDecimal.valueOf(value);
+    }
+    var exact = new BigDecimal(magnitude);
+    BigDecimal low =
+        exact.subtract(new BigDecimal(magnitude - Math.nextDown(magnitude)).divide(BigDecimal.TWO));
+    BigDecimal high = exact.add(new BigDecimal(Math.ulp(magnitude)).divide(BigDecimal.TWO));
+    for (int precision = 1; ; precision++) {
+      for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
+        BigDecimal rounded = exact.round(new MathContext(precision, mode));
+        if (rounded.compareTo(low) > 0 && rounded.compareTo(high) < 0) {
+          return value < 0 ? rounded.negate() : rounded;
+        }
+      }
+    }
   }
 
   static SqlException createNonFiniteNumeric() {

@@ -8,14 +8,21 @@ import java.util.Arrays;
 final class EntryBatch {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+  /** Another core wrote the array, and the cache misses overlap only within one tight loop. */
+  private static final int UNPACKED_ENTRY_COUNT = 64;
+
   /** For each entry: the lengths of key and value, the key, and the value. */
   private final byte[] entries;
 
   private final ByteBuffer lengths;
   private int endOffset;
-  private int keyOffset;
-  private int valueOffset;
   private int nextOffset;
+
+  /** The keys and values, alternating, of the entries that were last copied out. */
+  private final byte[][] unpacked = new byte[2 * UNPACKED_ENTRY_COUNT][];
+
+  private int unpackedLength;
+  private int keyIndex;
 
   EntryBatch(int capacityBytes) {
     entries = new byte[capacityBytes];
@@ -44,20 +51,30 @@ final class EntryBatch {
 
   /** Moves to the first or next entry, and returns false after the last. */
   boolean advance() {
-    if (nextOffset == endOffset) {
-      return false;
+    keyIndex += 2;
+    if (keyIndex >= unpackedLength) {
+      unpackEntries();
     }
-    keyOffset = nextOffset + HEADER_BYTES;
-    valueOffset = keyOffset + lengths.getInt(nextOffset);
-    nextOffset = valueOffset + lengths.getInt(nextOffset + Integer.BYTES);
-    return true;
+    return keyIndex < unpackedLength;
   }
 
-  byte[] copyKey() {
-    return Arrays.copyOfRange(entries, keyOffset, valueOffset);
+  byte[] getKey() {
+    return unpacked[keyIndex];
   }
 
-  byte[] copyValue() {
-    return Arrays.copyOfRange(entries, valueOffset, nextOffset);
+  byte[] getValue() {
+    return unpacked[keyIndex + 1];
+  }
+
+  private void unpackEntries() {
+    keyIndex = 0;
+    unpackedLength = 0;
+    while (nextOffset < endOffset && unpackedLength < unpacked.length) {
+      int keyOffset = nextOffset + HEADER_BYTES;
+      int valueOffset = keyOffset + lengths.getInt(nextOffset);
+      nextOffset = valueOffset + lengths.getInt(nextOffset + Integer.BYTES);
+      unpacked[unpackedLength++] = Arrays.copyOfRange(entries, keyOffset, valueOffset);
+      unpacked[unpackedLength++] = Arrays.copyOfRange(entries, valueOffset, nextOffset);
+    }
   }
 }

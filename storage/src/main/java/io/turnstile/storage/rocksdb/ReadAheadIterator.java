@@ -25,11 +25,11 @@ final class ReadAheadIterator implements KeyValueIterator {
   /**
    * What a node's scans share.
    *
-   * @param permits one for each iterator that holds batches
+   * @param permits one for each iterator that holds two batches and the copies of some entries
    */
   record Resources(Executor executor, Semaphore permits) {
     static Resources create(Executor executor, long budgetBytes) {
-      return new Resources(executor, new Semaphore((int) (budgetBytes / (2L * MAX_BATCH_BYTES))));
+      return new Resources(executor, new Semaphore((int) (budgetBytes / (3L * MAX_BATCH_BYTES))));
     }
   }
 
@@ -55,7 +55,7 @@ final class ReadAheadIterator implements KeyValueIterator {
   @Override
   public boolean advance() {
     if (batch != null && batch.advance()) {
-      key = batch.copyKey();
+      key = batch.getKey();
       return true;
     }
     if (nextBatch == null && ++directEntryCount > DIRECT_ENTRY_COUNT) {
@@ -67,7 +67,7 @@ final class ReadAheadIterator implements KeyValueIterator {
       batch = awaitBatch(nextBatch);
       nextBatch = null;
       if (batch.advance()) {
-        key = batch.copyKey();
+        key = batch.getKey();
         startNextBatch();
         return true;
       }
@@ -85,7 +85,7 @@ final class ReadAheadIterator implements KeyValueIterator {
 
   @Override
   public byte[] getValue() {
-    return batch == null ? input.getValue() : batch.copyValue();
+    return batch == null ? input.getValue() : batch.getValue();
   }
 
   @Override
