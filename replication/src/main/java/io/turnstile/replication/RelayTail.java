@@ -5,6 +5,7 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Environment;
 import io.turnstile.transport.Network;
+import io.turnstile.transport.TrafficClass;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,7 +36,7 @@ public final class RelayTail implements Tail {
             network,
             changeLog,
             membershipView,
-            environment.createEventLoop("tail"),
+            network.createEventLoop(environment, "tail", TrafficClass.LOG),
             environment.createWorkerPool("tail-reader", DISK_READER_COUNT),
             new BatchAppender(changeLog));
     server = new TailServer(changeLog, context.diskReaders(), this::getKnownCommittedPosition);

@@ -57,11 +57,11 @@ final class TailProtocol {
   record Status(Optional<ChangeLog.Bounds> bounds, int subscriberCount) {}
 
   static final RpcMethod<Poll, Reply> POLL =
-      RpcMethod.of("tail.poll", TrafficClass.TAIL, Poll.class, Reply.class);
+      RpcMethod.of("tail.poll", TrafficClass.LOG, Poll.class, Reply.class);
   static final RpcMethod<Long, RpcMethod.Empty> CANCEL =
-      RpcMethod.of("tail.cancel", TrafficClass.TAIL, Long.class, RpcMethod.Empty.class);
+      RpcMethod.of("tail.cancel", TrafficClass.LOG, Long.class, RpcMethod.Empty.class);
   static final RpcMethod<RpcMethod.Empty, Status> PROBE =
-      RpcMethod.of("tail.probe", TrafficClass.TAIL, RpcMethod.Empty.class, Status.class);
+      RpcMethod.of("tail.probe", TrafficClass.LOG, RpcMethod.Empty.class, Status.class);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 

@@ -9,7 +9,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -64,25 +63,10 @@ public final class SystemEnvironment implements Environment, Clock, AutoCloseabl
   @Override
   public EventLoop createEventLoop(String name) {
     var executor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().name(name).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+        new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name(name).daemon().factory());
     executor.setRemoveOnCancelPolicy(true);
     executors.add(executor);
-    return new EventLoop() {
-      @Override
-      public void execute(Runnable task) {
-        executor.execute(haltOnFailure(name, task));
-      }
-
-      @Override
-      public Registration schedule(Duration delay, Runnable task) {
-        ScheduledFuture<?> timer =
-            executor.schedule(haltOnFailure(name, task), delay.toNanos(), TimeUnit.NANOSECONDS);
-        return () -> timer.cancel(false);
-      }
-    };
+    return new ExecutorEventLoop(this, name, executor);
   }
 
   @Override
@@ -98,7 +82,7 @@ public final class SystemEnvironment implements Environment, Clock, AutoCloseabl
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
     executors.add(executor);
-    return task -> executor.execute(haltOnFailure(name, task));
+    return task -> executor.execute(ExecutorEventLoop.haltOnFailure(this, name, task));
   }
 
   @Override
@@ -119,15 +103,5 @@ public final class SystemEnvironment implements Environment, Clock, AutoCloseabl
     isClosed = true;
     executors.forEach(ExecutorService::shutdownNow);
     executors.forEach(ExecutorService::close);
-  }
-
-  private Runnable haltOnFailure(String threadName, Runnable task) {
-    return () -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        halt("uncaught exception on thread=" + threadName, e);
-      }
-    };
   }
 }

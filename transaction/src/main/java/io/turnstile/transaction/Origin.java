@@ -8,6 +8,7 @@ import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.storage.Store;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transport.Network;
+import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -55,7 +56,7 @@ public final class Origin implements TransactionManager {
     context =
         new OriginContext(
             environment.getClock(),
-            environment.createEventLoop("origin"),
+            network.createEventLoop(environment, "origin", TrafficClass.COMMIT),
             environment.createWorkerPool("origin-worker", WORKER_THREAD_COUNT),
             network,
             changeLog,

@@ -88,7 +88,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
           channel
               .writeAndFlush(answer.encode())
               .addListener(io.netty.channel.ChannelFutureListener.CLOSE);
-    } else if (trafficClass == TrafficClass.BULK) {
+    } else if (trafficClass != TrafficClass.CONTROL) {
       continueAfter(
           channel.deregister(),
           () -> continueAfter(resources.getGroup(trafficClass).register(channel), serve));

@@ -18,12 +18,13 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** The threads, buffer pool and socket settings that the connections of one node share. */
 final class ChannelResources implements AutoCloseable {
-  private static final int FOREGROUND_THREAD_COUNT = 2;
+
   private static final int MAX_BULK_THREAD_COUNT = 4;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(512 << 10, 1 << 20);
@@ -32,7 +33,11 @@ final class ChannelResources implements AutoCloseable {
   private static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 0, 2, 8192, 9, 64, 16, false);
 
-  private final EventLoopGroup foregroundGroup = createGroup("peer", FOREGROUND_THREAD_COUNT);
+  private final EventLoopGroup controlGroup = createGroup("peer-control", 1);
+
+  // One thread each, because protocol event loops run on them.
+  private final EventLoopGroup commitGroup = createGroup("peer-commit", 1);
+  private final EventLoopGroup logGroup = createGroup("peer-log", 1);
 
   /** Bulk connections block on file reads, so they have their own threads. */
   private final EventLoopGroup bulkGroup =
@@ -70,7 +75,12 @@ final class ChannelResources implements AutoCloseable {
   }
 
   EventLoopGroup getGroup(TrafficClass trafficClass) {
-    return trafficClass == TrafficClass.BULK ? bulkGroup : foregroundGroup;
+    return switch (trafficClass) {
+      case CONTROL -> controlGroup;
+      case COMMIT -> commitGroup;
+      case LOG -> logGroup;
+      case BULK -> bulkGroup;
+    };
   }
 
   boolean usesTls() {
@@ -107,9 +117,10 @@ final class ChannelResources implements AutoCloseable {
   /** Closes all channels. */
   @Override
   public void close() {
-    var foregroundShutdown = foregroundGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    bulkGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
-    foregroundShutdown.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    Arrays.stream(TrafficClass.values())
+        .map(trafficClass -> getGroup(trafficClass).shutdownGracefully(0, 1, TimeUnit.SECONDS))
+        .toList()
+        .forEach(shutdown -> shutdown.awaitUninterruptibly(5, TimeUnit.SECONDS));
   }
 
   private static EventLoopGroup createGroup(String name, int threadCount) {

@@ -3,6 +3,9 @@ package io.turnstile.transport;
 import io.netty.buffer.ByteBuf;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.ExecutorEventLoop;
 import io.turnstile.runtime.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -96,6 +99,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   public int getPort() {
     return port;
+  }
+
+  @Override
+  public EventLoop createEventLoop(
+      Environment environment, String name, TrafficClass trafficClass) {
+    return new ExecutorEventLoop(environment, name, resources.getGroup(trafficClass).next());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.turnstile.transport;
 
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,15 @@ import java.util.function.Function;
  * never delivered twice. A call to the node's own address works like any other.
  */
 public interface Network {
+  /**
+   * Creates an event loop for a protocol of {@code trafficClass}. It may share the thread of those
+   * connections, which saves two thread handoffs for each exchange.
+   */
+  default EventLoop createEventLoop(
+      Environment environment, String name, TrafficClass trafficClass) {
+    return environment.createEventLoop(name);
+  }
+
   /** From now on, refuses traffic with peers that are bound to a different cluster. */
   void bindCluster(UUID clusterId);
 

@@ -3,7 +3,10 @@ package io.turnstile.transport;
 /** Each class has its own connections, so that one never queues behind another. */
 public enum TrafficClass {
   CONTROL,
+
+  /** Between origins and the sequencer. */
   COMMIT,
-  TAIL,
+  /** Batches, in Raft appends and in the tail. */
+  LOG,
   BULK
 }

@@ -12,7 +12,9 @@ import java.util.Optional;
 final class ConsensusProtocol {
   static final RpcMethod<AppendRequest, AppendResponse> APPEND =
       RpcMethod.of(
-          "consensus.append.1", TrafficClass.COMMIT, AppendRequest.class, AppendResponse.class);
+          "consensus.append.1", TrafficClass.LOG, AppendRequest.class, AppendResponse.class);
+  static final RpcMethod<PingRequest, PingResponse> PING =
+      RpcMethod.of("consensus.ping.1", TrafficClass.LOG, PingRequest.class, PingResponse.class);
   static final RpcMethod<InstallRequest, Empty> INSTALL =
       RpcMethod.of("consensus.install.1", TrafficClass.CONTROL, InstallRequest.class, Empty.class);
   static final RpcMethod<VoteRequest, VoteResponse> VOTE =
@@ -64,6 +66,12 @@ final class ConsensusProtocol {
       return new AppendResponse(status, 0, 0, 0);
     }
   }
+
+  /** Measures the round trip on the path of appends. */
+  record PingRequest(int targetNodeId) implements Request {}
+
+  /** {@code expectedMicros} is {@link LeaderPlacement#getExpectedMicros}, or 0 if unknown. */
+  record PingResponse(long expectedMicros) {}
 
   /** Starts the target's Raft log at a base. Fails until its change log is durable up to there. */
   record InstallRequest(int targetNodeId, LogBase base) implements Request {}

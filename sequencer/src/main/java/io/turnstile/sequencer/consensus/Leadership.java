@@ -133,20 +133,22 @@ final class Leadership {
         && stallPercent >= SLOW_STALL_PERCENT
         && context.hasElapsed(startTick, MIN_TENURE)) {
       // A successor helps only if it and a majority are healthy.
-      IntPredicate isHealthy =
-          nodeId ->
-              nodeId != context.getNodeId()
-                  && replication.isSelfOrMatches(
-                      nodeId,
-                      replicator ->
-                          replicator.hasProgressedWithin(SUCCESSOR_MAX_SILENCE)
-                              && replicator.getStallPercent() <= HEALTHY_STALL_PERCENT);
-      if (node.getVoters().hasMajority(isHealthy)) {
+
+      if (node.getVoters().hasMajority(this::isHealthyFollower)) {
         logger.warn(
             "Leaving term={} because this node is slow: stallPercent={}", term, stallPercent);
-        var _ = transferLeadership(isHealthy);
+        var _ = transferLeadership(this::isHealthyFollower);
       }
     }
+  }
+
+  boolean isHealthyFollower(int nodeId) {
+    return nodeId != context.getNodeId()
+        && replication.isSelfOrMatches(
+            nodeId,
+            replicator ->
+                replicator.hasProgressedWithin(SUCCESSOR_MAX_SILENCE)
+                    && replicator.getStallPercent() <= HEALTHY_STALL_PERCENT);
   }
 
   /** Ends the term after Ratis has left it, or has stopped. */

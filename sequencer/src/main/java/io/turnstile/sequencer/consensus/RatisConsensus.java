@@ -17,6 +17,7 @@ import io.turnstile.sequencer.consensus.ConsensusProtocol.VoterState;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.RpcMethod.Empty;
+import io.turnstile.transport.TrafficClass;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -93,7 +94,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
             membershipView,
             directory,
             timeouts,
-            environment.createEventLoop("consensus"),
+            network.createEventLoop(environment, "consensus", TrafficClass.LOG),
             environment.createEventLoop("consensus-disk"),
             listener);
     var lifecycle = new VoterLifecycle(context);
@@ -171,6 +172,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
                             : AppendStatus.UNAVAILABLE)));
     registerHandler(
         context, ConsensusProtocol.INSTALL, request -> lifecycle.installBase(request.base()));
+    registerHandler(
+        context,
+        ConsensusProtocol.PING,
+        _ -> lifecycle.callVoter(voter -> CompletableFuture.completedFuture(voter.handlePing())));
     registerHandler(context, ConsensusProtocol.RECOVER, lifecycle::forceSingleVoter);
     registerHandler(
         context,

@@ -13,6 +13,7 @@ import io.turnstile.sequencer.consensus.ConsensusProtocol.VoteRequest;
 import io.turnstile.sequencer.consensus.ConsensusProtocol.VoteResponse;
 import io.turnstile.sequencer.consensus.ConsensusProtocol.VoterState;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ final class Voter {
   private final LogRetention retention;
   private final ElectionTimer electionTimer;
   private final GateOpener gateOpener;
+  private final LatencyProber latencyProber;
   private final AtomicBoolean isUpdateScheduled = new AtomicBoolean();
   private final VoterLoop loop;
 
@@ -66,6 +68,7 @@ final class Voter {
     retention = new LogRetention(context, commitReader, replication);
     electionTimer = new ElectionTimer(context, gate, retention::hasDiskSpace);
     gateOpener = new GateOpener(context, gate, electionTimer, onRemoved);
+    latencyProber = new LatencyProber(context);
   }
 
   void activate() {
@@ -144,6 +147,10 @@ final class Voter {
     return gate.isClosed() || !retention.hasDiskSpace()
         ? CompletableFuture.completedFuture(AppendResponse.createRefusal(AppendStatus.UNAVAILABLE))
         : appendHandler.handleAppend(request);
+  }
+
+  ConsensusProtocol.PingResponse handlePing() {
+    return latencyProber.handlePing();
   }
 
   VoteResponse handleVote(VoteRequest request) {
@@ -227,6 +234,20 @@ final class Voter {
     } else if (term != null) {
       term.leadership().onTick();
       term.voterManager().onTick(commitReader.getVoters());
+    }
+    moveToFasterLeader();
+  }
+
+  private void moveToFasterLeader() {
+    Term term = leaderTerm;
+    OptionalInt successor =
+        latencyProber.onTick(
+            nodeId ->
+                term != null
+                    && term.voterManager().canLead(nodeId)
+                    && term.leadership().isHealthyFollower(nodeId));
+    if (term != null && successor.isPresent()) {
+      var _ = term.leadership().transferLeadership(nodeId -> nodeId == successor.getAsInt());
     }
   }
 

@@ -104,6 +104,16 @@ final class ReplicationTest {
   }
 
   @Test
+  void movesLeadershipOffADistantNode() {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      TestNode leader = cluster.waitForLeader();
+      leader.responseDelay = Duration.ofMillis(100);
+      cluster.waitUntil("the distant leader's transfer", () -> leader.getLeaderTerm() == 0);
+      assertThat(cluster.waitForLeader()).isNotSameAs(leader);
+    }
+  }
+
+  @Test
   void purgesTheRaftLogAndCatchesUpALaggingVoterThroughItsChangeLog() throws IOException {
     try (var cluster = TestCluster.start(directory, 3)) {
       TestNode leader = cluster.waitForLeader();

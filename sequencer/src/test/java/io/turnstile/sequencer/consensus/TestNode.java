@@ -46,6 +46,9 @@ final class TestNode implements Consensus.Listener, AutoCloseable {
   final List<Long> acquiredTerms = new CopyOnWriteArrayList<>();
   volatile List<Integer> reportedVoters = List.of();
 
+  /** Delays the responses to this node's calls. */
+  volatile Duration responseDelay = Duration.ZERO;
+
   private final TestCluster cluster;
   final NettyNetwork network;
   private final Map<Cursor, CompletableFuture<Cursor>> pendingCommits = new HashMap<>();
@@ -198,7 +201,12 @@ final class TestNode implements Consensus.Listener, AutoCloseable {
         RequestT request,
         Duration timeout) {
       if (cluster.isConnected(nodeId, ((ConsensusProtocol.Request) request).targetNodeId())) {
-        return network.call(address, method, request, timeout);
+        CompletableFuture<ResponseT> response = network.call(address, method, request, timeout);
+        return responseDelay.isZero()
+            ? response
+            : response.thenApplyAsync(
+                value -> value,
+                CompletableFuture.delayedExecutor(responseDelay.toMillis(), TimeUnit.MILLISECONDS));
       }
       return CompletableFuture.supplyAsync(
           () -> {

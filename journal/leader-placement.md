@@ -1,0 +1,38 @@
+# Which voter should lead
+
+## Problem
+
+One set of twelve machines peaked at 40,000 txn/s and another at 27,000, with the same code. Forcing the leadership onto
+each voter of one cluster in turn, under the same closed-loop sale (768 writers, 30 s each, the last 10 s shown), explained it:
+
+| Leader | Proposal to commit, mean | txn/s |
+|---|---|---|
+| A | 4.4 ms | 43,800 |
+| B | 7.9 ms | 27,900 |
+| C | 4.5 ms | 43,700 |
+| D | 5.0 ms | 38,300 |
+| E | 4.6 ms | 41,600 |
+
+B's host stole 0.38 of its cores, and its threads waited 0.2 to 0.6 ms for each wake-up. As a follower it harmed nobody, because a commit
+needs only the two fastest followers. The existing rule, 40% of 25 ms ticks late, never fires for a node that is merely twice as slow.
+
+## Options
+
+| Signal | Verdict |
+|---|---|
+| A CPU benchmark at start | B ran a Python loop in 0.70 s and A in 0.76 s. It would have chosen B. |
+| CPU time for each applied row | 0.16 cores on B, 0.12 to 0.15 on the others: too close. |
+| Steal time | Specific to Linux guests, and blind to distance. |
+| Let each voter lead for a while, and keep the best | Measures the right thing, but each trial costs a pause and 10 to 20 s at 85% of the rate while the successor compiles the sequencer. |
+| **Pings between voters, on the connections and threads of appends** | Sees processor waits, tunnel queues and distance, without a trial. Chosen. |
+
+A leader's own pings are slowed by its work, so it always looks worse than a follower. A follower therefore adds 25% to its own figure,
+and the leader must be another 25% and 1 ms worse than that, in three windows of 3 s. If the load slows every leader, that rule alone would
+pass the leadership around forever. So a voter that hands over reports its figure as the leader for ten minutes, and the leadership settles
+after at most one turn each (`LeaderPlacementTest`, 200 seeds).
+
+## What it does not do
+
+The first version used medians. Ten minutes after the table above, B led at 39,000 txn/s and E at 36,500: the hosts' other tenants had changed.
+With such mild differences the leader's median was 2.6 to 3.1 ms against 2.3 to 2.7 ms on followers, which is inside the load's own effect.
+The rule now uses means, which include the waits, and is still meant only for gross cases. Chasing 10% would cost more in transfers than it gains.
