@@ -133,12 +133,12 @@ public final class SustainedSaleBenchmark {
 
   /** Waits for the last flush and the compactions that the load has started. */
   private void waitUntilIdle() {
+    LockSupport.parkNanos(2 * StoreTuning.DEFAULT.flushInterval().toNanos() / SPEEDUP);
     long startNanos;
     do {
       startNanos = usage.getBackgroundNanos();
-      LockSupport.parkNanos(
-          StoreTuning.DEFAULT.flushInterval().toNanos() / SPEEDUP + 1_000_000_000);
-    } while (usage.getBackgroundNanos() - startNanos > 20_000_000);
+      LockSupport.parkNanos(3_000_000_000L);
+    } while (usage.getBackgroundNanos() - startNanos > 30_000_000);
   }
 
   private void runSale() {
