@@ -78,6 +78,29 @@ final class MemoryLimitTest {
     }
   }
 
+  @Test
+  void refusesExpressionsWhoseValuesExceedTheHeap() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    String values = String.join(",", Collections.nCopies(60, "repeat('x', 16000000)"));
+    for (String expression :
+        List.of(
+            values,
+            "length(greatest(" + values + "))",
+            "cardinality(ARRAY[" + values + "])",
+            "('[' || repeat('1,', 7000000) || '1]')::jsonb IS NULL",
+            "('[' || repeat('1e100000,', 20000) || '1]')::jsonb::text IS NULL",
+            "cardinality(('{' || repeat('1,', 7000000) || '1}')::text[])")) {
+      assertThat(runClients(node, client -> Queries.execute(client, "SELECT " + expression)))
+          .as(expression)
+          .hasSize(CLIENTS_PER_KIND);
+      closeConnections();
+    }
+    try (Connection connection = testCluster.connect(node)) {
+      assertThat(Queries.queryLong(connection, "SELECT length(upper(repeat('x', 16000000)))"))
+          .isEqualTo(16_000_000);
+    }
+  }
+
   /** Returns the SQLSTATEs of the clients that were refused. The others stay connected. */
   private List<String> runClients(LocalNode node, Client client) {
     return Tasks.mapInParallel(

@@ -7,6 +7,7 @@ import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
 import io.turnstile.sql.session.Session;
+import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class ExtendedQueryHandler {
     final @Nullable Object[] parameters;
     final FormatCodes resultFormats;
     final long heapBytes;
+    final long savepointNumber;
     @Nullable Portal portal;
     boolean isComplete;
 
@@ -29,7 +31,9 @@ final class ExtendedQueryHandler {
         PreparedCommand command,
         @Nullable Object[] parameters,
         FormatCodes resultFormats,
-        long heapBytes) {
+        long heapBytes,
+        long savepointNumber) {
+      this.savepointNumber = savepointNumber;
       this.command = command;
       this.parameters = parameters;
       this.resultFormats = resultFormats;
@@ -107,7 +111,11 @@ final class ExtendedQueryHandler {
     }
     var bound =
         new BoundStatement(
-            statement.command, parameters, resultFormats, message.estimateHeapBytes());
+            statement.command,
+            parameters,
+            resultFormats,
+            message.estimateHeapBytes(),
+            session.getLastSavepointNumber());
     portals.add(portalName, bound, SqlState.DUPLICATE_CURSOR);
     executor.addUndoAction(portalCleanup);
     writer.writeEmpty(MessageWriter.Type.BIND_COMPLETE);
@@ -120,10 +128,12 @@ final class ExtendedQueryHandler {
     reader.expectEnd();
     if (isStatement) {
       Statement statement = getStatement(name);
+      checkDescribable(statement.command);
       writer.writeParameterDescription(statement.parameterOids);
       describeRows(statement.command, FormatCodes.ALL_TEXT);
     } else {
       BoundStatement bound = portals.get(name, SqlState.INVALID_CURSOR_NAME);
+      checkDescribable(bound.command);
       describeRows(bound.command, bound.resultFormats);
     }
   }
@@ -174,7 +184,23 @@ final class ExtendedQueryHandler {
 
   void deallocateStatements(Optional<String> name) {
     name.ifPresent(this::getStatement);
-    name.map(List::of).orElseGet(statements::getNames).forEach(this::removeStatement);
+    name.map(List::of).orElseGet(statements::getNames).stream()
+        .filter(each -> !each.isEmpty())
+        .forEach(this::removeStatement);
+  }
+
+  /** A simple query replaces the unnamed statement and portal. */
+  void removeUnnamedObjects() {
+    removeStatement("");
+    removePortal("");
+  }
+
+  void closePortalsSince(long savepointNumber) {
+    for (String name : portals.getNames()) {
+      if (portals.get(name, SqlState.INVALID_CURSOR_NAME).savepointNumber >= savepointNumber) {
+        removePortal(name);
+      }
+    }
   }
 
   /** Forgets the portals, whose results the session has closed with their transaction. */
@@ -212,6 +238,13 @@ final class ExtendedQueryHandler {
       }
     }
     return values;
+  }
+
+  /** A failed transaction describes only statements without rows, such as {@code ROLLBACK}. */
+  private void checkDescribable(PreparedCommand command) {
+    if (command.returnsRows() && session.getTransactionStatus() == TransactionStatus.FAILED) {
+      session.enterTransaction(command);
+    }
   }
 
   private void describeRows(PreparedCommand command, FormatCodes formats) {

@@ -156,6 +156,7 @@ final class QueryProtocol implements ClientConnection {
   }
 
   private void executeSimpleStatement(PreparedCommand command, boolean isLast) {
+    extendedQueries.removeUnnamedObjects();
     String commandTag;
     try (Portal portal = session.execute(command, NO_PARAMETERS, isLast)) {
       if (command.returnsRows()) {
@@ -244,6 +245,11 @@ final class QueryProtocol implements ClientConnection {
   @Override
   public void deallocateStatements(Optional<String> name) {
     extendedQueries.deallocateStatements(name);
+  }
+
+  @Override
+  public void closePortalsSince(long savepointNumber) {
+    extendedQueries.closePortalsSince(savepointNumber);
   }
 
   @Override

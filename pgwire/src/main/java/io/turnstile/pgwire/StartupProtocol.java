@@ -79,7 +79,11 @@ final class StartupProtocol {
         case "user" -> userName = value;
         case "database" -> databaseName = value;
         case "options" -> readCommandLineOptions(value);
-        case "replication" -> throw SqlException.createUnsupported("the replication protocol");
+        case "replication" -> {
+          if (!value.matches("(?i)false|off|no|0")) {
+            throw SqlException.createUnsupported("the replication protocol");
+          }
+        }
         default -> {
           if (name.startsWith("_pq_.")) {
             unknownOptions.add(name);

@@ -81,6 +81,36 @@ final class QueryProtocolTest extends ServerTestBase {
   }
 
   @Test
+  void rollbackToASavepointClosesOnlyThePortalsBoundAfterIt() throws IOException {
+    client.query("BEGIN");
+    client.addParse("all", "SELECT id FROM items").addBind("before", "all").sync();
+    client.query("SAVEPOINT step; INSERT INTO items VALUES (2, 20)");
+    assertThat(client.addBind("after", "all").addMessage('E', "after", 1).sync())
+        .isEqualTo("2 D:1 s Z:T");
+    assertThat(client.addStatement("ROLLBACK TO step").sync()).isEqualTo("1 2 C:ROLLBACK Z:T");
+    assertThat(client.addMessage('E', "before", 0).sync()).isEqualTo("D:1 C:SELECT 1 Z:T");
+    assertThat(client.addMessage('E', "after", 1).sync()).isEqualTo("E:34000 Z:E");
+    assertThat(client.addMessage('D', 'S', "all").sync()).isEqualTo("E:25P02 Z:E");
+  }
+
+  @Test
+  void simpleQueryRemovesTheUnnamedStatementAndDeallocateAllDoesNot() throws IOException {
+    client.addParse("", "SELECT 1").addParse("deallocate", "DEALLOCATE ALL");
+    client.addBind("", "deallocate").addMessage('E', "", 0);
+    assertThat(client.addBind("", "").sync()).isEqualTo("1 1 2 C:DEALLOCATE ALL 2 Z:I");
+    client.query("SELECT 2");
+    assertThat(client.addBind("", "").sync()).isEqualTo("E:26000 Z:I");
+  }
+
+  @Test
+  void acceptsAStartupMessageThatDeclinesReplication() throws IOException {
+    WireClient other = openSocket();
+    other.addUntypedMessage(
+        WireClient.PROTOCOL_VERSION, "user", "turnstile", "replication", "false", "");
+    assertThat(other.readUntil('Z')).isEqualTo("R Z:I");
+  }
+
+  @Test
   void portalExecutesItsWriteOnce() throws IOException {
     client.query("BEGIN");
     assertThat(

@@ -2,6 +2,7 @@ package io.turnstile.sql.expression;
 
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.transaction.Transaction;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Frame implements AutoCloseable {
   private final Queue<Runnable> deferredActions;
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
+  private @Nullable IdentityHashMap<Expression, Long> largestResultBytes;
   private long usedBytes;
   private long reservedBytes;
   private int processedRowCount;
@@ -162,6 +164,28 @@ public final class Frame implements AutoCloseable {
       largestValueBytes[slot] = sizeBytes;
       reserveMemory(COPIES_PER_LARGE_VALUE * growthBytes);
     }
+  }
+
+  /**
+   * Accounts for the largest result of {@code expression}, which a slot or the enclosing expression
+   * can retain while others are evaluated. Returns {@code result}.
+   */
+  public @Nullable Object reserveForResult(Expression expression, @Nullable Object result) {
+    if (!(result instanceof String || result instanceof byte[] || result instanceof List)) {
+      return result;
+    }
+    long sizeBytes = MemoryPool.estimateSizeBytes(result);
+    if (sizeBytes >= LARGE_VALUE_BYTES) {
+      if (largestResultBytes == null) {
+        largestResultBytes = new IdentityHashMap<>();
+      }
+      long growthBytes = sizeBytes - largestResultBytes.getOrDefault(expression, 0L);
+      if (growthBytes > 0) {
+        largestResultBytes.put(expression, sizeBytes);
+        reserveMemory(growthBytes);
+      }
+    }
+    return result;
   }
 
   /** Makes memory available to this statement again; the pool gets it back at {@link #close}. */

@@ -23,7 +23,8 @@ public final class Operations {
 
     @Override
     public @Nullable Object evaluate(Frame frame) {
-      return function.invoke(frame.getContext(), frame.evaluateAll(operands));
+      return frame.reserveForResult(
+          this, function.invoke(frame.getContext(), frame.evaluateAll(operands)));
     }
 
     @Override
@@ -79,9 +80,11 @@ public final class Operations {
         return null;
       }
       value = cast.apply(value, frame.getContext().getTimeZone());
-      return typeModifier == TypeModifiers.NONE
-          ? value
-          : TypeModifiers.apply(type, typeModifier, value, isExplicit);
+      return frame.reserveForResult(
+          this,
+          typeModifier == TypeModifiers.NONE
+              ? value
+              : TypeModifiers.apply(type, typeModifier, value, isExplicit));
     }
 
     @Override

@@ -24,6 +24,9 @@ public interface ClientConnection {
   /** Removes one prepared statement, or all of them if {@code name} is empty. */
   void deallocateStatements(Optional<String> name);
 
+  /** Closes the portals bound when {@link Session#getLastSavepointNumber} was at least this. */
+  void closePortalsSince(long savepointNumber);
+
   /** Declares that the current transaction has effects that a retry must not repeat. */
   void preventRetry();
 

@@ -89,7 +89,7 @@ final class CommandExecutor {
       case Command.ReleaseSavepoint(String name) ->
           runCommand("RELEASE", () -> block.releaseSavepoint(name));
       case Command.RollbackToSavepoint(String name) ->
-          runCommand("ROLLBACK", () -> block.rollbackToSavepoint(name));
+          runCommand("ROLLBACK", () -> client.closePortalsSince(block.rollbackToSavepoint(name)));
       case Command.ChangeSettings change ->
           runCommand(change.tag(), () -> changeSettings(change, isLastStatement));
       case Command.ResetAll _ -> runCommand("RESET", settings::resetAll);

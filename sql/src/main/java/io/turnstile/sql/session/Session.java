@@ -153,6 +153,11 @@ public final class Session implements AutoCloseable {
     return block.getStatus();
   }
 
+  /** Returns how many savepoints the session has created. */
+  public long getLastSavepointNumber() {
+    return block.getLastSavepointNumber();
+  }
+
   public ZoneId getTimeZone() {
     return context.getTimeZone();
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The transitions between the values of {@link TransactionStatus}, and the savepoints. */
 final class TransactionBlock {
   private record Savepoint(
-      String name, Transaction.@Nullable Savepoint writes, Settings.State settings) {}
+      String name, long number, Transaction.@Nullable Savepoint writes, Settings.State settings) {}
 
   private static final int MAX_SAVEPOINT_COUNT = 100_000;
 
@@ -24,6 +24,7 @@ final class TransactionBlock {
   private final Set<Portal> openPortals = new HashSet<>();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Settings.State initialSettings;
+  private long lastSavepointNumber;
 
   TransactionBlock(StorageTransaction storage, Settings settings, StatementContext context) {
     this.storage = storage;
@@ -150,7 +151,8 @@ final class TransactionBlock {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction has at most " + MAX_SAVEPOINT_COUNT + " savepoints");
     }
-    savepoints.add(new Savepoint(name, storage.createSavepoint(), settings.getState()));
+    savepoints.add(
+        new Savepoint(name, ++lastSavepointNumber, storage.createSavepoint(), settings.getState()));
   }
 
   void releaseSavepoint(String name) {
@@ -158,13 +160,19 @@ final class TransactionBlock {
     savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
   }
 
-  void rollbackToSavepoint(String name) {
+  long getLastSavepointNumber() {
+    return lastSavepointNumber;
+  }
+
+  /** Returns the savepoint's number. */
+  long rollbackToSavepoint(String name) {
     requireExplicit("ROLLBACK TO SAVEPOINT");
     savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
     materializePortals();
     storage.rollbackTo(savepoints.getLast().writes);
     settings.restoreState(savepoints.getLast().settings);
     status = TransactionStatus.EXPLICIT;
+    return savepoints.getLast().number;
   }
 
   private void discardSessionState() {

@@ -18,8 +18,9 @@ final class ArrayValues {
   /** Applies {@code mapper} to each non-null element. */
   static List<@Nullable Object> mapElements(Object array, UnaryOperator<Object> mapper) {
     List<@Nullable Object> result = new ArrayList<>();
+    var counter = new ElementCounter();
     for (Object element : (List<?>) array) {
-      result.add(element == null ? null : mapper.apply(element));
+      result.add(counter.countElement(element == null ? null : mapper.apply(element)));
     }
     return result;
   }
@@ -36,6 +37,7 @@ final class ArrayValues {
           NEEDS_QUOTES.matcher(text).find()
               ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
               : text);
+      Limits.checkValueLength(result.length());
     }
     return result.toString();
   }
@@ -57,6 +59,7 @@ final class ArrayValues {
     if (body.charAt(index) == '{') {
       throw SqlException.createUnsupported("a multidimensional array");
     }
+    var counter = new ElementCounter();
     while (true) {
       boolean isQuoted = body.startsWith("\"", index);
       boolean isLiteral = isQuoted;
@@ -80,7 +83,7 @@ final class ArrayValues {
       }
       String value = element.substring(0, significantLength);
       boolean isNull = !isLiteral && value.equalsIgnoreCase("null");
-      elements.add(isNull ? null : elementType.parseText(value, timeZone));
+      elements.add(counter.countElement(isNull ? null : elementType.parseText(value, timeZone)));
       index = skipWhitespace(body, index + (isQuoted ? 1 : 0));
       if (index == body.length()) {
         return elements;

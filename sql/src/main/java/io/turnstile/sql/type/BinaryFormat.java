@@ -193,16 +193,19 @@ public final class BinaryFormat {
       throw createInvalidFormat(type);
     }
     List<@Nullable Object> elements = new ArrayList<>();
+    var counter = new ElementCounter();
     for (int index = 0; index < elementCount; index++) {
       int length = input.getInt();
       if (length == -1) {
-        elements.add(null);
+        elements.add(counter.countElement(null));
         continue;
       }
       if (length < 0 || length > input.remaining()) {
         throw createInvalidFormat(type);
       }
-      elements.add(decode(type.getElementType(), input.slice(input.position(), length)));
+      elements.add(
+          counter.countElement(
+              decode(type.getElementType(), input.slice(input.position(), length))));
       input.position(input.position() + length);
     }
     return elements;

@@ -49,7 +49,7 @@ public final class Json {
 
   public static Object parse(String text) {
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
-      Object document = parseNode(parser, parser.nextToken());
+      Object document = parseNode(parser, parser.nextToken(), new ElementCounter());
       if (parser.nextToken() != null) {
         throw createInvalidSyntax("Expected end of input.");
       }
@@ -108,7 +108,8 @@ public final class Json {
     return appendNode(new StringBuilder(), node, true).toString();
   }
 
-  private static Object parseNode(JsonParser parser, @Nullable JsonToken token) {
+  private static Object parseNode(
+      JsonParser parser, @Nullable JsonToken token, ElementCounter counter) {
     if (token == null) {
       throw createInvalidSyntax("The input string ended unexpectedly.");
     }
@@ -121,14 +122,16 @@ public final class Json {
       case START_ARRAY -> {
         List<Object> elements = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(parseNode(parser, parser.currentToken()));
+          elements.add(counter.countElement(parseNode(parser, parser.currentToken(), counter)));
         }
         yield elements;
       }
       case START_OBJECT -> {
         Map<String, Object> members = createObject();
         while (parser.nextToken() != JsonToken.END_OBJECT) {
-          members.put(checkString(parser.currentName()), parseNode(parser, parser.nextToken()));
+          members.put(
+              counter.countElement(checkString(parser.currentName())),
+              counter.countElement(parseNode(parser, parser.nextToken(), counter)));
         }
         yield members;
       }
