@@ -3,9 +3,11 @@ package io.turnstile.cli.bench;
 import io.turnstile.cli.CommandException;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
+import io.turnstile.runtime.SystemDisk;
 import io.turnstile.transport.Address;
 import io.turnstile.workload.EpochClock;
 import io.turnstile.workload.Json;
+import io.turnstile.workload.probe.DiskProbe;
 import io.turnstile.workload.probe.Probe;
 import io.turnstile.workload.probe.ProbeResult;
 import java.io.IOException;
@@ -29,7 +31,7 @@ public final class BenchCommand {
   @Command(
       name = "probe",
       description =
-          "Measure this machine's link and disk rates for 'bench join --probes'. Takes 9 s.")
+          "Measure this machine's link and disk rates for 'bench join --probes'. Takes 12 s.")
   void runProbe(
       @Option(
               names = "--listen",
@@ -67,7 +69,7 @@ public final class BenchCommand {
       throws IOException, InterruptedException {
     Options.checkRange(
         "--start-at", startEpochSecond, EpochClock.getSeconds(), EpochClock.getSeconds() + 86_400);
-    try (var probe = new Probe(resolveAddress(listenAddress), directory)) {
+    try (var probe = new Probe(resolveAddress(listenAddress), createDiskProbe(directory))) {
       ProbeResult result =
           probe.measure(
               peers.stream().map(BenchCommand::resolveAddress).toList(),
@@ -76,6 +78,10 @@ public final class BenchCommand {
       spec.commandLine().getOut().println(Json.format(result));
       var _ = probe.waitUntilFetched(fetchTimeout);
     }
+  }
+
+  static DiskProbe createDiskProbe(Path directory) throws IOException {
+    return new DiskProbe(directory, new SystemDisk()::writeUncached);
   }
 
   static InetSocketAddress resolveAddress(Address address) {

@@ -132,7 +132,9 @@ final class LocalBenchOptions {
               ? Optional.empty()
               : Optional.of(
                   Probe.measureLocally(
-                      Math.max(2, joinerCount), directory, BenchCommand.PROBE_PHASE_DURATION));
+                      Math.max(2, joinerCount),
+                      BenchCommand.createDiskProbe(directory),
+                      BenchCommand.PROBE_PHASE_DURATION));
       var nodeOptions = new NodeOptions(List.of(), javaOptions);
       cluster.waitUntilServing(cluster.addNodes(loadNodeCount, nodeOptions), timeout);
       data.load(loader, LocalDeployment.getEndpoints(cluster, cluster.getNodes()), output);

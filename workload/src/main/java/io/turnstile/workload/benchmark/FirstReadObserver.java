@@ -18,6 +18,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /**
  * Takes two snapshots as soon as a joiner accepts reads. The first allows staleness, so the joiner
@@ -32,6 +34,14 @@ public final class FirstReadObserver implements JoinerObserver {
   /** Any other error, such as a missing table, is a wrong answer to an accepted read. */
   private static final List<String> REFUSAL_CLASSES = List.of("08", "40", "53", "57");
 
+  /** Each poll is a new connection, whose CPU time the measured join would pay for. */
+  private static final int EARLY_POLL_INTERVAL_FACTOR = 5;
+
+  private static final Pattern EARLY_PHASE =
+      Pattern.compile("phase=(REGISTERING|STARTING_TAIL|COPYING)");
+
+  private final long pollIntervalMicros;
+  private final BooleanSupplier isCopyNearlyDone;
   private final SqlEndpoint endpoint;
   private final List<WriterHistory> histories;
   private final CountDownLatch scanRequested = new CountDownLatch(1);
@@ -50,6 +60,18 @@ public final class FirstReadObserver implements JoinerObserver {
   /** Starts polling. Every write acknowledged before {@code joinStartMicros} must be visible. */
   public FirstReadObserver(
       SqlEndpoint endpoint, long joinStartMicros, List<WriterHistory> histories) {
+    this(endpoint, joinStartMicros, histories, POLL_INTERVAL_MICROS, () -> true);
+  }
+
+  /** Polls less often until {@code isCopyNearlyDone}, or until the joiner reports a later phase. */
+  FirstReadObserver(
+      SqlEndpoint endpoint,
+      long joinStartMicros,
+      List<WriterHistory> histories,
+      long pollIntervalMicros,
+      BooleanSupplier isCopyNearlyDone) {
+    this.pollIntervalMicros = pollIntervalMicros;
+    this.isCopyNearlyDone = isCopyNearlyDone;
     this.endpoint = endpoint;
     this.histories = histories;
     requiredBeforeMicros = joinStartMicros;
@@ -101,7 +123,9 @@ public final class FirstReadObserver implements JoinerObserver {
               endpoint + " failed a read with sqlState=" + sqlState, exception);
         }
       }
-      EpochClock.sleepUntil(pollMicros + POLL_INTERVAL_MICROS);
+      boolean isEarly = EARLY_PHASE.matcher(lastError).find() && !isCopyNearlyDone.getAsBoolean();
+      EpochClock.sleepUntil(
+          pollMicros + pollIntervalMicros * (isEarly ? EARLY_POLL_INTERVAL_FACTOR : 1));
     }
     return Optional.empty();
   }

@@ -129,20 +129,33 @@ public final class JoinBenchmark {
     EpochClock.sleepUntil(getStartMicros(0));
     List<NodeSample> samples =
         IntStream.range(0, nodeCount).mapToObj(monitor::getLatestSample).toList();
+    // All observers together open at most 1,000 connections a second.
+    long pollIntervalMicros = Math.max(JoinerObserver.POLL_INTERVAL_MICROS, joinerCount * 1000L);
     int groupSize = plan.stagger().isZero() ? joinerCount : 1;
     for (int firstIndex = 0; firstIndex < joinerCount; firstIndex += groupSize) {
       EpochClock.sleepUntil(getStartMicros(firstIndex));
       for (int index = firstIndex; index < firstIndex + groupSize; index++) {
         SqlEndpoint joiner = deployment.getJoiners().get(index);
+        int nodeIndex = nodeCount + index;
         observers.add(
             deployment.isPostgres()
                 ? new StandbyObserver(joiner, histories.getFirst())
-                : new FirstReadObserver(joiner, getStartMicros(index), histories));
-        monitor.startSampling(nodeCount + index);
+                : new FirstReadObserver(
+                    joiner,
+                    getStartMicros(index),
+                    histories,
+                    pollIntervalMicros,
+                    () -> isCopyNearlyDone(nodeIndex)));
+        monitor.startSampling(nodeIndex);
       }
       deployment.startJoiners(groupSize);
     }
     return samples;
+  }
+
+  private boolean isCopyNearlyDone(int nodeIndex) {
+    NodeSample sample = monitor.getLatestSample(nodeIndex);
+    return sample.copiedBytes() > 0.9 * sample.totalBytes();
   }
 
   private long getStartMicros(int joinerIndex) {

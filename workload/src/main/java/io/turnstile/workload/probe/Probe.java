@@ -12,8 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,8 +40,7 @@ public final class Probe implements AutoCloseable {
   private static final int PROTOCOL_VERSION = 1;
   private static final int DATA_REQUEST = 'D';
   private static final int RESULT_REQUEST = 'R';
-  private static final int SYNC_BYTES = 8 << 20;
-  private static final long MAX_DISK_BYTES = 1L << 30;
+  private static final int PAYLOAD_BYTES = 8 << 20;
   private static final int MAX_PEER_COUNT = 20;
 
   /** More streams on loopback would only add threads. */
@@ -51,47 +48,55 @@ public final class Probe implements AutoCloseable {
 
   private static final int MAX_CONNECTION_COUNT = 256;
   private static final int SOCKET_TIMEOUT_MILLIS = 30_000;
-  private static final long PAUSE_MICROS = 500_000;
+  static final long PAUSE_MICROS = 500_000;
 
   private final long identity = ThreadLocalRandom.current().nextLong();
-  private final ByteBuffer payload = ByteBuffer.allocateDirect(SYNC_BYTES);
+  private final ByteBuffer payload = ByteBuffer.allocateDirect(PAYLOAD_BYTES);
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final CompletableFuture<ProbeResult> result = new CompletableFuture<>();
   private final CountDownLatch resultFetched = new CountDownLatch(1);
   private final List<Socket> peerSockets = new CopyOnWriteArrayList<>();
-  private final Path directory;
+  private final DiskProbe disk;
   private final ServerSocketChannel listener;
   private final FileChannel payloadFile;
   private volatile long linkEndMicros = Long.MAX_VALUE;
 
-  /** Starts listening. Temporary files go to {@code directory}, which must be on the data disk. */
-  public Probe(InetSocketAddress listenAddress, Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory);
+  /** Starts listening. */
+  public Probe(InetSocketAddress listenAddress, DiskProbe disk) throws IOException {
+    this.disk = disk;
     listener = ServerSocketChannel.open().bind(listenAddress, MAX_CONNECTION_COUNT);
     var random = new SplittableRandom();
     while (payload.hasRemaining()) {
       payload.putLong(random.nextLong());
     }
-    payloadFile = createTemporaryFile();
-    writeAndSync(payloadFile);
+    payloadFile =
+        FileChannel.open(
+            disk.createTemporaryFile(),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    for (payload.flip(); payload.hasRemaining(); ) {
+      payloadFile.write(payload);
+    }
     Thread.ofPlatform().daemon().name("probe-listener").start(this::acceptConnections);
   }
 
-  /** Runs {@code count} probes on loopback, and returns the slowest rates. */
-  public static ProbeResult measureLocally(int count, Path directory, Duration phaseDuration)
+  /**
+   * Runs {@code count} probes on loopback. They share one disk and the cores, so the mean counts.
+   */
+  public static ProbeResult measureLocally(int count, DiskProbe disk, Duration phaseDuration)
       throws IOException {
     List<Probe> probes = new ArrayList<>();
     try {
       List<InetSocketAddress> addresses = new ArrayList<>();
       for (int index = 0; index < count; index++) {
-        probes.add(
-            new Probe(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), directory));
+        probes.add(new Probe(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disk));
         addresses.add(probes.getLast().getAddress());
       }
       // Data must not flow before all are connected: the senders would starve the handshakes.
       probes.forEach(probe -> probe.connect(addresses, MAX_LOCAL_PEER_COUNT));
       long startMicros = EpochClock.getMicros() + PAUSE_MICROS;
-      return ProbeResult.findSlowest(
+      return ProbeResult.computeMean(
           Tasks.mapInParallel(probes, probe -> probe.measureRates(startMicros, phaseDuration)));
     } finally {
       for (Probe probe : probes) {
@@ -120,7 +125,8 @@ public final class Probe implements AutoCloseable {
 
   /**
    * Receives from several of {@code peers}, which may include this probe, and then writes to disk.
-   * Each phase lasts {@code phaseDuration}, after a pause in which connections reach their speed.
+   * The disk phase lasts {@code phaseDuration} and the link phase twice that, after a pause in
+   * which connections reach their speed.
    */
   public ProbeResult measure(
       List<InetSocketAddress> peers, long startMicros, Duration phaseDuration) {
@@ -155,23 +161,25 @@ public final class Probe implements AutoCloseable {
 
   private ProbeResult measureRates(long startMicros, Duration phaseDuration) {
     long phaseMicros = TimeUnit.MICROSECONDS.convert(phaseDuration);
-    linkEndMicros = startMicros + PAUSE_MICROS + phaseMicros;
-    try {
-      long receivedBytes =
-          Tasks.mapInParallel(peerSockets, socket -> receiveData(socket, startMicros)).stream()
-              .mapToLong(Long::longValue)
-              .sum();
-      if (receivedBytes == 0) {
-        throw new WorkloadException("no data arrived within phaseDuration=" + phaseDuration);
-      }
-      EpochClock.sleepUntil(linkEndMicros + PAUSE_MICROS);
-      result.complete(
-          new ProbeResult(
-              (long) (receivedBytes * 1e6 / phaseMicros), measureDiskRate(phaseMicros)));
-      return result.join();
-    } catch (IOException exception) {
-      throw new WorkloadException("cannot write to directory=" + directory, exception);
+    linkEndMicros = startMicros + PAUSE_MICROS + 2 * phaseMicros;
+    var histogram = new RateHistogram(startMicros + PAUSE_MICROS, 2 * phaseMicros);
+    long receivedBytes =
+        Tasks.mapInParallel(peerSockets, socket -> receiveData(socket, startMicros, histogram))
+            .stream()
+            .mapToLong(Long::longValue)
+            .sum();
+    long linkBytesPerSecond = histogram.computePeakBytesPerSecond();
+    if (linkBytesPerSecond == 0) {
+      throw new WorkloadException(
+          "no data arrived within phaseDuration="
+              + phaseDuration
+              + ", and receivedBytes="
+              + receivedBytes
+              + " outside it");
     }
+    EpochClock.sleepUntil(linkEndMicros + PAUSE_MICROS / 2);
+    result.complete(new ProbeResult(linkBytesPerSecond, disk.measureRate(payload, phaseMicros)));
+    return result.join();
   }
 
   /** Waits until a client has fetched the result, or {@code timeout} has passed. */
@@ -179,9 +187,8 @@ public final class Probe implements AutoCloseable {
     return resultFetched.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  private long receiveData(Socket socket, long startMicros) {
+  private long receiveData(Socket socket, long startMicros, RateHistogram histogram) {
     EpochClock.sleepUntil(startMicros);
-    long countFromMicros = startMicros + PAUSE_MICROS;
     try (socket) {
       socket.getOutputStream().write(DATA_REQUEST);
       var input = socket.getInputStream();
@@ -190,42 +197,14 @@ public final class Probe implements AutoCloseable {
       for (int count = 0;
           count >= 0 && EpochClock.getMicros() < linkEndMicros;
           count = input.read(buffer)) {
-        countedBytes += EpochClock.getMicros() >= countFromMicros ? count : 0;
+        countedBytes += count;
+        histogram.recordBytes(count, EpochClock.getMicros());
       }
       return countedBytes;
     } catch (IOException exception) {
       throw new WorkloadException(
           "cannot receive from the probe at " + socket.getRemoteSocketAddress(), exception);
     }
-  }
-
-  private long measureDiskRate(long phaseMicros) throws IOException {
-    try (FileChannel file = createTemporaryFile()) {
-      long startMicros = EpochClock.getMicros();
-      do {
-        writeAndSync(file);
-      } while (EpochClock.getMicros() - startMicros < phaseMicros && file.size() < MAX_DISK_BYTES);
-      long bytesPerSecond = (long) (file.size() * 1e6 / (EpochClock.getMicros() - startMicros));
-      // Deleting the file earlier would disturb the other probes on the same disk.
-      EpochClock.sleepUntil(startMicros + phaseMicros + PAUSE_MICROS);
-      return bytesPerSecond;
-    }
-  }
-
-  private void writeAndSync(FileChannel file) throws IOException {
-    payload.clear();
-    while (payload.hasRemaining()) {
-      file.write(payload);
-    }
-    file.force(false);
-  }
-
-  private FileChannel createTemporaryFile() throws IOException {
-    return FileChannel.open(
-        Files.createTempFile(directory, "probe-", ".tmp"),
-        StandardOpenOption.READ,
-        StandardOpenOption.WRITE,
-        StandardOpenOption.DELETE_ON_CLOSE);
   }
 
   private void acceptConnections() {
@@ -246,7 +225,7 @@ public final class Probe implements AutoCloseable {
       channel.write(ByteBuffer.allocate(9).put((byte) PROTOCOL_VERSION).putLong(identity).flip());
       int request = channel.socket().getInputStream().read();
       while (request == DATA_REQUEST && EpochClock.getMicros() < linkEndMicros) {
-        payloadFile.transferTo(0, SYNC_BYTES, channel);
+        payloadFile.transferTo(0, PAYLOAD_BYTES, channel);
       }
       if (request == RESULT_REQUEST) {
         ProbeResult rates = result.join();

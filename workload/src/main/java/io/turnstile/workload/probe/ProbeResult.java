@@ -4,6 +4,12 @@ import java.util.List;
 
 /** The rates at which one machine received and wrote data while all probes were doing the same. */
 public record ProbeResult(long linkBytesPerSecond, long diskBytesPerSecond) {
+  static ProbeResult computeMean(List<ProbeResult> results) {
+    return new ProbeResult(
+        results.stream().mapToLong(ProbeResult::linkBytesPerSecond).sum() / results.size(),
+        results.stream().mapToLong(ProbeResult::diskBytesPerSecond).sum() / results.size());
+  }
+
   /** Returns the lowest rate of each kind. */
   public static ProbeResult findSlowest(List<ProbeResult> results) {
     return new ProbeResult(
