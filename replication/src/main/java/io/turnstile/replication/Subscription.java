@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The subscriber's end of one subscription, confined to the tail's event loop. It keeps a window of
  * polls at the upstream node, so that a new batch is sent at once, and renews half of the window at
- * a time, so that polls share packets.
+ * a time, so that polls share packets. While it is coalescing, it sends one poll at a time after a
+ * delay, so that many batches share a reply; see journal/joiner-cpu.md.
  */
 final class Subscription {
   /** Receives the events of a subscription that is still open. */
@@ -36,6 +37,9 @@ final class Subscription {
   /** After a reply of this size, throughput matters more than packet count. */
   private static final int LARGE_REPLY_BYTES = TailProtocol.MAX_REPLY_BYTES / 2;
 
+  /** Each level of the joiners' tree adds this to the lag, far below the 200 ms of a move. */
+  private static final Duration COALESCING_DELAY = Duration.ofMillis(20);
+
   private final Network network;
   private final EventLoop eventLoop;
   private final Member upstream;
@@ -46,6 +50,7 @@ final class Subscription {
   private int partialBatchBytes;
   private long pollCount;
   private long replyCount;
+  private boolean isCoalescing;
   private boolean isClosed;
 
   Subscription(
@@ -67,9 +72,18 @@ final class Subscription {
     return upstream;
   }
 
+  /** Trades latency for fewer packets and wake-ups, for a node that no client waits for. */
+  void setCoalescing(boolean shouldCoalesce) {
+    isCoalescing = shouldCoalesce;
+  }
+
   /** Fills the window; the first call starts the subscription. */
   void sendPolls() {
-    for (; pollCount - replyCount < TailProtocol.WINDOW_POLL_COUNT; pollCount++) {
+    sendPollsUpTo(TailProtocol.WINDOW_POLL_COUNT);
+  }
+
+  private void sendPollsUpTo(long outstandingCount) {
+    for (; !isClosed && pollCount - replyCount < outstandingCount; pollCount++) {
       var poll =
           new TailProtocol.Poll(
               subscriptionId, pollCount, pollCount == 0 ? Optional.of(cursor) : Optional.empty());
@@ -118,10 +132,7 @@ final class Subscription {
     for (Fragment fragment : data.fragments()) {
       replyBytes += fragment.bytes().length;
     }
-    if (replyBytes >= LARGE_REPLY_BYTES
-        || pollCount - replyCount <= TailProtocol.WINDOW_POLL_COUNT / 2) {
-      sendPolls();
-    }
+    renewPolls(replyBytes);
     listener.onReply(data.end(), data.knownCommittedPosition());
     try {
       for (int i = 0; i < data.fragments().size() && !isClosed; i++) {
@@ -129,6 +140,21 @@ final class Subscription {
       }
     } catch (MalformedDataException e) {
       fail(Refusal.DAMAGED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void renewPolls(int replyBytes) {
+    long outstandingCount = pollCount - replyCount;
+    if (!isCoalescing) {
+      if (replyBytes >= LARGE_REPLY_BYTES
+          || outstandingCount <= TailProtocol.WINDOW_POLL_COUNT / 2) {
+        sendPolls();
+      }
+    } else if (replyBytes == TailProtocol.MAX_REPLY_BYTES) {
+      // The upstream node has more, so the window doubles in each round trip.
+      sendPollsUpTo(Math.min(outstandingCount + 2, TailProtocol.WINDOW_POLL_COUNT));
+    } else if (outstandingCount == 0) {
+      var _ = eventLoop.schedule(COALESCING_DELAY, () -> sendPollsUpTo(1));
     }
   }
 

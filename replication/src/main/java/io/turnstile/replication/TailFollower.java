@@ -158,6 +158,9 @@ final class TailFollower implements Subscription.Listener {
 
   private void superviseSubscription() {
     Subscription current = subscription;
+    if (current != null) {
+      current.setCoalescing(!isServing && !isVoter);
+    }
     if (current != null && isVoter && isFedByConsensus()) {
       closeSubscription();
       return;
