@@ -106,7 +106,9 @@ public final class NodeLifecycle {
     discovery = new ClusterDiscovery(node, configuration, listener, identityFile, identityWorker);
     progress = new JoinProgress(environment.getClock());
     readyBarrier = new ReadyBarrier(node, loop, progress);
-    copier = new SnapshotCopier(node, configuration, loop, progress, foregroundLatency);
+    copier =
+        new SnapshotCopier(
+            node, configuration, loop, progress, foregroundLatency, this::handleShardLost);
   }
 
   public void start() {
@@ -220,11 +222,17 @@ public final class NodeLifecycle {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** After a lost tail no earlier snapshot is shared, because its cursor could be lost again. */
+  /**
+   * After a lost tail no earlier snapshot is shared, because its cursor could be lost again. The
+   * new log skips the membership changes before its start, so the view must have them first: the
+   * sequencer's answer to a start record or to {@code setServing} carries its current view.
+   */
   private CompletableFuture<Void> resetChangeLog() {
     CompletableFuture<Cursor> logStart =
         isTailLost
-            ? node.sequencerClient().appendBarrier(getIdentity().nodeId(), false)
+            ? node.sequencerClient()
+                .appendBarrier(getIdentity().nodeId(), false)
+                .thenComposeAsync(barrier -> publishServing(false).thenApply(_ -> barrier), loop)
             : copier.chooseLogStart(getNodeStart().barrier());
     return logStart.thenAcceptAsync(node.changeLog()::reset, identityWorker);
   }

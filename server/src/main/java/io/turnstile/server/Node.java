@@ -91,6 +91,7 @@ public final class Node {
     node.core.start();
     node.watchForRemoval();
     ThreadPriorities.startPolling(node.environment);
+    JoinPriority.start(node.environment, node.core.getLifecycle());
     node.startListeners(secrets.map(directory -> ListenerSecurity.load(directory, users)));
     return node;
   }

@@ -11,7 +11,9 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +78,21 @@ final class ThreadPriorities {
     }
   }
 
+  /** Gives all threads {@code niceValue} plus their increments, which can need a privilege. */
+  static void resetPriorities(Disk disk, int niceValue) {
+    // A thread that starts during a pass can inherit the old value, so passes repeat.
+    Set<Path> restoredThreads = new HashSet<>();
+    for (int previousCount = -1; previousCount < restoredThreads.size(); ) {
+      previousCount = restoredThreads.size();
+      for (Path threadDirectory : disk.listDirectory(THREADS_DIRECTORY)) {
+        if (restoredThreads.add(threadDirectory)) {
+          Integer increment = findNiceIncrement(threadDirectory);
+          setNiceValue(threadDirectory, niceValue + (increment == null ? 0 : increment));
+        }
+      }
+    }
+  }
+
   private static void lowerPriorities(Disk disk) {
     try {
       disk.listDirectory(THREADS_DIRECTORY).forEach(ThreadPriorities::lowerPriority);
@@ -89,10 +106,23 @@ final class ThreadPriorities {
     if (increment == null) {
       return;
     }
+    if (JoinPriority.SERVING_NICE != null && readName(threadDirectory).startsWith("copy-")) {
+      // These threads time the disk, and a wait for a processor would count as its latency.
+      setNiceValue(threadDirectory, JoinPriority.SERVING_NICE);
+      return;
+    }
+    try {
+      // ID 0 is the calling thread, which has the process's base nice value.
+      setNiceValue(
+          threadDirectory, (int) SystemCalls.GET_PRIORITY.invokeExact(PRIO_PROCESS, 0) + increment);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot lower the priority of thread=" + threadDirectory, e);
+    }
+  }
+
+  private static void setNiceValue(Path threadDirectory, int niceValue) {
     int threadId = Integer.parseInt(threadDirectory.getFileName().toString());
     try {
-      // ID 0 is the calling thread, which has the nice value that the process started with.
-      int niceValue = (int) SystemCalls.GET_PRIORITY.invokeExact(PRIO_PROCESS, 0) + increment;
       if ((int) SystemCalls.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue) != 0) {
         logger.debug("setpriority refused niceValue={} for threadId={}", niceValue, threadId);
       }
@@ -102,16 +132,21 @@ final class ThreadPriorities {
   }
 
   private static @Nullable Integer findNiceIncrement(Path threadDirectory) {
+    String name = readName(threadDirectory);
+    return NICE_INCREMENT_BY_NAME_PREFIX.entrySet().stream()
+        .filter(entry -> name.startsWith(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns an empty name if the thread has exited. */
+  private static String readName(Path threadDirectory) {
     try {
-      String name = Files.readString(threadDirectory.resolve("comm"));
-      return NICE_INCREMENT_BY_NAME_PREFIX.entrySet().stream()
-          .filter(entry -> name.startsWith(entry.getKey()))
-          .map(Map.Entry::getValue)
-          .findAny()
-          .orElse(null);
+      return Files.readString(threadDirectory.resolve("comm"));
     } catch (IOException e) {
       logger.debug("thread={} has exited", threadDirectory, e);
-      return null;
+      return "";
     }
   }
 }

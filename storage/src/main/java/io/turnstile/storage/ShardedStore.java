@@ -122,6 +122,12 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> verifyCheckpoint(Path directory) {
+    return CompletableFuture.supplyAsync(() -> engineFactory.verifyCheckpoint(directory), workers)
+        .thenAccept(_ -> {});
+  }
+
+  @Override
   public CompletableFuture<Void> installShard(
       int shardIndex, Path directory, Cursor expectedCursor, Predicate<LogKey> commitFilter) {
     return callOnEventLoop(

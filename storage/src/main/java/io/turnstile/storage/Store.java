@@ -50,6 +50,12 @@ public interface Store {
       int shardIndex, LogPosition minimumPosition, Path directory);
 
   /**
+   * Reads every block of the checkpoint in {@code directory}, and fails with a {@link
+   * ShardException} if one is unreadable. It does not affect the open shards.
+   */
+  CompletableFuture<Void> verifyCheckpoint(Path directory);
+
+  /**
    * Verifies the checksums of the synced checkpoint in {@code directory}, checks that it is shard
    * {@code shardIndex} at {@code expectedCursor}, moves it into place durably and opens it. On
    * failure the shard stays absent. The shard then catches up without delaying the others.

@@ -45,7 +45,7 @@ public final class LocalDeployment extends TurnstileDeployment {
   @Override
   public void startJoiners(int count) {
     try {
-      startedJoiners.addAll(cluster.addNodes(count, joinerOptions));
+      startedJoiners.addAll(cluster.addNodes(count, joinerOptions.withLowJoinPriority()));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -102,6 +102,36 @@ final class DamagedFilesTest {
   }
 
   @Test
+  void sourceRepairsADamagedBlockThatAJoinerRejects() throws Exception {
+    cluster.start(2, 16 << 20);
+    // Without load, no read or compaction finds the damage first.
+    int sourceIndex = 1 - cluster.waitForSequencer(0, 1);
+    damageBlockOfRunningNode(sourceIndex);
+    assertThat(cluster.getStatus(sourceIndex).copyRestartCount()).isZero();
+
+    cluster.startNode(2);
+    assertThat(cluster.waitUntilServing(2).copyRestartCount()).isPositive();
+    cluster.waitForStatus(sourceIndex, "copies again", status -> status.copyRestartCount() > 0);
+    assertThat(cluster.waitUntilServing(sourceIndex).copyRestartCount()).isOne();
+    cluster.startLoad();
+    cluster.checkAllNodesAndNoFailedWrite();
+    assertThat(cluster.getStatus(sourceIndex).copyRestartCount()).isOne();
+  }
+
+  @Test
+  void onlySourceReportsADamagedBlockAndKeepsServing() throws Exception {
+    cluster.start(1, 16 << 20);
+    damageBlockOfRunningNode(0);
+
+    cluster.startNode(1);
+    waitUntil(
+        "the source logs the damage",
+        () -> cluster.countLogLines(0, "is damaged, and no other node serves a copy") > 0);
+    assertThat(cluster.isReady(0)).isTrue();
+    assertThat(cluster.isReady(1)).isFalse();
+  }
+
+  @Test
   void changedByteInALogSegmentIsRepairedAndNotPassedOn() throws Exception {
     cluster.start(3, 1 << 20);
     cluster.startLoad();
@@ -224,6 +254,14 @@ final class DamagedFilesTest {
     otherCluster.checkAllNodes();
     ObservedJoin.restart(cluster, 1).finish();
     cluster.checkAllNodesAndNoFailedWrite();
+  }
+
+  private void damageBlockOfRunningNode(int nodeIndex) throws Exception {
+    // The restart flushes the shards to table files, and empties the block cache.
+    cluster.getNode(nodeIndex).stop();
+    cluster.startNode(nodeIndex);
+    cluster.waitUntilStable();
+    DataFiles.damageFile(findLargestTable(nodeIndex), Damage.ALTERED);
   }
 
   private Path findLargestTable(int nodeIndex) {

@@ -1,6 +1,7 @@
 package io.turnstile.join.copy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -21,7 +22,8 @@ final class ChunkGrants {
     grantCounts = new int[chunkCount];
   }
 
-  List<Integer> grantChunks(SnapshotProtocol.Claim claim, int maxCount, long nowNanos) {
+  List<Integer> grantChunks(
+      SnapshotProtocol.Claim claim, int maxCount, long nowNanos, int timeoutFactor) {
     List<Integer> granted = new ArrayList<>();
     while (granted.size() < maxCount && nextNewChunk < grantCounts.length) {
       grantChunk(nextNewChunk++, nowNanos, granted);
@@ -32,12 +34,16 @@ final class ChunkGrants {
             claim.isStarved()
                 ? Math.min(REGRANT_NANOS, STARVED_REGRANT_NANOS * grantCounts[chunkIndex])
                 : REGRANT_NANOS;
-        if (nowNanos - lastGrantNanos[chunkIndex] >= delayNanos) {
+        if (nowNanos - lastGrantNanos[chunkIndex] >= delayNanos * timeoutFactor) {
           grantChunk(chunkIndex, nowNanos, granted);
         }
       }
     }
     return granted;
+  }
+
+  int getGrantCount() {
+    return Arrays.stream(grantCounts).sum();
   }
 
   private void grantChunk(int chunkIndex, long nowNanos, List<Integer> granted) {

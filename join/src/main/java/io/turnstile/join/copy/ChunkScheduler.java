@@ -17,12 +17,16 @@ final class ChunkScheduler {
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
 
+  /** Bounds the pause after a write that measured a stall of the disk or of this process. */
+  private static final double MIN_BYTES_PER_SECOND = 1 << 20;
+
   private final CopyContext context;
   private final RelayPeers peers;
   private final RequestWindow window;
   private final Pacer pacer;
   private final List<Entry> entries = new ArrayList<>();
   private boolean isTicking;
+  private boolean isPacingTimerSet;
 
   ChunkScheduler(CopyContext context, SourceSelector sources) {
     this.context = context;
@@ -51,6 +55,13 @@ final class ChunkScheduler {
       return;
     }
     context.loop().schedule(TICK_PERIOD, this::tick);
+    double diskBytesPerSecond =
+        context
+            .diskShare()
+            .computeBytesPerSecond(context.getMembership(), context.getOwnAddress().host());
+    pacer.setBytesPerSecond(
+        Math.min(
+            context.getMaxBytesPerSecond(), Math.max(MIN_BYTES_PER_SECOND, diskBytesPerSecond)));
     peers.pollPeers(entries.stream().map(Entry::transfer).toList(), this::sendRequests);
     sendRequests();
     for (Entry entry : List.copyOf(entries)) {
@@ -62,7 +73,7 @@ final class ChunkScheduler {
   }
 
   private void sendRequests() {
-    if (!canRequest()) {
+    if (!checkCapacity()) {
       return;
     }
     List<Entry> accepting =
@@ -83,7 +94,7 @@ final class ChunkScheduler {
     }
     for (Entry entry : accepting) {
       boolean hasRequested = true;
-      while (hasRequested && canRequest()) {
+      while (hasRequested && checkCapacity()) {
         hasRequested =
             fetchFromLeastBusyPeer(entry.transfer(), true)
                 || fetchFromLeastBusyPeer(entry.transfer(), false);
@@ -91,8 +102,21 @@ final class ChunkScheduler {
     }
   }
 
-  private boolean canRequest() {
-    return window.getFreeCount() > 0 && pacer.getDelay().isZero();
+  /** Returns whether a request can start now, and sets a timer if the pacer delays it. */
+  private boolean checkCapacity() {
+    Duration delay = pacer.getDelay();
+    if (!delay.isZero() && !isPacingTimerSet) {
+      isPacingTimerSet = true;
+      context
+          .loop()
+          .schedule(
+              delay,
+              () -> {
+                isPacingTimerSet = false;
+                sendRequests();
+              });
+    }
+    return window.getFreeCount() > 0 && delay.isZero();
   }
 
   /** Other joiners wait for these chunks, so they do not wait for the window. */

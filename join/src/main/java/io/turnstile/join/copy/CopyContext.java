@@ -3,6 +3,7 @@ package io.turnstile.join.copy;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.JoinProgress;
+import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.EventLoop;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +28,8 @@ record CopyContext(
     EventLoop loop,
     Executor workers,
     Executor syncWorkers,
-    JoinProgress progress) {
+    JoinProgress progress,
+    DiskShare diskShare) {
   private static final Logger logger = LoggerFactory.getLogger(CopyContext.class);
   private static final long MIN_RESERVED_BYTES = 64L << 20;
   private static final long MAX_RESERVED_BYTES = 16L << 30;
@@ -59,6 +62,17 @@ record CopyContext(
         .anyMatch(member -> !member.isServing());
   }
 
+  /**
+   * Returns the factor, from 1 to 8, for the timeouts after which a source uploads more than one
+   * copy. With more joiners than each has peers, a chunk needs several relays to reach them all,
+   * and their starts are further apart. See journal/join-scaling.md.
+   */
+  int getTimeoutFactor() {
+    long joinerCount =
+        getMembership().members().stream().filter(member -> !member.isServing()).count();
+    return Math.clamp((joinerCount - 1) / (RelayPeers.MAX_PEER_COUNT / 2), 1, 8);
+  }
+
   /** Returns whether a snapshot that is kept only for other nodes must be deleted now. */
   boolean shouldDeleteSnapshot(long lastUseNanos) {
     return isDiskSpaceLow()
@@ -80,6 +94,11 @@ record CopyContext(
 
   Membership getMembership() {
     return node.membershipView().getMembership().orElseThrow();
+  }
+
+  Stream<Member> listOtherServingMembers() {
+    return getMembership().members().stream()
+        .filter(member -> member.isServing() && member.nodeId() != progress.getNodeId());
   }
 
   /** Returns whether files that are kept for other nodes must give way to writes. */

@@ -23,6 +23,8 @@ final class Download {
     DISK_ERROR
   }
 
+  private record ChunkWrite(boolean isIntact, long durationNanos) {}
+
   /** One large fsync stalls every process on the disk, so the files are synced in small steps. */
   private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
@@ -142,11 +144,14 @@ final class Download {
     }
     int checksum = data.getChecksum();
     writingChunks.set(chunkIndex);
-    CompletableFuture<Boolean> write =
+    int byteCount = data.getBytes().remaining();
+    CompletableFuture<ChunkWrite> write =
         CompletableFuture.supplyAsync(
             () -> {
               try (data) {
-                return snapshot.writeChunk(chunkIndex, data, shouldCache);
+                long writeStartNanos = context.getNowNanos();
+                boolean isIntact = snapshot.writeChunk(chunkIndex, data, shouldCache);
+                return new ChunkWrite(isIntact, context.getNowNanos() - writeStartNanos);
               }
             },
             context.workers());
@@ -154,13 +159,14 @@ final class Download {
         .loop()
         .onCompletion(
             write,
-            isIntact -> {
+            result -> {
               writingChunks.clear(chunkIndex);
-              if (isIntact) {
+              if (result.isIntact()) {
+                context.diskShare().recordWrite(byteCount, result.durationNanos());
                 cachedChunks.set(chunkIndex, shouldCache);
                 handleChunkWritten(chunkIndex, checksum);
               }
-              onResult.accept(isIntact ? WriteResult.STORED : WriteResult.CORRUPT);
+              onResult.accept(result.isIntact() ? WriteResult.STORED : WriteResult.CORRUPT);
             },
             _ -> {
               writingChunks.clear(chunkIndex);
@@ -213,9 +219,15 @@ final class Download {
     context
         .loop()
         .onCompletion(
-            CompletableFuture.runAsync(
-                () -> snapshot.syncFiles(files, includesChecksums), context.syncWorkers()),
-            _ -> {
+            CompletableFuture.supplyAsync(
+                () -> {
+                  long syncStartNanos = context.getNowNanos();
+                  snapshot.syncFiles(files, includesChecksums);
+                  return context.getNowNanos() - syncStartNanos;
+                },
+                context.syncWorkers()),
+            durationNanos -> {
+              context.diskShare().recordSync(durationNanos);
               syncingBytes = 0;
               if (!completion.isDone()) {
                 syncIfDue();

@@ -18,7 +18,7 @@ import java.util.UUID;
 
 /** The other joiners that this one fetches from, and the polls for the chunks that they hold. */
 final class RelayPeers {
-  private static final int MAX_PEER_COUNT = 24;
+  static final int MAX_PEER_COUNT = 24;
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 

@@ -229,7 +229,7 @@ final class ShardCopy {
             },
             failure -> {
               if (!isCancelled) {
-                sources.avoidSource(manifest.sourceNodeId());
+                sources.rejectSnapshot(manifest);
                 restart(
                     "the snapshot of sourceNodeId="
                         + manifest.sourceNodeId()

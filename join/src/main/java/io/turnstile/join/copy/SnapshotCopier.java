@@ -10,6 +10,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.storage.Store;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,13 +45,19 @@ public final class SnapshotCopier {
   private boolean hasLoadedPartialSnapshots;
   private int firstShardIndex;
 
-  /** Creates the copier, and starts serving snapshots to other nodes. */
+  /**
+   * Creates the copier, and starts serving snapshots to other nodes.
+   *
+   * @param damageListener learns, on {@code loop}, of a shard whose snapshot is damaged on this
+   *     node
+   */
   public SnapshotCopier(
       JoinDependencies node,
       JoinConfiguration configuration,
       EventLoop loop,
       JoinProgress progress,
-      ForegroundLatency foregroundLatency) {
+      ForegroundLatency foregroundLatency,
+      Store.Listener damageListener) {
     Environment environment = node.environment();
     context =
         new CopyContext(
@@ -59,13 +66,14 @@ public final class SnapshotCopier {
             loop,
             environment.createWorkerPool("copy", 3),
             environment.createWorkerPool("copy-sync", 4),
-            progress);
+            progress,
+            new DiskShare());
     sources = new SourceSelector(context);
     scheduler = new ChunkScheduler(context, sources);
     relay = new ChunkRelay(context);
     steps = new StepRunner(loop, _ -> false);
     startupPin = node.changeLog().createPin(LogPosition.ZERO);
-    new SnapshotSource(context, foregroundLatency).start();
+    new SnapshotSource(context, foregroundLatency, damageListener).start();
   }
 
   static Path getIncomingDirectory(CopyContext context) {

@@ -12,11 +12,16 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One shard snapshot on its source, from the request for its checkpoint until its deletion. */
 final class SnapshotLease {
   /** The snapshot once its checkpoint exists. */
   record Contents(SnapshotManifest manifest, SnapshotChunks chunks, ChunkGrants grants) {}
+
+  private static final Logger logger = LoggerFactory.getLogger(SnapshotLease.class);
 
   private final CopyContext context;
   private final UUID snapshotId;
@@ -33,6 +38,7 @@ final class SnapshotLease {
   private final ChangeLog.Pin pin;
 
   private final CompletableFuture<Contents> contents;
+  private @Nullable CompletableFuture<Void> verification;
   private long lastUseNanos;
   private long lastGrantNanos;
 
@@ -69,6 +75,18 @@ final class SnapshotLease {
     return snapshotId;
   }
 
+  int getShardIndex() {
+    return shardIndex;
+  }
+
+  /** Reads every block of the snapshot. Later calls share the result of the first. */
+  CompletableFuture<Void> verifyFiles() {
+    if (verification == null) {
+      verification = contents.thenCompose(_ -> context.node().store().verifyCheckpoint(directory));
+    }
+    return verification;
+  }
+
   CompletableFuture<Contents> getContents() {
     return contents;
   }
@@ -81,7 +99,7 @@ final class SnapshotLease {
 
   SnapshotProtocol.SharedSnapshot describeSnapshot() {
     boolean isActive =
-        !context.hasElapsed(CopyContext.SHARING_WINDOW, lastGrantNanos)
+        !context.hasElapsed(getSharingWindow(), lastGrantNanos)
             && !context.hasElapsed(getMaxSharingAge(), createdNanos)
             && context.node().changeLog().getBounds().stream()
                 .anyMatch(bounds -> !bounds.start().position().isAfter(earliestCursor.position()));
@@ -99,9 +117,13 @@ final class SnapshotLease {
             ? contents.resultNow().manifest().getSizeBytes()
             : 0;
     Duration age =
-        CopyContext.SHARING_WINDOW.plusSeconds(
-            (long) (sizeBytes / UploadRateController.FLOOR_BYTES_PER_SECOND));
+        getSharingWindow()
+            .plusSeconds((long) (sizeBytes / UploadRateController.FLOOR_BYTES_PER_SECOND));
     return Collections.min(List.of(age, CopyContext.MAX_IDLE_TIME));
+  }
+
+  private Duration getSharingWindow() {
+    return CopyContext.SHARING_WINDOW.multipliedBy(context.getTimeoutFactor());
   }
 
   void renew(boolean hasGrantedChunks) {
@@ -113,11 +135,21 @@ final class SnapshotLease {
     if (context.hasElapsed(CopyContext.SHARING_WINDOW, createdNanos)) {
       pin.cancel();
     }
+    if (verification != null && !verification.isDone()) {
+      renew(false);
+    }
     return contents.isCompletedExceptionally()
         || (contents.isDone() && context.shouldDeleteSnapshot(lastUseNanos));
   }
 
   void deleteSnapshot() {
+    if (contents.state() == Future.State.SUCCESS) {
+      logger.info(
+          "Deleting the snapshot of shardIndex={} with chunkCount={} after grantCount={}",
+          shardIndex,
+          contents.resultNow().chunks().getChunkCount(),
+          contents.resultNow().grants().getGrantCount());
+    }
     pin.cancel();
     context.deleteDirectory(directory);
   }

@@ -53,6 +53,11 @@ final class SnapshotProtocol {
       RpcMethod.of("copy.claimChunks", TrafficClass.CONTROL, Claim.class, Grant.class);
   static final RpcMethod<ListRequest, ListResponse> LIST_CHUNKS =
       RpcMethod.of("copy.listChunks", TrafficClass.CONTROL, ListRequest.class, ListResponse.class);
+
+  /** Tells a source that a snapshot could not be installed, so that it verifies its own files. */
+  static final RpcMethod<UUID, RpcMethod.Empty> REPORT_REJECTION =
+      RpcMethod.of("copy.reportRejection", TrafficClass.CONTROL, UUID.class, RpcMethod.Empty.class);
+
   static final BulkMethod<ChunkRequest> FETCH_SOURCE_CHUNK =
       new BulkMethod<>("copy.fetchSourceChunk", Codec.derive(ChunkRequest.class));
   static final BulkMethod<ChunkRequest> FETCH_RELAYED_CHUNK =

@@ -10,8 +10,11 @@ import io.turnstile.log.Cursor;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Registration;
 import io.turnstile.storage.ReadView;
+import io.turnstile.storage.ShardException;
+import io.turnstile.storage.Store;
 import io.turnstile.transport.FileSlice;
 import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,17 +22,22 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A serving node's side of a copy: shares snapshots, and grants and sends chunks at a paced rate.
  */
 final class SnapshotSource {
+  private static final Logger logger = LoggerFactory.getLogger(SnapshotSource.class);
   private static final Duration MAX_CLAIM_DELAY = Duration.ofSeconds(1);
   private static final int MAX_GRANT_CHUNK_COUNT = 8;
 
   private final CopyContext context;
+  private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
   private final UploadRateController rateController;
   private final Pacer pacer;
@@ -43,7 +51,9 @@ final class SnapshotSource {
   private boolean isClaimTimerSet;
   private long grantedBytesInPeriod;
 
-  SnapshotSource(CopyContext context, ForegroundLatency foregroundLatency) {
+  SnapshotSource(
+      CopyContext context, ForegroundLatency foregroundLatency, Store.Listener damageListener) {
+    this.damageListener = damageListener;
     this.context = context;
     snapshotsDirectory = context.configuration().dataDirectory().resolve("snapshots");
     rateController = new UploadRateController(foregroundLatency, context.getMaxBytesPerSecond());
@@ -68,6 +78,13 @@ final class SnapshotSource {
                     leases.values().stream().map(SnapshotLease::describeSnapshot).toList())));
     network.register(SnapshotProtocol.OPEN_SNAPSHOT, loop, this::openSnapshot);
     network.register(SnapshotProtocol.CLAIM_CHUNKS, loop, this::enqueueClaim);
+    network.register(
+        SnapshotProtocol.REPORT_REJECTION,
+        loop,
+        snapshotId -> {
+          Optional.ofNullable(leases.get(snapshotId)).ifPresent(lease -> verifyLease(lease, false));
+          return CompletableFuture.completedFuture(new RpcMethod.Empty());
+        });
     network.registerBulk(SnapshotProtocol.FETCH_SOURCE_CHUNK, loop, this::readChunk);
     loop.scheduleRepeatedly(
         UploadRateController.UPDATE_PERIOD,
@@ -157,7 +174,9 @@ final class SnapshotSource {
     }
     SnapshotLease.Contents contents = lease.getContents().resultNow();
     List<Integer> chunkIndexes =
-        contents.grants().grantChunks(claim, maxCount, context.getNowNanos());
+        contents
+            .grants()
+            .grantChunks(claim, maxCount, context.getNowNanos(), context.getTimeoutFactor());
     long byteCount =
         chunkIndexes.stream()
             .mapToLong(chunkIndex -> contents.chunks().getChunk(chunkIndex).lengthBytes())
@@ -183,9 +202,47 @@ final class SnapshotSource {
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                context.loop().execute(() -> endLease(lease));
+                context.loop().execute(() -> verifyLease(lease, true));
               }
             });
+  }
+
+  /** A joiner's own disk can be at fault, so only this node's own read decides on a repair. */
+  private void verifyLease(SnapshotLease lease, boolean shouldEndIfIntact) {
+    context
+        .loop()
+        .onCompletion(
+            lease.verifyFiles(),
+            _ -> {
+              if (shouldEndIfIntact) {
+                endLease(lease);
+              }
+            },
+            failure -> {
+              // The files of a lease that has ended are missing because they were deleted.
+              if (leases.containsKey(lease.getSnapshotId())
+                  && failure instanceof ShardException shardFailure
+                  && shardFailure.getKind() == ShardException.Kind.DAMAGED) {
+                repairShard(lease.getShardIndex(), String.valueOf(failure.getMessage()));
+              }
+              endLease(lease);
+            });
+  }
+
+  /** A snapshot consists of hard links, so its damage is the shard's and its other snapshots'. */
+  private void repairShard(int shardIndex, String reason) {
+    leases.values().stream()
+        .filter(lease -> lease.getShardIndex() == shardIndex)
+        .toList()
+        .forEach(this::endLease);
+    if (context.listOtherServingMembers().findAny().isPresent()) {
+      damageListener.onShardLost(shardIndex, reason);
+    } else {
+      logger.error(
+          "shardIndex={} is damaged, and no other node serves a copy; restore a backup: {}",
+          shardIndex,
+          reason);
+    }
   }
 
   private void endLease(SnapshotLease lease) {

@@ -55,6 +55,20 @@ final class SourceSelector {
     lastFailureNanos.put(sourceNodeId, context.getNowNanos());
   }
 
+  /** Avoids the source of a snapshot that could not be installed, and tells it so. */
+  void rejectSnapshot(SnapshotManifest manifest) {
+    avoidSource(manifest.sourceNodeId());
+    var _ =
+        context
+            .node()
+            .network()
+            .call(
+                manifest.sourceAddress(),
+                SnapshotProtocol.REPORT_REJECTION,
+                manifest.snapshotId(),
+                OPEN_TIMEOUT);
+  }
+
   /** Finds the snapshots that other joiners are copying, so that this one can share them. */
   CompletableFuture<StartingPoint> findStartingPoint(Cursor barrier) {
     cohortPosition = barrier.position();
@@ -97,11 +111,9 @@ final class SourceSelector {
     Optional<Member> regular =
         chooseSource(rankSources(false), shardIndex)
             .or(() -> newcomer)
-            .or(() -> chooseSource(listOtherServingMembers().toList(), shardIndex));
+            .or(() -> chooseSource(context.listOtherServingMembers().toList(), shardIndex));
     if (regular.isEmpty()) {
       lastFailureNanos.clear();
-      // A change log that was reset has skipped the membership changes before its new start.
-      var _ = context.node().membershipView().refresh();
       return CompletableFuture.failedFuture(
           new IllegalStateException("no serving node is available as a source"));
     }
@@ -131,7 +143,7 @@ final class SourceSelector {
                       newcomer.get(),
                       SnapshotProtocol.LIST_SNAPSHOTS,
                       new RpcMethod.Empty(),
-                      PROBE_TIMEOUT)
+                      getProbeTimeout())
                   .thenCompose(
                       _ ->
                           callSource(
@@ -149,8 +161,12 @@ final class SourceSelector {
     return context
         .node()
         .network()
-        .call(manifest.sourceAddress(), SnapshotProtocol.CLAIM_CHUNKS, renewal, PROBE_TIMEOUT)
+        .call(manifest.sourceAddress(), SnapshotProtocol.CLAIM_CHUNKS, renewal, getProbeTimeout())
         .handle((grant, _) -> grant != null && grant.hasLease());
+  }
+
+  private Duration getProbeTimeout() {
+    return PROBE_TIMEOUT.multipliedBy(context.getTimeoutFactor());
   }
 
   private Optional<Member> chooseSource(List<Member> candidates, int shardIndex) {
@@ -168,7 +184,10 @@ final class SourceSelector {
   private List<Member> rankSources(boolean isInCohort) {
     int sequencerNodeId = context.getMembership().sequencerNodeId();
     List<Member> serving =
-        listOtherServingMembers().filter(member -> isInCohort(member) == isInCohort).toList();
+        context
+            .listOtherServingMembers()
+            .filter(member -> isInCohort(member) == isInCohort)
+            .toList();
     List<Member> nonVoters = serving.stream().filter(member -> !member.isVoter()).toList();
     List<Member> followers =
         serving.stream().filter(member -> member.nodeId() != sequencerNodeId).toList();
@@ -177,13 +196,9 @@ final class SourceSelector {
         : followers.isEmpty() && !isInCohort ? serving : followers;
   }
 
-  private Stream<Member> listOtherServingMembers() {
-    return context.getMembership().members().stream()
-        .filter(member -> member.isServing() && member.nodeId() != context.progress().getNodeId());
-  }
-
   private CompletableFuture<Optional<Offer>> probeSource(Member source) {
-    return callSource(source, SnapshotProtocol.LIST_SNAPSHOTS, new RpcMethod.Empty(), PROBE_TIMEOUT)
+    return callSource(
+            source, SnapshotProtocol.LIST_SNAPSHOTS, new RpcMethod.Empty(), getProbeTimeout())
         .handle((offer, _) -> Optional.ofNullable(offer));
   }
 

@@ -25,7 +25,7 @@ class ChunkGrantsTest {
     for (int i = 0; i < 1000; i++) {
       granted.addAll(
           grants.grantChunks(
-              createClaim(false, random.nextInt(500)), random.nextInt(4), i * 1_000_000L));
+              createClaim(false, random.nextInt(500)), random.nextInt(4), i * 1_000_000L, 1));
     }
 
     assertThat(granted).isEqualTo(IntStream.range(0, 500).boxed().toList());
@@ -34,17 +34,26 @@ class ChunkGrantsTest {
   @Test
   void grantsLostChunkToOneStarvedJoinerAtATime() {
     var grants = new ChunkGrants(2);
-    grants.grantChunks(createClaim(false), 2, 0);
+    grants.grantChunks(createClaim(false), 2, 0, 1);
 
-    assertThat(grants.grantChunks(createClaim(false, 1), 2, SECOND_NANOS)).isEmpty();
-    assertThat(grants.grantChunks(createClaim(true, 1), 2, SECOND_NANOS)).containsExactly(1);
-    assertThat(grants.grantChunks(createClaim(true, 1), 2, SECOND_NANOS)).isEmpty();
+    assertThat(grants.grantChunks(createClaim(false, 1), 2, SECOND_NANOS, 1)).isEmpty();
+    assertThat(grants.grantChunks(createClaim(true, 1), 2, SECOND_NANOS, 1)).containsExactly(1);
+    assertThat(grants.grantChunks(createClaim(true, 1), 2, SECOND_NANOS, 1)).isEmpty();
+  }
+
+  @Test
+  void delaysASecondGrantByTheTimeoutFactor() {
+    var grants = new ChunkGrants(1);
+    grants.grantChunks(createClaim(false), 1, 0, 8);
+
+    assertThat(grants.grantChunks(createClaim(true, 0), 1, 3 * SECOND_NANOS, 8)).isEmpty();
+    assertThat(grants.grantChunks(createClaim(true, 0), 1, 4 * SECOND_NANOS, 8)).containsExactly(0);
   }
 
   @Test
   void ignoresChunkIndexesOutsideTheSnapshot() {
     var grants = new ChunkGrants(1);
 
-    assertThat(grants.grantChunks(createClaim(true, -1, 1, 0), 8, 0)).containsExactly(0);
+    assertThat(grants.grantChunks(createClaim(true, -1, 1, 0), 8, 0, 1)).containsExactly(0);
   }
 }

@@ -1,0 +1,58 @@
+package io.turnstile.server;
+
+import io.turnstile.join.JoinStatus;
+import io.turnstile.join.NodeLifecycle;
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the low priority that {@code TURNSTILE_JOIN_NICE} gives a process. It keeps twenty starting
+ * JVMs from delaying the commits of nodes on the same machine. It is off by default because it
+ * gains nothing on a node's own machine; see journal/shared-machine.md.
+ */
+final class JoinPriority {
+  /** The launcher's own nice value, if it has lowered the priority of this process. */
+  static final @Nullable Integer SERVING_NICE = Integer.getInteger("turnstile.servingNice");
+
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
+
+  /** On a saturated machine, a node might never catch up at low priority. */
+  private static final Duration MAX_CATCH_UP_DURATION = Duration.ofSeconds(60);
+
+  private final Environment environment;
+  private final NodeLifecycle lifecycle;
+  private final int servingNice;
+  private final EventLoop loop;
+  private Duration catchUpDuration = Duration.ZERO;
+
+  private JoinPriority(Environment environment, NodeLifecycle lifecycle, int servingNice) {
+    this.environment = environment;
+    this.lifecycle = lifecycle;
+    this.servingNice = servingNice;
+    loop = environment.createEventLoop("join-priority");
+  }
+
+  static void start(Environment environment, NodeLifecycle lifecycle) {
+    if (SERVING_NICE != null) {
+      new JoinPriority(environment, lifecycle, SERVING_NICE).scheduleCheck();
+    }
+  }
+
+  private void scheduleCheck() {
+    var _ = loop.schedule(CHECK_PERIOD, this::restorePriorityIfDue);
+  }
+
+  private void restorePriorityIfDue() {
+    JoinStatus.Phase phase = lifecycle.getStatus().phase();
+    if (phase == JoinStatus.Phase.CATCHING_UP || phase == JoinStatus.Phase.CHECKING_DIGESTS) {
+      catchUpDuration = catchUpDuration.plus(CHECK_PERIOD);
+    }
+    if (phase == JoinStatus.Phase.SERVING || catchUpDuration.compareTo(MAX_CATCH_UP_DURATION) > 0) {
+      ThreadPriorities.resetPriorities(environment.getDisk(), servingNice);
+    } else {
+      scheduleCheck();
+    }
+  }
+}
