@@ -16,6 +16,8 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -24,12 +26,12 @@ import org.rocksdb.WriteBufferManager;
  */
 final class RocksDbSettings implements AutoCloseable {
   /** The files in level 0 at which compaction starts. A range scan seeks in each of them. */
-  private static final int SERVING_FILE_COUNT = 4;
+  private static final int SERVING_FILE_COUNT = 6;
 
   /**
    * A little higher, so that a copied shard is not compacted at once, yet reads well when ready.
    */
-  private static final int JOINING_FILE_COUNT = 6;
+  private static final int JOINING_FILE_COUNT = 8;
 
   /**
    * RocksDB rewrites each file that was moved to the last level once, only to drop sequence numbers
@@ -37,10 +39,19 @@ final class RocksDbSettings implements AutoCloseable {
    */
   private static final Duration LAST_LEVEL_REWRITE_DELAY = Duration.ofDays(7);
 
+  /**
+   * Compaction ends a file where this key prefix changes, so that a busy relation shares no file
+   * with a static one. It covers a relation ID below 256. Higher IDs share files in groups of 256,
+   * which bounds the number of small files.
+   */
+  private static final int RELATION_PREFIX_BYTES = 2;
+
   private final Cache cache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter = new BloomFilter(10);
   private final CompressionOptions compression = new CompressionOptions().setLevel(1);
+  private final SstPartitionerFactory partitioner =
+      new SstPartitionerFixedPrefixFactory(RELATION_PREFIX_BYTES);
   private final CompactionPacer pacer;
   private final Options options;
 
@@ -78,6 +89,7 @@ final class RocksDbSettings implements AutoCloseable {
             .setLevelCompactionDynamicLevelBytes(true)
             .setMaxBytesForLevelBase(baseLevelBytes)
             .setTargetFileSizeBase(32 << 20)
+            .setSstPartitionerFactory(partitioner)
             .setLevel0FileNumCompactionTrigger(getCompactionTrigger(false))
             .setLevel0SlowdownWritesTrigger(40)
             .setLevel0StopWritesTrigger(60)
@@ -110,6 +122,7 @@ final class RocksDbSettings implements AutoCloseable {
   public void close() {
     options.close();
     pacer.close();
+    partitioner.close();
     compression.close();
     filter.close();
     writeBufferManager.close();
