@@ -19,8 +19,8 @@ import java.util.UUID;
  * key that begins with {@code 0x00} is private to a shard.
  */
 public final class KeyLayout {
+  public static final int ZERO_TAG = 0x14;
   private static final int BYTES_TAG = 0x01;
-  private static final int ZERO_TAG = 0x14;
   private static final int UUID_TAG = 0x30;
   private static final int NULL_TAG = 0xFE;
 

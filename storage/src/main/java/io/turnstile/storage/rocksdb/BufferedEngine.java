@@ -44,6 +44,7 @@ final class BufferedEngine implements ShardEngine {
 
   private final RocksDbEngine database;
   private final BufferPool pool;
+  private final RowCache rowCache;
   private final Executor drainExecutor;
   private final Object drainLock = new Object();
   private final TreeMap<Long, LayeredSnapshot> snapshotByWriteNumber = new TreeMap<>();
@@ -55,11 +56,17 @@ final class BufferedEngine implements ShardEngine {
   private long drainedWriteNumber;
   private int drainedOffset;
 
-  BufferedEngine(RocksDbEngine database, BufferPool pool, Executor drainExecutor) {
+  BufferedEngine(
+      RocksDbEngine database, BufferPool pool, RowCache rowCache, Executor drainExecutor) {
+    this.rowCache = rowCache;
     this.database = database;
     this.pool = pool;
     this.drainExecutor = drainExecutor;
-    current = new Layers(WriteBuffer.EMPTY, WriteBuffer.EMPTY, createBase(new KeyGaps()));
+    current =
+        new Layers(
+            WriteBuffer.EMPTY,
+            WriteBuffer.EMPTY,
+            createBase(new KeyGaps(), new RowCacheView(rowCache)));
   }
 
   @Override
@@ -158,7 +165,7 @@ final class BufferedEngine implements ShardEngine {
     synchronized (drainLock) {
       drainBothBuffers();
       database.write(mutations, state);
-      BaseSnapshot base = createBase(new KeyGaps());
+      BaseSnapshot base = createBase(new KeyGaps(), new RowCacheView(rowCache));
       synchronized (this) {
         drainedWriteNumber = ++writeNumber;
         replaceBase(base);
@@ -189,7 +196,10 @@ final class BufferedEngine implements ShardEngine {
       while (drainedWriteNumber < frozen.writeNumber()) {
         WriteBuffer version = findNextVersion(frozen);
         database.writeSorted(version, drainedOffset, pool);
-        BaseSnapshot base = createBase(getBaseGaps().excludeWrites(frozen));
+        BaseSnapshot base =
+            createBase(
+                getBase().getGaps().excludeWrites(frozen),
+                getBase().getRows().applyWrites(version, drainedOffset));
         boolean isFinished = version.writeNumber() == frozen.writeNumber();
         drainedWriteNumber = version.writeNumber();
         drainedOffset = isFinished ? 0 : version.endOffset();
@@ -210,8 +220,8 @@ final class BufferedEngine implements ShardEngine {
         && drained.endOffset() < drained.getEntryCount() * WIDE_ROW_BYTES;
   }
 
-  private synchronized KeyGaps getBaseGaps() {
-    return current.base().getGaps();
+  private synchronized BaseSnapshot getBase() {
+    return current.base();
   }
 
   private synchronized WriteBuffer getFrozenBuffer() {
@@ -253,8 +263,8 @@ final class BufferedEngine implements ShardEngine {
     current = new Layers(current.active(), WriteBuffer.EMPTY, base);
   }
 
-  private BaseSnapshot createBase(KeyGaps gaps) {
-    return new BaseSnapshot(database.createSnapshot(), gaps, drainExecutor);
+  private BaseSnapshot createBase(KeyGaps gaps, RowCacheView rows) {
+    return new BaseSnapshot(database.createSnapshot(), gaps, rows, drainExecutor);
   }
 
   /** All open snapshots after one write. */

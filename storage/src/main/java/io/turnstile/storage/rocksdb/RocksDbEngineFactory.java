@@ -20,6 +20,7 @@ import org.rocksdb.RocksDBException;
 /** Opens the RocksDB engines of one node, which share one memory budget. */
 public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoCloseable {
   private static final int DRAIN_THREAD_COUNT = 2;
+  private static final long MAX_ROW_CACHE_BYTES = 256 << 20;
 
   /** About this many keep up with the one thread that consumes a scan. */
   private static final int MAX_SCAN_THREAD_COUNT = 4;
@@ -43,25 +44,29 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
           MAX_QUEUED_SCAN_TASK_COUNT);
   private final ReadAheadIterator.Resources readAhead;
   private final BufferPool bufferPool;
+  private final RowCache rowCache;
   private boolean isClosed;
 
   /**
    * Returns at once, and loads the native library in the background.
    *
    * @param nativeLibraryDirectory where the native library is extracted
-   * @param memoryBytes the budget for all memtables and cached blocks outside the Java heap
+   * @param memoryBytes the budget for all memtables and cached blocks and rows outside the Java
+   *     heap
    * @param writeBufferBytes the budget for all write buffers, on the heap; scans take up to a
    *     sixteenth more
    */
   public RocksDbEngineFactory(
       Path nativeLibraryDirectory, long memoryBytes, long writeBufferBytes) {
+    long rowCacheBytes = Math.min(memoryBytes / 8, MAX_ROW_CACHE_BYTES);
+    rowCache = new RowCache(rowCacheBytes);
     bufferPool = new BufferPool(writeBufferBytes, openEngines::size);
     readAhead = ReadAheadIterator.Resources.create(scanExecutor, writeBufferBytes / 16);
     settings =
         CompletableFuture.supplyAsync(
             () -> {
               NativeLibrary.load(nativeLibraryDirectory);
-              return new RocksDbSettings(memoryBytes);
+              return new RocksDbSettings(memoryBytes - rowCacheBytes);
             },
             task -> Thread.ofPlatform().name("rocksdb-loader").daemon().start(task));
   }
@@ -85,7 +90,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
   public ShardEngine openEngine(Path directory) {
     RocksDbEngine database = callWhileOpen(directory, () -> openDatabase(getOptions(), directory));
 
-    return new BufferedEngine(database, bufferPool, drainExecutor);
+    return new BufferedEngine(database, bufferPool, rowCache, drainExecutor);
   }
 
   @Override
@@ -108,6 +113,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
       drainExecutor.close();
       reclaimExecutor.close();
       scanExecutor.close();
+      rowCache.close();
       settings.join().close();
     } finally {
       closeLock.writeLock().unlock();
