@@ -68,7 +68,7 @@ final class MemoryLimitTest {
           connection,
           "INSERT INTO document (body) SELECT repeat('x', 2000000) FROM generate_series(1, 16)");
       String query = "SELECT length(body) FROM document";
-      assertThat(runClients(node, client -> holdCursors(client, query))).contains("53200");
+      assertThat(runClients(node, client -> holdCursors(client, query, 100))).contains("53200");
       closeConnections();
       TestCluster.waitUntil(
           "a large row is read",
@@ -98,6 +98,23 @@ final class MemoryLimitTest {
     try (Connection connection = testCluster.connect(node)) {
       assertThat(Queries.queryLong(connection, "SELECT length(upper(repeat('x', 16000000)))"))
           .isEqualTo(16_000_000);
+    }
+  }
+
+  /** Each cursor and each savepoint is below the size from which it alone would be charged. */
+  @Test
+  void refusesManySmallCursorsAndSavepoints() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    String query = "SELECT repeat('x', 1000) || n FROM generate_series(1, 70) n ORDER BY 1";
+    assertThat(runClients(node, client -> holdCursors(client, query, 990))).contains("53200");
+    closeConnections();
+    assertThat(runClients(node, MemoryLimitTest::holdSettingsInSavepoints)).contains("53200");
+  }
+
+  private static void holdSettingsInSavepoints(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    for (int i = 0; i < 20_000; i++) {
+      Queries.execute(connection, "SAVEPOINT step; SET custom.name%d = '%d'".formatted(i % 200, i));
     }
   }
 
@@ -153,12 +170,15 @@ final class MemoryLimitTest {
 
   private static void holdSortedRows(Connection connection) throws SQLException {
     holdCursors(
-        connection, "SELECT repeat('x', 1000) || n FROM generate_series(1, 2000) n ORDER BY 1");
+        connection,
+        "SELECT repeat('x', 1000) || n FROM generate_series(1, 2000) n ORDER BY 1",
+        100);
   }
 
-  private static void holdCursors(Connection connection, String query) throws SQLException {
+  private static void holdCursors(Connection connection, String query, int cursorCount)
+      throws SQLException {
     connection.setAutoCommit(false);
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < cursorCount; i++) {
       var statement = connection.createStatement();
       statement.setFetchSize(1);
       statement.execute(query);

@@ -158,6 +158,7 @@ final class ExtendedQueryHandler {
               portal, bound.resultFormats, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
     }
     if (maxRowCount > 0 && rowCount == maxRowCount) {
+      portal.suspend();
       writer.writeEmpty(MessageWriter.Type.PORTAL_SUSPENDED);
       return;
     }

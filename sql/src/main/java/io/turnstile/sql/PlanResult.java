@@ -68,6 +68,11 @@ final class PlanResult implements StatementResult {
     }
   }
 
+  @Override
+  public void endMemoryAllowance() {
+    frame.endMemoryAllowance();
+  }
+
   private void closeCursor() {
     isExhausted = true;
     if (cursor != null) {

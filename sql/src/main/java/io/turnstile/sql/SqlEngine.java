@@ -32,6 +32,10 @@ public final class SqlEngine {
             this::runNested);
   }
 
+  public MemoryPool getMemoryPool() {
+    return services.memoryPool();
+  }
+
   /**
    * Checks the syntax of one statement. Needs no transaction.
    *

@@ -16,6 +16,9 @@ public interface StatementResult extends AutoCloseable {
   /** Reads the remaining rows into memory, so that later writes cannot change them. */
   void materialize();
 
+  /** Charges what the result retains to the node's query memory, or fails with {@code 53200}. */
+  default void endMemoryAllowance() {}
+
   @Override
   void close();
 }

@@ -16,6 +16,9 @@ public final class Frame implements AutoCloseable {
   /** The unit of reservation from the pool; a statement below it does not touch the pool. */
   private static final long MEMORY_UNIT_BYTES = 128 << 10;
 
+  /** The operators of a paused statement, and its iterators on every shard. */
+  private static final long OPEN_CURSOR_BYTES = 32 << 10;
+
   private static final int LARGE_VALUE_BYTES = 16 << 10;
 
   /** A value can exist as stored bytes, as an object, and encoded for the client. */
@@ -28,12 +31,11 @@ public final class Frame implements AutoCloseable {
   private final ExecutionContext context;
   private final EngineServices services;
   private final WriteBuffer writes;
+  private final MemoryReservation memory;
   private final Queue<Runnable> deferredActions;
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Expression, Long> largestResultBytes;
-  private long usedBytes;
-  private long reservedBytes;
   private int processedRowCount;
 
   /**
@@ -53,6 +55,7 @@ public final class Frame implements AutoCloseable {
     this.transaction = transaction;
     this.context = context;
     this.services = services;
+    this.memory = new MemoryReservation(services.memoryPool(), MEMORY_UNIT_BYTES);
     this.writes = new WriteBuffer(transaction, context, shouldDeferWrites, this::reserveMemory);
     this.deferredActions = deferredActions;
   }
@@ -142,11 +145,12 @@ public final class Frame implements AutoCloseable {
 
   /** Accounts for memory until {@link #releaseMemory} or {@link #close}; fails with 53200. */
   public void reserveMemory(long byteCount) {
-    usedBytes += byteCount;
-    if (usedBytes > reservedBytes + MEMORY_UNIT_BYTES) {
-      services.memoryPool().reserve(usedBytes - reservedBytes);
-      reservedBytes = usedBytes;
-    }
+    memory.reserve(byteCount);
+  }
+
+  /** Charges the whole statement to the pool, because its session's allowance serves another. */
+  public void endMemoryAllowance() {
+    memory.endAllowance(OPEN_CURSOR_BYTES);
   }
 
   /**
@@ -190,14 +194,11 @@ public final class Frame implements AutoCloseable {
 
   /** Makes memory available to this statement again; the pool gets it back at {@link #close}. */
   public void releaseMemory(long byteCount) {
-    usedBytes -= byteCount;
+    memory.release(byteCount);
   }
 
   @Override
   public void close() {
-    if (reservedBytes > 0) {
-      services.memoryPool().release(reservedBytes);
-      reservedBytes = 0;
-    }
+    memory.close();
   }
 }

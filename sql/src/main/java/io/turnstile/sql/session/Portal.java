@@ -38,6 +38,18 @@ public final class Portal implements AutoCloseable {
     return result.getCommandTag();
   }
 
+  /** Prepares to stay open between statements. Only a session's single portal has an allowance. */
+  public void suspend() {
+    if (openPortals.size() > 1) {
+      try {
+        result.endMemoryAllowance();
+      } catch (SqlException exception) {
+        close();
+        throw exception;
+      }
+    }
+  }
+
   void materialize() {
     result.materialize();
   }

@@ -30,6 +30,11 @@ public final class SessionFactory {
     var context = new StatementContext(userName, settings, client);
     var storage = new StorageTransaction(transactionManager, context, settings);
     return new Session(
-        this, engine, role, context, new TransactionBlock(storage, settings, context), client);
+        this,
+        engine,
+        role,
+        context,
+        new TransactionBlock(storage, settings, context, engine.getMemoryPool()),
+        client);
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one session. Changes are transactional, so each state is immutable. */
@@ -19,7 +20,13 @@ final class Settings {
    * @param sessionValues what remains after a commit
    * @param currentValues {@code sessionValues} with the transaction's local changes
    */
-  record State(Map<String, String> sessionValues, Map<String, String> currentValues) {}
+  record State(Map<String, String> sessionValues, Map<String, String> currentValues) {
+    long estimateHeapBytes() {
+      return Stream.concat(sessionValues.entrySet().stream(), currentValues.entrySet().stream())
+          .mapToLong(entry -> 96L + entry.getKey().length() + entry.getValue().length())
+          .sum();
+    }
+  }
 
   private static final int MAX_SETTING_COUNT = 256;
   private static final int MAX_TEXT_LENGTH = 1024;

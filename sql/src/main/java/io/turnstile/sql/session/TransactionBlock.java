@@ -2,6 +2,8 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.expression.MemoryReservation;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,20 +15,32 @@ import org.jspecify.annotations.Nullable;
 /** The transitions between the values of {@link TransactionStatus}, and the savepoints. */
 final class TransactionBlock {
   private record Savepoint(
-      String name, long number, Transaction.@Nullable Savepoint writes, Settings.State settings) {}
+      String name,
+      long number,
+      Transaction.@Nullable Savepoint writes,
+      Settings.State settings,
+      long sizeBytes) {}
 
   private static final int MAX_SAVEPOINT_COUNT = 100_000;
+  private static final long SAVEPOINT_ALLOWANCE_BYTES = 16 << 10;
+  private static final long SAVEPOINT_BYTES = 160;
+
+  /** The storage transaction keeps its mark after the savepoint has been removed. */
+  private static final long MARK_BYTES = 48;
 
   private final StorageTransaction storage;
   private final Settings settings;
   private final StatementContext context;
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final MemoryReservation savepointMemory;
   private final Set<Portal> openPortals = new HashSet<>();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Settings.State initialSettings;
   private long lastSavepointNumber;
 
-  TransactionBlock(StorageTransaction storage, Settings settings, StatementContext context) {
+  TransactionBlock(
+      StorageTransaction storage, Settings settings, StatementContext context, MemoryPool pool) {
+    savepointMemory = new MemoryReservation(pool, SAVEPOINT_ALLOWANCE_BYTES);
     this.storage = storage;
     this.settings = settings;
     this.context = context;
@@ -117,6 +131,7 @@ final class TransactionBlock {
     storage.commit();
     settings.discardLocalValues();
     savepoints.clear();
+    savepointMemory.close();
     status = TransactionStatus.IDLE;
   }
 
@@ -151,13 +166,22 @@ final class TransactionBlock {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction has at most " + MAX_SAVEPOINT_COUNT + " savepoints");
     }
+    Settings.State state = settings.getState();
+    boolean isStateShared = !savepoints.isEmpty() && savepoints.getLast().settings.equals(state);
+    long sizeBytes = SAVEPOINT_BYTES + (isStateShared ? 0 : state.estimateHeapBytes());
+    savepointMemory.reserve(sizeBytes + MARK_BYTES);
     savepoints.add(
-        new Savepoint(name, ++lastSavepointNumber, storage.createSavepoint(), settings.getState()));
+        new Savepoint(
+            name,
+            ++lastSavepointNumber,
+            storage.createSavepoint(),
+            isStateShared ? savepoints.getLast().settings : state,
+            sizeBytes));
   }
 
   void releaseSavepoint(String name) {
     requireExplicit("RELEASE SAVEPOINT");
-    savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+    removeSavepointsFrom(findSavepointIndex(name));
   }
 
   long getLastSavepointNumber() {
@@ -167,12 +191,18 @@ final class TransactionBlock {
   /** Returns the savepoint's number. */
   long rollbackToSavepoint(String name) {
     requireExplicit("ROLLBACK TO SAVEPOINT");
-    savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+    removeSavepointsFrom(findSavepointIndex(name) + 1);
     materializePortals();
     storage.rollbackTo(savepoints.getLast().writes);
     settings.restoreState(savepoints.getLast().settings);
     status = TransactionStatus.EXPLICIT;
     return savepoints.getLast().number;
+  }
+
+  private void removeSavepointsFrom(int index) {
+    while (savepoints.size() > index) {
+      savepointMemory.release(savepoints.removeLast().sizeBytes);
+    }
   }
 
   private void discardSessionState() {
@@ -181,6 +211,7 @@ final class TransactionBlock {
       settings.restoreState(initialSettings);
     }
     savepoints.clear();
+    savepointMemory.close();
     status = TransactionStatus.IDLE;
   }
 
