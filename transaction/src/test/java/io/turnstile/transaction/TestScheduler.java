@@ -5,6 +5,7 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.Registration;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -37,13 +38,18 @@ final class TestScheduler implements EventLoop, Clock {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) -> {
+            (proxy, method, arguments) -> {
               try {
                 Method implementation =
                     target
                         .getClass()
                         .getDeclaredMethod(method.getName(), method.getParameterTypes());
                 return implementation.invoke(target, arguments);
+              } catch (NoSuchMethodException e) {
+                if (!method.isDefault()) {
+                  throw e;
+                }
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }
