@@ -3,6 +3,7 @@ package io.turnstile.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.sql.InMemoryTransactionManager;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.session.SessionFactory;
 import java.io.IOException;
@@ -21,7 +22,7 @@ abstract class ServerTestBase {
   static final int MAX_CONNECTION_COUNT = 50;
   static final int MEMORY_LIMIT_BYTES = 16 << 20;
 
-  final LaggingReplica replica = new LaggingReplica();
+  final InMemoryTransactionManager replica = new InMemoryTransactionManager();
   private final List<WireClient> clients = new ArrayList<>();
   PgServer server;
   WireClient client;

@@ -19,14 +19,20 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Serializable transactions over a multi-version map, with optimistic validation and row locks. */
+/**
+ * Serializable transactions over a multi-version map, with optimistic validation and row locks. The
+ * local snapshot can be frozen, and commits can be made to fail.
+ */
 public final class InMemoryTransactionManager implements TransactionManager {
   /** A committed value, or a deletion if {@code value} is null. */
   private record Version(long position, byte[] value, Version previous) {}
@@ -37,22 +43,39 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
   private record Lock(Transaction owner, CompletableFuture<Void> release) {}
 
+  /** The results of the next commits; an empty element lets one succeed. */
+  public final Queue<Optional<TransactionException.Reason>> commitFailures =
+      new ConcurrentLinkedQueue<>();
+
+  public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
+  public final AtomicInteger openTransactionCount = new AtomicInteger();
+  public volatile Optional<String> notServingReason = Optional.empty();
+
   private final NavigableMap<byte[], Version> versions =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   private final Map<ByteBuffer, Lock> locks = new HashMap<>();
   private final AtomicLong entryReadCount = new AtomicLong();
   private final AtomicLong lockRequestCount = new AtomicLong();
   private volatile long position;
+  private volatile long frozenPosition = Long.MAX_VALUE;
   private volatile Runnable commitListener = () -> {};
 
   @Override
   public CompletableFuture<Transaction> begin(Freshness freshness) {
-    return CompletableFuture.completedFuture(new MemoryTransaction());
+    requestedFreshness.add(freshness);
+    long snapshot =
+        freshness instanceof Freshness.Strict ? position : Math.min(position, frozenPosition);
+    return CompletableFuture.completedFuture(new MemoryTransaction(snapshot, freshness));
   }
 
   @Override
   public Optional<String> getNotServingReason() {
-    return Optional.empty();
+    return notServingReason;
+  }
+
+  /** From now on, every snapshot that need not be strict shows the current data. */
+  public void freezeLocalSnapshot() {
+    frozenPosition = position;
   }
 
   /** Returns the number of point reads and scanned entries so far. */
@@ -78,8 +101,16 @@ public final class InMemoryTransactionManager implements TransactionManager {
         new TreeMap<>(Arrays::compareUnsigned);
     private final List<Write> undoLog = new ArrayList<>();
     private final List<AtomicReference<KeyRange>> reads = new ArrayList<>();
-    private long snapshot = position;
+    private final Freshness freshness;
+    private long snapshot;
     private int openIteratorCount;
+    private boolean isClosed;
+
+    MemoryTransaction(long snapshot, Freshness freshness) {
+      this.snapshot = snapshot;
+      this.freshness = freshness;
+      openTransactionCount.incrementAndGet();
+    }
 
     @Override
     public LogKey getLogKey() {
@@ -208,6 +239,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
     public CompletableFuture<Void> restartFrom(Savepoint savepoint) {
       rollbackTo(savepoint);
       reads.subList(((Mark) savepoint).readCount, reads.size()).clear();
+      return refreshSnapshot();
+    }
+
+    private CompletableFuture<Void> refreshSnapshot() {
       synchronized (locks) {
         if (hasChangedRead()) {
           return createFailure(TransactionException.Reason.CONFLICT);
@@ -296,13 +331,21 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public CompletableFuture<Void> ensureStrictSnapshot() {
-      return CompletableFuture.completedFuture(null);
+      return freshness instanceof Freshness.Strict
+          ? CompletableFuture.completedFuture(null)
+          : refreshSnapshot();
     }
 
     @Override
     public CompletableFuture<LogPosition> commit() {
+      Optional<TransactionException.Reason> failure = commitFailures.poll();
+      if (failure != null && failure.isPresent()) {
+        return createFailure(failure.get());
+      }
       if (writes.isEmpty()) {
-        return CompletableFuture.completedFuture(new LogPosition(snapshot));
+        return freshness instanceof Freshness.Validated
+            ? refreshSnapshot().thenApply(_ -> new LogPosition(snapshot))
+            : CompletableFuture.completedFuture(new LogPosition(snapshot));
       }
       commitListener.run();
       synchronized (locks) {
@@ -320,11 +363,13 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public CompletableFuture<Transaction> retry() {
-      return begin(new Freshness.Strict());
+      return CompletableFuture.completedFuture(new MemoryTransaction(position, freshness));
     }
 
     @Override
     public void close() {
+      openTransactionCount.addAndGet(isClosed ? 0 : -1);
+      isClosed = true;
       synchronized (locks) {
         locks.values().removeIf(lock -> lock.owner.equals(this) && lock.release.complete(null));
       }

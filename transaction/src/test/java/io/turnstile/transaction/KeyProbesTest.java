@@ -9,11 +9,10 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.KeyProbes.Probe;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Random;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,19 +84,19 @@ final class KeyProbesTest {
   }
 
   private static final class CountingTarget implements KeyProbes.Target {
-    private final NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], byte[]> keys = new TreeMap<>(Arrays::compareUnsigned);
     private int lookupCount;
     private int stepCount;
 
     void add(byte[] key) {
-      keys.add(Keys.replaceRelationId(key, STORED_RELATION_ID));
+      keys.put(Keys.replaceRelationId(key, STORED_RELATION_ID), Keys.EMPTY_VALUE);
     }
 
     boolean matches(Probe probe) {
       byte[] key = Keys.replaceRelationId(probe.key(), STORED_RELATION_ID);
       return probe.isPrefix()
-          ? !keys.subSet(key, KeyRange.ofPrefix(key).end()).isEmpty()
-          : keys.contains(key);
+          ? !keys.subMap(key, KeyRange.ofPrefix(key).end()).isEmpty()
+          : keys.containsKey(key);
     }
 
     @Override
@@ -108,34 +107,17 @@ final class KeyProbesTest {
     @Override
     public boolean containsKey(byte[] key) {
       lookupCount++;
-      return keys.contains(key);
+      return keys.containsKey(key);
     }
 
     @Override
     public KeyValueIterator scan(KeyRange range) {
-      Iterator<byte[]> iterator = keys.subSet(range.start(), range.end()).iterator();
-      return new KeyValueIterator() {
-        private byte[] key;
-
+      return new MapIterator(keys.subMap(range.start(), true, range.end(), false), false) {
         @Override
         public boolean advance() {
           stepCount++;
-          key = iterator.hasNext() ? iterator.next() : null;
-          return key != null;
+          return super.advance();
         }
-
-        @Override
-        public byte[] getKey() {
-          return key;
-        }
-
-        @Override
-        public byte[] getValue() {
-          return Keys.EMPTY_VALUE;
-        }
-
-        @Override
-        public void close() {}
       };
     }
   }

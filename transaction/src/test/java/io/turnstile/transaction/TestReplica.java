@@ -17,7 +17,6 @@ import io.turnstile.storage.ShardException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -206,30 +205,7 @@ final class TestReplica {
     @Override
     public KeyValueIterator scan(KeyRange range, boolean isReverse) {
       assertThat(isClosed).isFalse();
-      NavigableMap<byte[], byte[]> part = entries.subMap(range.start(), true, range.end(), false);
-      var iterator = (isReverse ? part.descendingMap() : part).entrySet().iterator();
-      return new KeyValueIterator() {
-        private Map.Entry<byte[], byte[]> entry;
-
-        @Override
-        public boolean advance() {
-          entry = iterator.hasNext() ? iterator.next() : null;
-          return entry != null;
-        }
-
-        @Override
-        public byte[] getKey() {
-          return entry.getKey();
-        }
-
-        @Override
-        public byte[] getValue() {
-          return entry.getValue();
-        }
-
-        @Override
-        public void close() {}
-      };
+      return new MapIterator(entries.subMap(range.start(), true, range.end(), false), isReverse);
     }
 
     @Override
