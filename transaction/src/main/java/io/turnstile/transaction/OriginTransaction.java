@@ -4,18 +4,14 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
-import io.turnstile.runtime.Futures;
 import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.transaction.TransactionException.Reason;
-import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The reads, writes and commit of one attempt of a transaction, which its user's thread owns. */
+/** The reads, writes and locks of one attempt of a transaction, which its user's thread owns. */
 final class OriginTransaction implements Transaction {
 
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -32,9 +28,7 @@ final class OriginTransaction implements Transaction {
   private final WriteSet writes;
   private final MemoryAccount memory;
   private final AttemptLifecycle lifecycle;
-  private volatile Set<Long> stagingConflictRelationIds = Set.of();
-  private boolean isSnapshotStrict;
-  private boolean isReadSetIncomplete;
+  private final AttemptCommitter committer;
   private int largestValueBytes;
 
   OriginTransaction(
@@ -53,7 +47,7 @@ final class OriginTransaction implements Transaction {
     writes = new WriteSet(services, reads);
     memory = new MemoryAccount(context.memoryBudget());
     lifecycle = new AttemptLifecycle(services, remote, snapshot, this::releaseResources);
-    isSnapshotStrict = freshness instanceof Freshness.Strict;
+    committer = new AttemptCommitter(origin, remote, freshness, lifecycle, reads, writes);
     if (freshness instanceof Freshness.Validated) {
       snapshot.setForwardedValues(remote.getForwardedValues());
     }
@@ -117,7 +111,8 @@ final class OriginTransaction implements Transaction {
     return runWhileActive(
         () ->
             // Forwarded values are valid only in a direct commit.
-            refresh(0)
+            committer
+                .refresh(0)
                 .thenCompose(_ -> writes.getLastFlush())
                 .thenAcceptAsync(
                     _ ->
@@ -128,7 +123,7 @@ final class OriginTransaction implements Transaction {
                 .thenCompose(
                     _ ->
                         memory.isUnderPressure() ? writes.getLastFlush().thenAccept(_ -> {}) : DONE)
-                .whenComplete((_, failure) -> recordStagingConflict(failure)));
+                .whenComplete((_, failure) -> committer.recordStagingConflict(failure)));
   }
 
   @Override
@@ -152,7 +147,7 @@ final class OriginTransaction implements Transaction {
         () -> {
           reads.truncate(((WriteSet.Mark) savepoint).getReadCount());
           rollbackTo(savepoint);
-          return refresh(remote.getRequiredPosition());
+          return committer.refresh(remote.getRequiredPosition());
         });
   }
 
@@ -168,7 +163,7 @@ final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Boolean> lockContendedWrites(Savepoint statementStart) {
-    if (!isSnapshotStrict || services.contendedKeys().isEmpty()) {
+    if (!committer.isSnapshotStrict() || services.contendedKeys().isEmpty()) {
       // The commit of an autocommit statement queues for its locks by itself.
       return CompletableFuture.completedFuture(true);
     }
@@ -196,13 +191,13 @@ final class OriginTransaction implements Transaction {
           writes.setLockedRelationIds(relationIds);
           return remote
               .lockRelations(relationIds, getSnapshotPosition())
-              .thenCompose(_ -> refresh(remote.getRequiredPosition()));
+              .thenCompose(_ -> committer.refresh(remote.getRequiredPosition()));
         });
   }
 
   @Override
   public Set<Long> getStagingConflictRelationIds() {
-    return stagingConflictRelationIds;
+    return committer.getStagingConflictRelationIds();
   }
 
   @Override
@@ -212,31 +207,17 @@ final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Void> ensureStrictSnapshot() {
-    return runWhileActive(this::refreshToReadIndex);
+    return runWhileActive(committer::refreshToReadIndex);
   }
 
   @Override
   public CompletableFuture<LogPosition> commit() {
-    long startNanos = context.getNowNanos();
-    return runWhileActive(
-        () -> {
-          lifecycle.beginCommit();
-          boolean isReadOnly = writes.isEmpty();
-          return runCatching(isReadOnly ? this::commitReads : this::commitWrites)
-              .whenComplete(
-                  (_, failure) -> {
-                    endCommit(failure);
-                    if (failure == null && !isReadOnly) {
-                      recordCommit(startNanos);
-                    }
-                  })
-              .thenApply(LogPosition::new);
-        });
+    return runWhileActive(committer::commit);
   }
 
   @Override
   public CompletableFuture<Transaction> retry() {
-    return runCatching(this::startRetry);
+    return AttemptCommitter.runCatching(this::startRetry);
   }
 
   @Override
@@ -285,21 +266,20 @@ final class OriginTransaction implements Transaction {
 
   /** A read-only transaction on a strict snapshot can read any amount; others fail later. */
   private boolean canTrackReads() {
-    if (!isReadSetIncomplete && !tryReserveMemory()) {
-      isReadSetIncomplete = true;
-      reads.truncate(0);
+    if (!reads.isIncomplete() && !tryReserveMemory()) {
+      reads.markIncomplete();
       tryReserveMemory();
     }
-    return !isReadSetIncomplete;
+    return !reads.isIncomplete();
   }
 
   private void write(Mutation mutation) {
     lifecycle.checkActive();
     int previousBytes = largestValueBytes;
     largestValueBytes = Math.max(previousBytes, mutation.value().length);
-    if (isReadSetIncomplete || !tryReserveMemory()) {
+    if (reads.isIncomplete() || !tryReserveMemory()) {
       largestValueBytes = previousBytes;
-      throw createMemoryException();
+      throw committer.createMemoryException();
     }
     writes.add(mutation);
   }
@@ -309,146 +289,6 @@ final class OriginTransaction implements Transaction {
         reads.estimateHeapBytes()
             + writes.estimateHeapBytes()
             + COPIES_PER_SENT_VALUE * largestValueBytes);
-  }
-
-  private CompletableFuture<Long> commitReads() {
-    if (isSnapshotStrict || !(freshness instanceof Freshness.Validated)) {
-      return CompletableFuture.completedFuture(getSnapshotPosition());
-    }
-    if (isReadSetIncomplete) {
-      throw new TransactionException(
-          Reason.CONFLICT, "the reads are too many to validate, and need a strict snapshot");
-    }
-    CompletableFuture<OptionalLong> validation =
-        lifecycle.getSnapshot().hasForwardedValues()
-            ? CompletableFuture.completedFuture(OptionalLong.empty())
-            : remote.commit(createPlan(), false);
-    return validation
-        .thenCompose(position -> position.isPresent() ? DONE : refreshToReadIndex())
-        .thenApply(_ -> getSnapshotPosition());
-  }
-
-  private CompletableFuture<Long> commitWrites() {
-    checkReadSetIsComplete();
-    return writes.hasStages() || shouldStageForCommit()
-        ? refresh(0).thenCompose(_ -> stageAndSubmitWrites())
-        : submitWrites(freshness instanceof Freshness.Validated);
-  }
-
-  private boolean shouldStageForCommit() {
-    return writes.shouldStageForCommit(lifecycle.getSnapshot().getDirectory());
-  }
-
-  private CompletableFuture<Long> stageAndSubmitWrites() {
-    return writes
-        .stageForCommit(getSnapshotPosition(), lifecycle.getSnapshot().getDirectory())
-        .thenCompose(this::refresh)
-        .thenComposeAsync(_ -> submitWrites(false), context.workers());
-  }
-
-  private CompletableFuture<Long> submitWrites(boolean isRetryable) {
-    return remote
-        .commit(createPlan(), isRetryable)
-        .thenCompose(
-            position -> {
-              if (position.isPresent()) {
-                return CompletableFuture.completedFuture(position.getAsLong());
-              }
-              if (remote.getForwardedValues().stream()
-                  .anyMatch(value -> reads.hasReadOtherValue(value.keyHash(), value.value()))) {
-                throw new TransactionException(
-                    Reason.CONFLICT,
-                    "could not serialize access: a concurrent transaction changed a row");
-              }
-              return resubmitWrites(remote.getRequiredPosition());
-            });
-  }
-
-  private CompletableFuture<Long> resubmitWrites(long position) {
-    return refresh(position)
-        .thenComposeAsync(
-            _ -> shouldStageForCommit() ? stageAndSubmitWrites() : submitWrites(false),
-            context.workers());
-  }
-
-  private CommitPlan createPlan() {
-    var plan = new CommitPlan(lifecycle.getSnapshot());
-    reads.addTo(plan);
-    writes.checkStagesAreOpen(lifecycle.getSnapshot());
-    writes.addTo(plan);
-    return plan;
-  }
-
-  private CompletableFuture<Void> refreshToReadIndex() {
-    return isSnapshotStrict
-        ? DONE
-        : origin
-            .requestReadIndex()
-            .thenCompose(this::refresh)
-            .thenRun(() -> isSnapshotStrict = true);
-  }
-
-  /**
-   * Moves to a snapshot at or after {@code position} that has no forwarded values, or fails if a
-   * read differs there.
-   */
-  private CompletableFuture<Void> refresh(long position) {
-    if (position <= getSnapshotPosition() && !lifecycle.getSnapshot().hasForwardedValues()) {
-      return DONE;
-    }
-    checkReadSetIsComplete();
-    context.statistics().refreshCount.increment();
-    return writes
-        .getLastFlush()
-        .thenCompose(flushed -> services.snapshots().acquireSnapshot(Math.max(position, flushed)))
-        .thenAcceptAsync(this::moveToSnapshot, context.workers())
-        .whenComplete((_, failure) -> recordStagingConflict(failure));
-  }
-
-  private void moveToSnapshot(Snapshot newSnapshot) {
-    Snapshot unusedSnapshot = newSnapshot;
-    try {
-      writes.checkStagesAreOpen(newSnapshot);
-      reads.checkSameResults(newSnapshot);
-      unusedSnapshot = lifecycle.replaceSnapshot(newSnapshot);
-    } finally {
-      unusedSnapshot.close();
-    }
-  }
-
-  private void recordCommit(long startNanos) {
-    OriginStatistics statistics = context.statistics();
-    statistics.commitCount.increment();
-    if (writes.hasStages()) {
-      statistics.stagedCommitCount.increment();
-    } else if (lifecycle.getSnapshot().hasForwardedValues()) {
-      statistics.forwardedCommitCount.increment();
-    }
-    context.commitLatencyNanos().accept(context.getNowNanos() - startNanos);
-  }
-
-  private void endCommit(@Nullable Throwable failure) {
-    boolean isConflict = isConflict(failure);
-    recordStagingConflict(failure);
-    if (isConflict) {
-      context.statistics().conflictCount.increment();
-      if (!(freshness instanceof Freshness.Validated)) {
-        Arrays.stream(remote.getConflictingKeyHashes()).forEach(services.contendedKeys()::add);
-      }
-    }
-    lifecycle.endCommit(isConflict);
-  }
-
-  private void recordStagingConflict(@Nullable Throwable failure) {
-    if (isConflict(failure) && writes.hasStages()) {
-      stagingConflictRelationIds = writes.findAccessedRelationIds();
-    }
-  }
-
-  private static boolean isConflict(@Nullable Throwable failure) {
-    return failure != null
-        && Futures.unwrapFailure(failure) instanceof TransactionException exception
-        && exception.getReason() == Reason.CONFLICT;
   }
 
   private void releaseResources() {
@@ -468,38 +308,16 @@ final class OriginTransaction implements Transaction {
 
   private <T extends @Nullable Object> CompletableFuture<T> runWhileActive(
       Supplier<CompletableFuture<T>> action) {
-    return runCatching(
+    return AttemptCommitter.runCatching(
         () -> {
           lifecycle.checkActive();
           return action.get();
         });
   }
 
-  private static <T extends @Nullable Object> CompletableFuture<T> runCatching(
-      Supplier<CompletableFuture<T>> action) {
-    try {
-      return action.get();
-    } catch (TransactionException | IllegalStateException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
   private void checkSnapshotIsStrict() {
-    if (!isSnapshotStrict) {
+    if (!committer.isSnapshotStrict()) {
       throw new IllegalStateException("an untracked read must follow ensureStrictSnapshot()");
     }
-  }
-
-  private void checkReadSetIsComplete() {
-    if (isReadSetIncomplete) {
-      throw createMemoryException();
-    }
-  }
-
-  private TransactionException createMemoryException() {
-    return new TransactionException(
-        Reason.LIMIT_EXCEEDED,
-        "the reads and writes of this node's open transactions exceed their memory: "
-            + context.memoryBudget());
   }
 }

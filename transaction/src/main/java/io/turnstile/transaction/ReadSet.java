@@ -167,6 +167,7 @@ final class ReadSet {
   private final Map<Long, ExistenceRead> existencesByHash = new HashMap<>();
   private long heapBytes;
   private long cachedValueBytes;
+  private boolean isIncomplete;
 
   /** Creates an empty set. A secret {@code seed} keeps clients from choosing colliding values. */
   ReadSet(long seed) {
@@ -175,6 +176,16 @@ final class ReadSet {
 
   int getReadCount() {
     return reads.size();
+  }
+
+  /** Returns whether reads were dropped for lack of memory, so that they cannot be validated. */
+  boolean isIncomplete() {
+    return isIncomplete;
+  }
+
+  void markIncomplete() {
+    isIncomplete = true;
+    truncate(0);
   }
 
   long estimateHeapBytes() {

@@ -31,7 +31,7 @@ public final class Frame implements AutoCloseable {
   private final ExecutionContext context;
   private final EngineServices services;
   private final WriteBuffer writes;
-  private final MemoryReservation memory;
+  private final PoolAccount memory;
   private final Queue<Runnable> deferredActions;
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
@@ -55,7 +55,7 @@ public final class Frame implements AutoCloseable {
     this.transaction = transaction;
     this.context = context;
     this.services = services;
-    this.memory = new MemoryReservation(services.memoryPool(), MEMORY_UNIT_BYTES);
+    this.memory = new PoolAccount(services.memoryPool(), MEMORY_UNIT_BYTES);
     this.writes = new WriteBuffer(transaction, context, shouldDeferWrites, this::reserveMemory);
     this.deferredActions = deferredActions;
   }

@@ -3,7 +3,7 @@ package io.turnstile.sql.session;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.MemoryPool;
-import io.turnstile.sql.expression.MemoryReservation;
+import io.turnstile.sql.expression.PoolAccount;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ final class TransactionBlock {
   private final Settings settings;
   private final StatementContext context;
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final MemoryReservation savepointMemory;
+  private final PoolAccount savepointMemory;
   private final Set<Portal> openPortals = new HashSet<>();
   private TransactionStatus status = TransactionStatus.IDLE;
   private Settings.State initialSettings;
@@ -40,7 +40,7 @@ final class TransactionBlock {
 
   TransactionBlock(
       StorageTransaction storage, Settings settings, StatementContext context, MemoryPool pool) {
-    savepointMemory = new MemoryReservation(pool, SAVEPOINT_ALLOWANCE_BYTES);
+    savepointMemory = new PoolAccount(pool, SAVEPOINT_ALLOWANCE_BYTES);
     this.storage = storage;
     this.settings = settings;
     this.context = context;

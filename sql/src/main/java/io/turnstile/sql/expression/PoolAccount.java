@@ -1,26 +1,25 @@
 package io.turnstile.sql.expression;
 
 /** One owner's use of a {@link MemoryPool}, above a small allowance. Not thread-safe. */
-public final class MemoryReservation implements AutoCloseable {
+public final class PoolAccount implements AutoCloseable {
   private final MemoryPool pool;
   private long allowanceBytes;
   private long usedBytes;
   private long reservedBytes;
 
   /** Creates an owner that does not touch the pool while it uses at most {@code allowanceBytes}. */
-  public MemoryReservation(MemoryPool pool, long allowanceBytes) {
+  public PoolAccount(MemoryPool pool, long allowanceBytes) {
     this.pool = pool;
     this.allowanceBytes = allowanceBytes;
   }
 
   /** Accounts for memory until {@link #release} or {@link #close}; fails with 53200. */
   public void reserve(long byteCount) {
-    long requiredBytes = usedBytes + byteCount;
-    if (requiredBytes > reservedBytes + allowanceBytes) {
-      pool.reserve(requiredBytes - reservedBytes);
-      reservedBytes = requiredBytes;
+    usedBytes += byteCount;
+    if (usedBytes > reservedBytes + allowanceBytes) {
+      pool.reserve(usedBytes - reservedBytes);
+      reservedBytes = usedBytes;
     }
-    usedBytes = requiredBytes;
   }
 
   /** Makes memory available to this owner again; the pool gets it back at {@link #close}. */
