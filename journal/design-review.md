@@ -59,3 +59,51 @@ These are the rules on which correctness depends least visibly.
 | Apply writes directly to RocksDB; joiners may use the vector memtable | A sorted write buffer on every node | [write-buffer.md](write-buffer.md) |
 | Chunk checksums in the manifest | Computed when the source sends a chunk, and forwarded by relays | [join-state-machine.md](join-state-machine.md) |
 | A joiner that shares an earlier snapshot fetches the log before its start barrier | It starts its log at the oldest shared cursor | [join-state-machine.md](join-state-machine.md) |
+
+## Second review: assumptions about other projects
+
+### PostgreSQL's protocol
+
+49 message sequences and 6 startup messages were sent to PostgreSQL 18 and to a node, and the replies were compared.
+The fixed differences have cases in `QueryProtocolTest`.
+
+| Difference | Outcome |
+|---|---|
+| A portal bound after a savepoint survived `ROLLBACK TO`, so it could return rolled-back rows or run its write later | Fixed |
+| A simple query kept the unnamed statement and portal; `DEALLOCATE ALL` removed the unnamed statement | Fixed |
+| Describe of a query succeeded in a failed transaction | Fixed |
+| `replication=false` in the startup message was refused | Fixed |
+| A portal sees its transaction's writes between Bind and its first Execute; PostgreSQL's does not | Left. Drivers send the two together, and the fix would run every statement at Bind, before it is known whether Sync follows. |
+| `1/0` fails at Execute, after the row description, instead of at Bind; a short binary integer gets `22P03` instead of `08P01`; format codes for zero values are ignored | Left: the same statements fail, or a harmless message is accepted |
+| Protocol 3.2 is negotiated down to 3.0, and the function call message is refused | Intended |
+
+Pipelines with errors, implicit transactions, suspended and repeated Execute, and every ending of `COPY` agreed.
+
+### Ratis 3.3.1, read in its source
+
+| Assumption | Result |
+|---|---|
+| An append's future completes after fsync | Holds: the flush index moves after `force`, and the worker flushes before any task that is not a write |
+| A follower's direct `log.append` may bypass `appendEntriesAsync` | Holds for data entries from the known leader. The full path adds the term check, configurations, the commit index and timers that are disabled. |
+| A leader commits only entries of its own term, and only up to its own flush index | Holds |
+| Raising the term persists it before the call returns | The file is rewritten and renamed in the call, but see the last row |
+| Every log failure is reported | Not directly. The worker ignores an I/O error of a task below its last written index, such as a truncation, and reports none for the creation of a segment. The next write then fails or closes the division, which `checkHealth` sees, and no entry is acknowledged in between. |
+| Ratis syncs directories | It does not, after creating or renaming a segment or the term file. A lost term file is an old disk to the recovery gate. A new segment's name is durable only because ext4 and XFS commit it with the file's first sync, which POSIX does not promise. That was known; the installation guide now names those file systems. |
+
+### Netty 4.2.21 and lz4-java 1.14.1, read in their sources
+
+| Assumption | Result |
+|---|---|
+| A Netty event loop can replace a scheduled executor | It runs tasks until the queue is empty, or for 1 s, before it polls sockets again. A protocol loop that shares such a thread must not reschedule itself without a delay. |
+| lz4's extracted library is deleted at exit | No. It uses `deleteOnExit`, which `Runtime.halt` skips, so every node left one file, not only a killed one. It tries `java.library.path` first, so the distribution now holds the unpacked libraries of lz4 and Netty. `ProcessExitTest` checks that the temporary directory stays empty. |
+
+Netty's TLS handler and buffer pools were not read.
+
+### Structure
+
+- The duplicate detector's 25 largest pairs were option declarations, constructors and accessors, apart from two test
+  doubles of the transaction manager. Those are now one, shared as a test jar.
+- `OriginTransaction` had reached 505 lines; its refresh and commit are now `AttemptCommitter`.
+- The switches that are off by default, `turnstile.keepThreadPriorities` and `TURNSTILE_JOIN_NICE`, name their entries.
+- The JVM's exit code for an exhausted heap is fixed at 3, which meant a connection failure. Renumbering that failure
+  would break more scripts, and a crash dump is slow and large, so the JVM now kills itself and exits with 137.

@@ -88,3 +88,14 @@ tests. It read them and their diffs, and ran none. Where the earlier form was ne
 `SchemaChangeJoinTest` failed its phase assertion in one full run: all four shards were installed before it could pause
 the joiner. With four shards, all are in flight at once, and under `--max-copy-rate` they advance in step. That test and
 `JoinTest`, which had the same race, now use twelve shards. Their assertions are unchanged.
+
+A reader that had not written these corrections checked them, and `MemoryLimitTest`'s:
+
+| Correction | Verdict | Why |
+|---|---|---|
+| `SchemaChangeJoinTest`: 12 shards | As strict | The bound changed from 4 to 12 with the shard count, and still means that at least one shard is installed before the changes and one after. It also covers shards whose snapshots are taken after the changes. One case can be missed, as before: a shard counts as not installed while it is being installed. |
+| `JoinTest`: 12 shards and 12 MiB | As strict | The bytes per shard and every assertion are unchanged. The test needs a late-committed row in the one shard that is known to be installed. With 100 rows a given shard has none with probability 0.02%, and the keys' hashes are fixed. |
+| `MemoryLimitTest`: `@Isolated` | Was weaker, and is removed | It changed no assertion, but gave the two-minute timeout an idle machine, and that timeout was what had exposed the slow staging. |
+
+The simulator now draws `PAUSE_BEYOND_RETENTION` only with a short retention, and `SimulatorTest` requires that some
+pause really outlasts the log. That changes which faults a given seed draws.

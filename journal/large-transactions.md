@@ -19,7 +19,7 @@ exists is always the current value, and any node can repeat the move from the st
 ## Validating millions of reads
 
 A bounding range would conflict with every concurrent insert. A file of hashes, checked against the change log, never
-closes the last gap without blocking the table's writers. Instead each chunk validates its own reads when it is staged,
+closes the last gap without blocking the table's writers. Instead each flush validates its own reads when it is staged,
 and leaves them in the store as markers; a staged write is its own marker. From then on, a writer of that table looks up
 the markers and discards the stage if it hits one. The final commit only checks that its stages are still open.
 
@@ -119,6 +119,46 @@ stages was not built: interleaved serial keys would make every chunk conflict wi
 | The same, counting only local stages | Four of eight loads finished in 45 s on a busy machine, and the first form failed the test again in a full run: after 20 s the waiting loaders all start at once. |
 | One loader at a time, without that limit | Eight of eight in 43 s. Rejected: one idle transaction would block every other loader. |
 | Two at a time, waiting up to 2 minutes | Six of eight in 45 s, at an even pace. But several of 400 simulated runs stalled, probably on a waiter that held a lock which a loader needed. The guess that the simulator could not reach this wait was wrong. |
-| **Two at a time, until no loader has finished for 20 s** | Chosen: it keeps the order while loads make progress, and bounds a stall as before. |
-The test takes about 70 s alone, most of it these loads, so it now runs without other tests beside it. Its sizes, timeout
-and assertions are unchanged.
+| Two at a time, until no loader has finished for 20 s | Used at first. The count of finished loaders was node-wide, so loads of other tables could stall a lock holder without bound, and loaders on different nodes gained nothing. |
+
+### Without turns
+
+The wait hid three costs. Only the first was known:
+
+1. Each row was looked up three times in each other open stage, and the hashes of those keys went to the sequencer.
+2. A chunk or commit that the sequencer called stale repeated all of that. Every stage that opens or is published makes
+   the relation's other commits stale.
+3. The last rows of a load, up to 2 MiB or about 100,000 narrow rows, were ordinary writes of the commit record, and
+   paid both costs.
+
+| Option | Verdict |
+|---|---|
+| One claim key per staged row, shared by all stages | One lookup a row, but a third write of every key, also for a single loader, and claims that no range deletion can remove while loads overlap. Not built. |
+| Filters in memory, built from a summary key in each chunk | Linear for random keys too, but a new format, and memory for every staged row on every loading node. Not built. |
+| **Commit the chunks blindly, then validate the flush once on a snapshot that includes them** | Chosen. Existence reads already worked so. Nothing is sent to the sequencer, so interleaved keys no longer rule out a scan, and a stale chunk is only sent again. |
+| **Merge sorted keys with a scan of each other stage, and fall back to lookups where it is much denser** | Chosen. Reads that found nothing are validated by the same merge. |
+| **Stage the last rows too, if rows times open stages exceed about 10,000** | Chosen. The cost: such a transaction now loses a real conflict with an older stage, where it used to win. |
+
+Two flushes that write the same key can now find each other. Each then commits the discarding of its own stages, on the
+condition that the other's are still open, so exactly one continues.
+
+One node with `--memory 768MiB`, and therefore two worker threads; 200,000 rows for each loader; single runs on a shared
+machine:
+
+| Version | 1 loader, `bigserial` | 8 loaders, `bigserial` | 8 loaders, random UUID keys |
+|---|---|---|---|
+| Turns (8fb9a26) | 2.4, 1.7 s | 31.4 s | 37.3 s |
+| No turns, blind chunks and the merge | 2.1, 1.8 s | 34.6 s | 35.6 s |
+| The last rows staged too | 1.7, 1.3 s | 8.4 s | 19.5 s |
+
+I expected the second row to be the fix. Its profile showed as much time in the commit record's lookups as in all
+flushes. The third change was not measured without the second.
+
+Alternating 8fb9a26 and 857acf6, with a load average of 45 to 475 from other work, eight `bigserial` loaders took 31.3
+and 29.7 s before, and 32.7 and 12.8 s after; the 32.7 s shared its cores with a build. Random keys took 40.3 and
+119.5 s before, and 19.5 s after. Garbage collection pauses are a third of the remaining time in that small heap.
+
+The work for random keys still grows with the number of loaders: one lookup per row and other stage instead of three,
+done once. The same cases of `MemoryLimitTest` take 41 s instead of about 70 s, and run beside other tests again.
+
+With no stage open, a commit iterates over an empty list, and a node reads the directory key once per applied batch.

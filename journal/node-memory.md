@@ -68,10 +68,25 @@ holders were counted too late or not at all. The first three were found by readi
 One run of `MemoryLimitTest` then needed two full collections, which left 140 and 144 MiB of 384 in use. The cost of the
 on-request copy, one more lock acquisition for each scanned row, was not measured.
 
+## Holders that were each too small to count
+
+I wrote 20 kinds of statements and sessions that a client could use to fill a 384 MiB heap. Ten of them ended the node.
+
+| Client | Cause | Now |
+|---|---|---|
+| One `SELECT` with 60 values of 16 MB as columns, arguments or array elements, or 40 nested calls | Intermediate values were limited one by one | Each call or cast reserves its largest result above 16 KiB until the statement ends. That overcounts a chain of calls, but needs no knowledge of which values are live. |
+| A cast of 14 MB of text to `jsonb` or `text[]` | Seven million elements take 30 times their text, and the parser has no statement to charge | Parsing stops at an eighth of the heap |
+| Five connections with 999 suspended portals of 70 KB each | Each statement had its own allowance of 128 KiB | Only a session's single open portal has one |
+| 27 connections with 100,000 savepoints each | Not counted | Charged above 16 KiB, with their copies of the settings |
+
+All now get `53200`, and `MemoryLimitTest` has a case for each row. 1,990 connections that each held a statement, a
+portal and 45 KB of writes did not end the node: 1,205 got `53200`. A connection limit that follows the heap was
+therefore not built.
+
 ## What remains
 
 - The sequencer holds the commits that all other nodes have submitted, and only each origin's own budget bounds those.
   The origin's window of 4 MiB covers only commits in transit. One that also covered commits waiting at the sequencer
   would need an exception for lock holders, or it could deadlock unseen.
 - Each connection has allowances of about 0.3 MiB outside the budget, so that small statements never fail.
-- Intermediate values within one expression are not counted; each is at most 16 MiB.
+- A value is reserved after it has been computed, so each running thread can hold one of up to 16 Mi characters uncounted.
