@@ -132,7 +132,11 @@ final class Subscription {
     for (Fragment fragment : data.fragments()) {
       replyBytes += fragment.bytes().length;
     }
-    renewPolls(replyBytes);
+    if (!isCoalescing
+        && (replyBytes >= LARGE_REPLY_BYTES
+            || pollCount - replyCount <= TailProtocol.WINDOW_POLL_COUNT / 2)) {
+      sendPolls();
+    }
     listener.onReply(data.end(), data.knownCommittedPosition());
     try {
       for (int i = 0; i < data.fragments().size() && !isClosed; i++) {
@@ -141,16 +145,14 @@ final class Subscription {
     } catch (MalformedDataException e) {
       fail(Refusal.DAMAGED, String.valueOf(e.getMessage()));
     }
+    if (isCoalescing) {
+      renewCoalescedPolls(data.end());
+    }
   }
 
-  private void renewPolls(int replyBytes) {
+  private void renewCoalescedPolls(Cursor upstreamEnd) {
     long outstandingCount = pollCount - replyCount;
-    if (!isCoalescing) {
-      if (replyBytes >= LARGE_REPLY_BYTES
-          || outstandingCount <= TailProtocol.WINDOW_POLL_COUNT / 2) {
-        sendPolls();
-      }
-    } else if (replyBytes == TailProtocol.MAX_REPLY_BYTES) {
+    if (upstreamEnd.position().isAfter(cursor.position())) {
       // The upstream node has more, so the window doubles in each round trip.
       sendPollsUpTo(Math.min(outstandingCount + 2, TailProtocol.WINDOW_POLL_COUNT));
     } else if (outstandingCount == 0) {

@@ -92,6 +92,8 @@ public final class Node {
     node.watchForRemoval();
     ThreadPriorities.startPolling(node.environment);
     JoinPriority.start(node.environment, node.core.getLifecycle());
+    HeapPrefaulter.start(
+        node.environment, () -> node.core.getOrigin().getNotServingReason().isEmpty());
     node.startListeners(secrets.map(directory -> ListenerSecurity.load(directory, users)));
     return node;
   }

@@ -45,6 +45,7 @@ final class ThreadPriorities {
           Map.entry("rocksdb:high", WORKER_NICE_INCREMENT),
           Map.entry("peer-bulk", WORKER_NICE_INCREMENT),
           Map.entry("copy-", WORKER_NICE_INCREMENT),
+          Map.entry(HeapPrefaulter.THREAD_NAME, COMPACTION_NICE_INCREMENT),
           Map.entry("rocksdb:low", COMPACTION_NICE_INCREMENT),
           Map.entry("rocksdb:bottom", COMPACTION_NICE_INCREMENT));
 

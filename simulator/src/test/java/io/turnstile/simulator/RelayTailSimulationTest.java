@@ -160,19 +160,23 @@ class RelayTailSimulationTest {
 
   /** Commits 20 batches a second. */
   void commitFor(int seconds, int batchBytes) {
+    commitFor(seconds, batchBytes, 20);
+  }
+
+  void commitFor(int seconds, int batchBytes, int batchesPerSecond) {
     byte[] value = new byte[batchBytes];
     world.getRandom().nextBytes(value);
     var record =
         new LogRecord.Commit(
             new LogKey(0, 1, LogPosition.ZERO),
             List.of(new Mutation(Mutation.Kind.PUT, new byte[] {1}, value)));
-    for (int i = 0; i < 20 * seconds; i++) {
+    for (int i = 0; i < batchesPerSecond * seconds; i++) {
       Batch batch = Batch.create(world.getQueue().getNowNanos(), end, List.of(record));
       end = batch.getEndCursor();
       nodes
           .subList(0, VOTER_COUNT)
           .forEach(voter -> voter.process.runStep(() -> voter.tail.offerCommitted(batch)));
-      world.getQueue().runFor(Duration.ofMillis(50));
+      world.getQueue().runFor(Duration.ofSeconds(1).dividedBy(batchesPerSecond));
     }
   }
 
@@ -225,6 +229,13 @@ class RelayTailSimulationTest {
             .isGreaterThan(Math.min(600L * batchBytes * 9 / 10, 15_000_000));
       }
     }
+  }
+
+  @Test
+  void joinersKeepUpWithManySmallBatches() {
+    startNodes(1, 5, 3);
+    commitFor(10, 20_000, 400);
+    assertThat(checkOthersAndGetLagMillis(List.of())).isLessThan(200);
   }
 
   @Test
