@@ -43,6 +43,7 @@ final class RelayPeers {
   /** Asks every peer that has no poll outstanding, and runs {@code onAnswer} after each answer. */
   void pollPeers(List<Transfer> transfers, Runnable onAnswer) {
     updatePeers(transfers);
+    transfers.forEach(transfer -> transfer.checkPolledPeers(links.values()));
     for (Link peer : links.values()) {
       if (busyLinks.add(peer)) {
         var request =

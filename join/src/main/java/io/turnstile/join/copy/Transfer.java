@@ -4,9 +4,12 @@ import io.turnstile.join.copy.SnapshotProtocol.ChunkList;
 import io.turnstile.join.copy.SnapshotProtocol.ListOffset;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,10 @@ final class Transfer {
   /** Chunks with a request that is not overdue. */
   private final BitSet requestedChunks = new BitSet();
 
+  /** The peers that have answered or failed a poll, until {@link #hasPolledAllPeers}. */
+  private final Set<Link> polledPeers = new HashSet<>();
+
+  private boolean hasPolledAllPeers;
   private long lastAnnouncementNanos;
 
   Transfer(CopyContext context, Download download) {
@@ -62,6 +69,9 @@ final class Transfer {
 
   /** Records a peer's answer; {@code list} is null if it does not hold the snapshot. */
   void updateHolding(Link peer, @Nullable ChunkList list) {
+    if (!hasPolledAllPeers) {
+      polledPeers.add(peer);
+    }
     if (list == null) {
       holdings.remove(peer);
       return;
@@ -74,6 +84,10 @@ final class Transfer {
     addMissingChunks(list.chunkIndexes(), holding.chunks());
     addMissingChunks(list.cachedChunkIndexes(), holding.cachedChunks());
     holdings.put(peer, holding);
+  }
+
+  void checkPolledPeers(Collection<Link> peers) {
+    hasPolledAllPeers |= polledPeers.containsAll(peers);
   }
 
   private void addMissingChunks(List<Integer> chunkIndexes, BitSet target) {
@@ -154,10 +168,11 @@ final class Transfer {
             .toList();
     boolean isStarved =
         availableChunks.isEmpty() && context.hasElapsed(STARVATION_DELAY, lastAnnouncementNanos);
+    // Until the peers have answered, every chunk looks unavailable; only new ones are claimed then.
     return new SnapshotProtocol.Claim(
         download.getManifest().snapshotId(),
         unavailableChunks.isEmpty() ? 0 : chunkCount,
-        unavailableChunks,
+        hasPolledAllPeers ? unavailableChunks : List.of(),
         isStarved);
   }
 }
