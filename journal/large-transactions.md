@@ -158,6 +158,11 @@ Alternating 8fb9a26 and 857acf6, with a load average of 45 to 475 from other wor
 and 29.7 s before, and 32.7 and 12.8 s after; the 32.7 s shared its cores with a build. Random keys took 40.3 and
 119.5 s before, and 19.5 s after. Garbage collection pauses are a third of the remaining time in that small heap.
 
+On three nodes, eight `bigserial` loaders committed nothing in 150 s with 8fb9a26, and finished in 12.5 s with 857acf6
+(one run each). Of four loaders on three nodes that shared one key, exactly one committed, for a primary key and for a
+unique index. The latter took 32 s for random values, probably because a prefix needs an iterator where a key needs a
+lookup.
+
 The work for random keys still grows with the number of loaders: one lookup per row and other stage instead of three,
 done once. The same cases of `MemoryLimitTest` take 41 s instead of about 70 s, and run beside other tests again.
 
