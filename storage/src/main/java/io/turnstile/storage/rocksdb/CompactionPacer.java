@@ -59,7 +59,7 @@ final class CompactionPacer implements AutoCloseable {
     limiter.close();
   }
 
-  /** Each excess file of the worst shard also doubles the rate, because it slows every scan. */
+  /** Two excess files in the worst shard also double the rate, because they slow every scan. */
   private void updateRate() {
     double pendingBytes = 0;
     long excessFileCount = 0;
@@ -68,7 +68,7 @@ final class CompactionPacer implements AutoCloseable {
       excessFileCount = Math.max(excessFileCount, backlog.excessFileCount());
     }
     double doublingCount =
-        Math.max(pendingBytes / (double) doublingBytes, (double) excessFileCount);
+        Math.max(pendingBytes / (double) doublingBytes, (double) excessFileCount / 2);
     limiter.setBytesPerSecond(
         (long) (MIN_BYTES_PER_SECOND * Math.pow(2, Math.min(doublingCount, MAX_DOUBLING_COUNT))));
   }

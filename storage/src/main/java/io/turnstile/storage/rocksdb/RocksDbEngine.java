@@ -166,7 +166,9 @@ final class RocksDbEngine implements ShardEngine {
 
   @Override
   public void setReadsEnabled(boolean isEnabled) {
-    compactionTrigger = RocksDbSettings.getCompactionTrigger(isEnabled);
+    // Shards flush at the same interval, so equal triggers would make all of them compact at once.
+    int offset = Math.floorMod(directory.toString().hashCode(), 3) - 1;
+    compactionTrigger = RocksDbSettings.getCompactionTrigger(isEnabled) + offset;
     guard.run(
         () ->
             database.setOptions(

@@ -62,7 +62,7 @@ final class RocksDbSettings implements AutoCloseable {
     long memtableBytes = Math.clamp(memoryBytes / 48, 1 << 20, 64 << 20);
     // Each compaction of level 0 rewrites the base level, so that level holds only a few flushes.
     long baseLevelBytes = memtableBytes / 2;
-    pacer = new CompactionPacer(16 * baseLevelBytes);
+    pacer = new CompactionPacer(32 * baseLevelBytes);
     options =
         createOptions()
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

@@ -89,7 +89,7 @@ final class CompactionTest {
       pacer.setBacklog(Path.of("a"), new CompactionPacer.Backlog(1000, -4));
       pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(1000, 1));
       assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(4 * minRate);
-      pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(0, 3));
+      pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(0, 6));
       assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(8 * minRate);
       pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(Long.MAX_VALUE, 0));
       assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(1024 * minRate);
