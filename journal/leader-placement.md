@@ -26,8 +26,8 @@ needs only the two fastest followers. The existing rule, 40% of 25 ms ticks late
 | Let each voter lead for a while, and keep the best | Measures the right thing, but each trial costs a pause and 10 to 20 s at 85% of the rate while the successor compiles the sequencer. |
 | **Pings between voters, on the connections and threads of appends** | Sees processor waits, tunnel queues and distance, without a trial. Chosen. |
 
-A leader's own pings are slowed by its work, so it always looks worse than a follower. A follower therefore adds 25% to its own figure,
-and the leader must be another 25% and 1 ms worse than that, in three windows of 3 s. If the load slows every leader, that rule alone would
+A leader's own pings are slowed by its work, so it always looks worse than a follower. A follower therefore adds 15% to its own figure,
+and the leader must be another 20% and 0.6 ms worse than that, in three windows of 3 s. If the load slows every leader, that rule alone would
 pass the leadership around forever. So a voter that hands over reports its figure as the leader for ten minutes, and the leadership settles
 after at most one turn each (`LeaderPlacementTest`, 200 seeds).
 
@@ -36,3 +36,7 @@ after at most one turn each (`LeaderPlacementTest`, 200 seeds).
 The first version used medians. Ten minutes after the table above, B led at 39,000 txn/s and E at 36,500: the hosts' other tenants had changed.
 With such mild differences the leader's median was 2.6 to 3.1 ms against 2.3 to 2.7 ms on followers, which is inside the load's own effect.
 The rule now uses means, which include the waits, and is still meant only for gross cases. Chasing 10% would cost more in transfers than it gains.
+
+The first thresholds (25%, 25% and 1 ms) were too timid. They did move the leadership off a machine with 0.76 cores of steal, where the quorum latency was
+7.6 ms. But a leader at 3.1 ms, beside a follower at 1.8 ms, kept the cluster at 33,000 txn/s for 100 s. A good leader measures 2.2 ms beside such a
+follower, so the load's own effect is smaller than I had guessed.

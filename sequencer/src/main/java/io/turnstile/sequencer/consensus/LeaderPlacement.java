@@ -20,11 +20,11 @@ final class LeaderPlacement {
   /** A transfer pauses writes, and the successor's code is not yet compiled. */
   private static final int REQUIRED_WINDOW_COUNT = 3;
 
-  private static final int REQUIRED_RATIO_PERCENT = 125;
-  private static final long REQUIRED_GAIN_MICROS = 1000;
+  private static final int REQUIRED_RATIO_PERCENT = 120;
+  private static final long REQUIRED_GAIN_MICROS = 600;
 
   /** The expected increase of a follower's quorum latency under the leader's work. */
-  private static final int LEADER_LOAD_PERCENT = 125;
+  private static final int LEADER_LOAD_PERCENT = 115;
 
   /** For this many windows, a voter that has handed over reports its latency as the leader. */
   private static final long MEMORY_WINDOW_COUNT = Duration.ofMinutes(10).dividedBy(WINDOW);
