@@ -20,6 +20,9 @@ import java.util.UUID;
 final class RelayPeers {
   static final int MAX_PEER_COUNT = 24;
 
+  /** Joiners with close node IDs started together, so they tend to copy the same shards. */
+  private static final int NEIGHBOR_DISTANCE = 6;
+
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 
   /** Applies to a peer that is down or holds none of the snapshots in flight. */
@@ -84,7 +87,8 @@ final class RelayPeers {
   }
 
   /**
-   * Each joiner takes a different pseudo-random subset of its cohort, which keeps all connected.
+   * Each joiner takes its neighbors, and a different pseudo-random subset of the rest of its
+   * cohort, which keeps the paths short.
    */
   private void updatePeers(List<Transfer> transfers) {
     Membership membership = context.getMembership();
@@ -97,11 +101,13 @@ final class RelayPeers {
         membership.members().stream()
             .filter(member -> member.nodeId() != nodeId && sources.isInCohort(member))
             .sorted(
-                Comparator.comparingLong(
-                    member ->
-                        Hashes.hashBytes(
-                            ByteBuffer.allocate(Integer.BYTES).putInt(member.nodeId()).array(),
-                            nodeId)))
+                Comparator.comparing(
+                        (Member member) -> Math.abs(member.nodeId() - nodeId) > NEIGHBOR_DISTANCE)
+                    .thenComparingLong(
+                        member ->
+                            Hashes.hashBytes(
+                                ByteBuffer.allocate(Integer.BYTES).putInt(member.nodeId()).array(),
+                                nodeId)))
             .limit(MAX_PEER_COUNT)
             .toList();
 
