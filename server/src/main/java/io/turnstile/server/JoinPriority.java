@@ -5,6 +5,7 @@ import io.turnstile.join.NodeLifecycle;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,17 @@ final class JoinPriority {
   /** The launcher's own nice value, if it has lowered the priority of this process. */
   static final @Nullable Integer SERVING_NICE = Integer.getInteger("turnstile.servingNice");
 
-  private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(200);
 
   /** On a saturated machine, a node might never catch up at low priority. */
   private static final Duration MAX_CATCH_UP_DURATION = Duration.ofSeconds(60);
+
+  /**
+   * The threads that write files. One that waits for a processor while it holds a slot of the
+   * kernel's write throttle delays every fsync on the disk, and would misreport the disk's latency.
+   */
+  private static final List<String> EXEMPT_NAME_PREFIXES =
+      List.of("copy-", "change-log", "store-files", "rocksdb:", "membership", "join-identity");
 
   private final Environment environment;
   private final NodeLifecycle lifecycle;
@@ -38,6 +46,10 @@ final class JoinPriority {
     if (SERVING_NICE != null) {
       new JoinPriority(environment, lifecycle, SERVING_NICE).scheduleCheck();
     }
+  }
+
+  static boolean isExempt(String threadName) {
+    return EXEMPT_NAME_PREFIXES.stream().anyMatch(threadName::startsWith);
   }
 
   private void scheduleCheck() {

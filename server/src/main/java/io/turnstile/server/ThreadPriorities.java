@@ -87,7 +87,7 @@ final class ThreadPriorities {
       previousCount = restoredThreads.size();
       for (Path threadDirectory : disk.listDirectory(THREADS_DIRECTORY)) {
         if (restoredThreads.add(threadDirectory)) {
-          Integer increment = findNiceIncrement(threadDirectory);
+          Integer increment = findNiceIncrement(readName(threadDirectory));
           setNiceValue(threadDirectory, niceValue + (increment == null ? 0 : increment));
         }
       }
@@ -103,13 +103,14 @@ final class ThreadPriorities {
   }
 
   private static void lowerPriority(Path threadDirectory) {
-    Integer increment = findNiceIncrement(threadDirectory);
-    if (increment == null) {
+    String name = readName(threadDirectory);
+    Integer increment = findNiceIncrement(name);
+    if (JoinPriority.SERVING_NICE != null && JoinPriority.isExempt(name)) {
+      setNiceValue(
+          threadDirectory, JoinPriority.SERVING_NICE + (increment == null ? 0 : increment));
       return;
     }
-    if (JoinPriority.SERVING_NICE != null && readName(threadDirectory).startsWith("copy-")) {
-      // These threads time the disk, and a wait for a processor would count as its latency.
-      setNiceValue(threadDirectory, JoinPriority.SERVING_NICE);
+    if (increment == null) {
       return;
     }
     try {
@@ -132,8 +133,7 @@ final class ThreadPriorities {
     }
   }
 
-  private static @Nullable Integer findNiceIncrement(Path threadDirectory) {
-    String name = readName(threadDirectory);
+  private static @Nullable Integer findNiceIncrement(String name) {
     return NICE_INCREMENT_BY_NAME_PREFIX.entrySet().stream()
         .filter(entry -> name.startsWith(entry.getKey()))
         .map(Map.Entry::getValue)
