@@ -26,8 +26,8 @@ needs only the two fastest followers. The existing rule, 40% of 25 ms ticks late
 | Let each voter lead for a while, and keep the best | Measures the right thing, but each trial costs a pause and 10 to 20 s at 85% of the rate while the successor compiles the sequencer. |
 | **Pings between voters, on the connections and threads of appends** | Sees processor waits, tunnel queues and distance, without a trial. Chosen. |
 
-A leader's own pings are slowed by its work, so it always looks worse than a follower. A follower therefore adds 15% to its own figure,
-and the leader must be another 20% and 0.6 ms worse than that, in three windows of 3 s. If the load slows every leader, that rule alone would
+A leader's own pings are slowed by its work, so it always looks worse than a follower. A follower therefore adds 10% to its own figure,
+and the leader must be another 20% and 0.4 ms worse than that, three times in a row. Each figure is the median of nine windows of 3 s. If the load slows every leader, that rule alone would
 pass the leadership around forever. So a voter that hands over reports its figure as the leader for ten minutes, and the leadership settles
 after at most one turn each (`LeaderPlacementTest`, 200 seeds).
 
@@ -40,3 +40,6 @@ The rule now uses means, which include the waits, and is still meant only for gr
 The first thresholds (25%, 25% and 1 ms) were too timid. They did move the leadership off a machine with 0.76 cores of steal, where the quorum latency was
 7.6 ms. But a leader at 3.1 ms, beside a follower at 1.8 ms, kept the cluster at 33,000 txn/s for 100 s. A good leader measures 2.2 ms beside such a
 follower, so the load's own effect is smaller than I had guessed.
+
+Lower thresholds on single windows then moved the leadership while all nodes were still compiling, to a mediocre voter that had one good window. It
+stayed there, at 39,700 txn/s, because three bad windows in a row never came. Hence the median of nine windows, which allows smaller thresholds.

@@ -1,6 +1,8 @@
 package io.turnstile.sequencer.consensus;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -17,20 +19,24 @@ import java.util.function.IntPredicate;
 final class LeaderPlacement {
   static final Duration WINDOW = Duration.ofSeconds(3);
 
+  /** The estimate is the median of this many windows, which ignores pauses and compilation. */
+  private static final int HISTORY_WINDOW_COUNT = 9;
+
   /** A transfer pauses writes, and the successor's code is not yet compiled. */
   private static final int REQUIRED_WINDOW_COUNT = 3;
 
   private static final int REQUIRED_RATIO_PERCENT = 120;
-  private static final long REQUIRED_GAIN_MICROS = 600;
+  private static final long REQUIRED_GAIN_MICROS = 400;
 
   /** The expected increase of a follower's quorum latency under the leader's work. */
-  private static final int LEADER_LOAD_PERCENT = 115;
+  private static final int LEADER_LOAD_PERCENT = 110;
 
   /** For this many windows, a voter that has handed over reports its latency as the leader. */
   private static final long MEMORY_WINDOW_COUNT = Duration.ofMinutes(10).dividedBy(WINDOW);
 
   private final Map<Integer, LongSummaryStatistics> roundTripMicrosByNodeId = new TreeMap<>();
   private final Map<Integer, Long> expectedMicrosByNodeId = new TreeMap<>();
+  private final Deque<Long> windowMicros = new ArrayDeque<>();
   private OptionalLong quorumMicros = OptionalLong.empty();
   private long rememberedMicros;
   private long remainingMemoryWindowCount;
@@ -44,7 +50,7 @@ final class LeaderPlacement {
     expectedMicros.ifPresent(micros -> expectedMicrosByNodeId.put(nodeId, micros));
   }
 
-  /** Returns the quorum latency in the last window, if a majority answered. */
+  /** Returns the recent quorum latency, if a majority has answered for five windows. */
   OptionalLong getQuorumMicros() {
     return quorumMicros;
   }
@@ -63,12 +69,7 @@ final class LeaderPlacement {
    * @param canSucceed false for all voters unless this one leads
    */
   OptionalInt finishWindow(int voterCount, IntPredicate canSucceed) {
-    quorumMicros =
-        roundTripMicrosByNodeId.values().stream()
-            .mapToLong(roundTrips -> (long) roundTrips.getAverage())
-            .sorted()
-            .skip(Math.max(0, voterCount / 2 - 1))
-            .findFirst();
+    updateQuorumLatency(voterCount);
     OptionalInt successor =
         expectedMicrosByNodeId.entrySet().stream()
             .filter(entry -> canSucceed.test(entry.getKey()) && isWorthTransfer(entry.getValue()))
@@ -87,6 +88,26 @@ final class LeaderPlacement {
     rememberedMicros = quorumMicros.orElseThrow();
     remainingMemoryWindowCount = MEMORY_WINDOW_COUNT;
     return successor;
+  }
+
+  private void updateQuorumLatency(int voterCount) {
+    roundTripMicrosByNodeId.values().stream()
+        .mapToLong(roundTrips -> (long) roundTrips.getAverage())
+        .sorted()
+        .skip(Math.max(0, voterCount / 2 - 1))
+        .findFirst()
+        .ifPresentOrElse(windowMicros::addLast, windowMicros::clear);
+    if (windowMicros.size() > HISTORY_WINDOW_COUNT) {
+      windowMicros.removeFirst();
+    }
+    quorumMicros =
+        windowMicros.size() > HISTORY_WINDOW_COUNT / 2
+            ? windowMicros.stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .skip(windowMicros.size() / 2)
+                .findFirst()
+            : OptionalLong.empty();
   }
 
   private boolean isWorthTransfer(long expectedMicros) {

@@ -56,10 +56,11 @@ final class LeaderPlacementTest {
   void ignoresSmallDifferencesAndShortDelays() {
     var voters = new Voters();
     voters.runWindows(50, 300, 1600, 1200, 1200, 1200, 1200);
-    voters.runWindows(50, 300, 300, 50, 50, 50, 50);
+    assertThat(voters.leaders).containsExactly(0);
+    voters = new Voters();
     for (int i = 0; i < 10; i++) {
-      voters.runWindows(2, 0, 50_000, 50, 50, 50, 50);
-      voters.runWindows(1, 0, 50, 50, 50, 50, 50);
+      voters.runWindows(9, 200, 200, 50, 50, 50, 50);
+      voters.runWindows(4, 200, 50_000, 50, 50, 50, 50);
     }
     assertThat(voters.leaders).containsExactly(0);
   }
