@@ -38,7 +38,7 @@ With both changes (`643aa1a`), three alternating pairs gave 36.3, 27.5 and 22.4 
 26.3 s: no gain in time to serve. The first three of those six runs had a contended host. In the last pair, the writes kept
 8,744 a second against 3,349. At 4,000 writes/s p99 stayed at 2.3 s, and the
 joins took 26.5 s instead of 16.6 s. A TLS run of `17e8e68` at that rate had a p99 of 354 ms and took 29.0 s, so
-single runs vary too much here to say what the lower floor gains.
+single runs vary too much here to say what the lower floor gains. [shared-machine.md](shared-machine.md) has the fix.
 
 ## Size
 
@@ -53,8 +53,21 @@ network buffers and the JVM itself. We did not attribute the growth, so a larger
 
 ## Node count
 
-With 28 nodes and 100 joiners the existing nodes uploaded 3.4 and 3.8 copies, far above the 1.0 of 20 joiners. We
-did not find out whether the excess came from newer snapshots or from overdue relay requests.
+With 28 nodes and 100 joiners the existing nodes uploaded 3.4 and 3.8 copies, far above the 1.0 of 20 joiners. I expected
+probe timeouts that split the joiners over several sources. A source now logs each snapshot's grant count, which showed that
+the larger cause was repeated grants: up to 86 for 11 chunks. Each row adds to the one before; single runs:
+
+| Change | 16 + 70 nodes on 12 cores | 28 + 100 on 32 cores |
+|---|---|---|
+| None, with the joiners at low priority | 8.6 copies | |
+| Regrant delay, probe timeout and sharing window grow with the joiner count | 4.6, 4.7 | |
+| No regrant is requested until the peers have answered a poll | | 2.15 |
+| Half of the peers are the joiners with the nearest node IDs | 1.6 | See the docs |
+
+The longer timeouts only treated a symptom. A download's first claim left before any peer had answered, so it called every
+chunk unavailable, and the source granted any that was old enough. After that fix most chunks were still granted twice: the first
+joiners to reach a shard were seldom among each other's 24 random peers. A tracker at the source would find them exactly,
+but needs a new message; joiners that registered together are a good estimate.
 
 `bin/simulate join 1000` passed with 1.36 copies. It took 6 minutes on a busy machine, and a second attempt with a 20 GiB
 heap ran out of memory in the simulated change logs. The profile's top entries are `Codec` reads and string decoding, 38%

@@ -20,3 +20,17 @@ designs by reasoning; the simulator checks the result.
 
 From the last installed shard to serving took 0.2 to 0.5 s on separate machines at 15,000 to 20,000 txn/s, because the
 other 15 shards had followed the tail since their own installs.
+
+## A damaged block on a source
+
+A chunk's checksum is computed from the damaged file, so only the joiner's block verification at installation finds it. The
+joiner went to another source, and the first never learned. Now the joiner reports the snapshot, and the source reads it. The
+report alone decides nothing, because the joiner's own disk may be at fault. Verifying every snapshot in advance would cost each
+source a second, unpaced read in every join. A node that is the only one serving keeps the shard: giving it up would turn a join
+into an outage, with nothing to copy from.
+
+## The membership view after a log reset
+
+A reset log skips the membership records before its new start. The first fix refreshed the view when no source was found, which
+left every other reader with a stale one. A refresh before the reset would not be enough, as the first peer to answer can lag.
+The node now repeats `setServing(false)` after the barrier, because the sequencer answers that with its committed view.

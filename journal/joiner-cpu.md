@@ -44,3 +44,34 @@ are written directly. The verification at install reads directly too, or it woul
 Separately, ZSTD instead of LZ4 cut the snapshots of the same rows from 9.1 to 7.1 GB (journal/rocksdb-settings.md).
 
 The cost: a new replica's first reads go to the disk. What remains on a joiner is mostly the tunnels, 2 of 3 busy cores.
+
+## The tail and the benchmark itself
+
+Thread times of 20 joiners on one machine, 23 CPU seconds each, showed two costs that are not the copy.
+
+**The benchmark's polling.** It opened a JDBC connection to each joiner every 10 ms, which cost the SQL thread 2.3 s, besides
+compilation. It now polls five times less often until 90% is copied, and at most 1,000 times a second in all. Fault tests still
+poll every 10 ms.
+
+**One packet and one apply pass for each batch.** Nobody waits for a joiner's tail, so it now keeps one poll at its upstream
+node and sends the next after 20 ms. CPU seconds of each of four joiners in 20 s at 6,000 writes/s, single runs:
+
+| | Log thread | Store thread | Process |
+|---|---|---|---|
+| Each batch | 1.70 | 0.67 | 12.1 |
+| Coalesced | 1.06 | 0.37 | 10.9 |
+
+It made no visible difference to time to serve on one machine ([shared-machine.md](shared-machine.md)).
+
+My first version took a reply of exactly 128 KiB as the sign that more was waiting. Replies from the cache end at a batch
+boundary, so the window never grew. No run on one machine had enough log to show it. At 40,000 txn/s on separate machines the
+joiners copied for 29 s and then caught up for 23 s. The sign is now the upstream node's end cursor.
+
+Compilation is the largest remaining item, 5 of those 11 s.
+
+## The probe
+
+Runs beat the probed floor. The probe wrote through the page cache, at 141 to 207 MB/s, and took one 3 s mean of the link,
+which gave 122 to 227 MB/s on the slowest machine. It now calls the joiner's own write function, and takes the best 2 s
+of 6, because interference can only lower a rate. Letting each machine stop sending for a while would give a stricter bound,
+but not the defined one, in which all joiners exchange data.
