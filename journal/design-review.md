@@ -107,3 +107,24 @@ Netty's TLS handler and buffer pools were not read.
 - The switches that are off by default, `turnstile.keepThreadPriorities` and `TURNSTILE_JOIN_NICE`, name their entries.
 - The JVM's exit code for an exhausted heap is fixed at 3, which meant a connection failure. Renumbering that failure
   would break more scripts, and a crash dump is slow and large, so the JVM now kills itself and exits with 137.
+
+## Storage's assumptions about RocksDB
+
+These were compared with published source of several versions, not necessarily 11.8.1, with the `OPTIONS` file that 11.8.1
+writes, and with its Java bytecode. The module does not ingest files.
+
+| Assumption | Where it was checked | Result |
+|---|---|---|
+| A resource error in a flush or compaction ends when its cause does | `error_handler.cc` | **Wrong.** Only a full disk resumes by itself; other I/O errors are fatal until the database is reopened, so apply would have retried forever. The node now halts. With its limit on open files lowered to 10, a node exited with 7 at the next flush, and had all rows after a restart. |
+| A file in the last level stays until new rows overlap it | The info log (`BottommostFiles`), `advanced_options.h` | **Wrong** for leveled compaction; see [compaction.md](compaction.md). |
+| A checkpoint's manifest is small | `db_filesnapshot.cc` | **Not bounded.** It is copied whole, and by default grows to 1 GiB. The limit is now 4 MiB. |
+| A checkpoint includes writes that have no write-ahead log | `db_filesnapshot.cc`, the info log | Holds: it flushes unless a size threshold is given. That flush first waits for any write stall to clear, so a checkpoint can wait for a slow disk. |
+| A flushed file's name survives power loss | `flush_job.cc` | Holds: the directory is synced before the result is installed. |
+| A read of the persisted tier skips writes without a write-ahead log | `db_impl_write.cc` | Holds: each such write sets the flag that the read tests, before it reaches the memtable. |
+| Closing with open snapshots frees the database | `db_impl.cc`, `RocksDB.close` | Holds: `Close` returns an error, and the Java method then deletes the object anyway. |
+| Opening detects a replaced or missing table | `options.h`, `OPTIONS` | Holds: IDs are compared with the manifest, and `max_open_files=-1` opens every table. That takes a descriptor for each 32 MiB. |
+| `SstFileReader.verifyChecksum` runs the table's own block verification | `sst_file_reader.cc` | Holds. There are no whole-file checksums. |
+| A rate limiter slows only compaction | `options.h`, `compaction_job.cc` | Holds in read-only mode: flushes ask only for write bandwidth, and users' reads are charged only on request. |
+| Shards of universal compaction open with leveled compaction | `advanced_options.h` | Holds. `CompactionTest` covers it, and a node opened 767 MB that `8fb9a26` had loaded, with equal sums. |
+
+Not checked: the atomicity of a manifest write under power loss, beyond the fault tests, and iterators' error reporting.

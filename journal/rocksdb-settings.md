@@ -5,6 +5,8 @@ The method and its noise are as in write-buffer.md. Each table's rows ran side b
 
 ## Universal compaction
 
+Leveled compaction has since replaced it; see [compaction.md](compaction.md).
+
 `RANDOM`, 2.5 GB of rows at 640,000 rows/s, LZ4:
 
 | Style | Compaction, us/row | Written | Scan of 4 rows, us |
