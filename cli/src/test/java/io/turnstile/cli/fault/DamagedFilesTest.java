@@ -261,12 +261,23 @@ final class DamagedFilesTest {
     cluster.getNode(nodeIndex).stop();
     cluster.startNode(nodeIndex);
     cluster.waitUntilStable();
+    // A compaction that is due after that flush would find the damage before a joiner does.
+    waitUntil(
+        "compaction has ended",
+        () -> {
+          List<Path> tables = findTables(nodeIndex);
+          Thread.sleep(3_000);
+          return findTables(nodeIndex).equals(tables);
+        });
     DataFiles.damageFile(findLargestTable(nodeIndex), Damage.ALTERED);
   }
 
   private Path findLargestTable(int nodeIndex) {
-    return DataFiles.getLargestFile(
-        DataFiles.findFiles(
-            cluster.getNode(nodeIndex).getDataDirectory().resolve("shards"), ".sst"));
+    return DataFiles.getLargestFile(findTables(nodeIndex));
+  }
+
+  private List<Path> findTables(int nodeIndex) {
+    return DataFiles.findFiles(
+        cluster.getNode(nodeIndex).getDataDirectory().resolve("shards"), ".sst");
   }
 }
