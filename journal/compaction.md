@@ -19,8 +19,8 @@ side by side, once, unless stated. Cores are for 16 shards at 160,000 rows/s. "B
 
 ## Roofline
 
-In 20 s a shard receives about 200,000 mutations. About 110,000 survive its write buffer: 50,000 audit rows, 17,000 deleted
-orders and some 45,000 distinct seats. The measured cost of one pass over an entry is about 0.35 us to drain, 0.4 us to flush and
+In 20 s a shard receives about 200,000 mutations. By estimate, 110,000 survive its write buffer: 50,000 audit rows, 17,000 deleted
+orders and some 45,000 distinct seats. One pass over an entry then costs about 0.35 us to drain, 0.4 us to flush and
 0.7 us to compact, and the profile of compaction is flat. Draining and flushing therefore cost 0.065 cores, and one compaction
 of each entry 0.06 more. So **no compaction policy gets below about 0.125 cores**, where the old one took 0.22, and 0.17 between its full
 compactions. Halving needs fewer entries, which means larger buffers. Apply takes another 0.08 to 0.14 cores, and reads 0.15 to 0.29.
@@ -104,6 +104,9 @@ figure is the mean of three processes with 400, 600 and 800 MiB a shard (2 shard
 
 So random keys cost 0.1 cores more at 160,000 rows/s, and a load pays at once for the merges that universal compaction deferred.
 Every file in level 0 holds the shard's state key, so none can be moved down without a rewrite. Nothing here ran on more than 5 GB.
+
+One fault test failed afterwards. It damages a table right after a restart and expects a joiner to find that, but a compaction
+that the restart's flush had made due found it first. Its setup now waits until the table files stop changing.
 
 ## Checkpoints
 
