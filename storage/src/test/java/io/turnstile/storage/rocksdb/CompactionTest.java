@@ -51,10 +51,10 @@ final class CompactionTest {
       engine.write(List.of(createPut(2, i, 6 << 20, random)), STATE);
       engine.flush();
     }
-    updateOuterRelations(engine, random);
+    writeOuterRelations(engine, random, 80, 4);
     List<Path> staticFiles =
         listFiles(shard).stream().filter(file -> file.toFile().length() > 6 << 20).toList();
-    updateOuterRelations(engine, random);
+    writeOuterRelations(engine, random, 160, 160);
     assertThat(staticFiles).anyMatch(listFiles(shard)::contains);
   }
 
@@ -75,7 +75,7 @@ final class CompactionTest {
     }
     assertThat(factory.verifyCheckpoint(directory)).isEqualTo(STATE);
     ShardEngine engine = factory.openEngine(directory);
-    updateOuterRelations(engine, random);
+    writeOuterRelations(engine, random, 80, 4);
     try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
       assertThat(rows)
           .allSatisfy(row -> assertThat(snapshot.get(row.key())).isEqualTo(row.value()));
@@ -116,11 +116,14 @@ final class CompactionTest {
         new RocksDBException(message, new Status(Status.Code.IOError, subCode, message)));
   }
 
-  /** Writes more bytes than the static relation holds, in more flushes than level 0 can hold. */
-  private static void updateOuterRelations(ShardEngine engine, Random random) {
-    for (int i = 0; i < 80; i++) {
+  /** Each flush writes 600 KB to relations 1 and 3, cycling through {@code keyCount} keys. */
+  private static void writeOuterRelations(
+      ShardEngine engine, Random random, int flushCount, int keyCount) {
+    for (int i = 0; i < flushCount; i++) {
       engine.write(
-          List.of(createPut(1, i % 4, 300_000, random), createPut(3, i % 4, 300_000, random)),
+          List.of(
+              createPut(1, i % keyCount, 300_000, random),
+              createPut(3, i % keyCount, 300_000, random)),
           STATE);
       engine.flush();
       var _ = engine.getDurableState();
