@@ -52,3 +52,14 @@ spread between runs. The ranges of the first and last cached rows do not overlap
 
 Three ports are bound and released before the node registers. A port conflict found later would leave a dead member in
 the cluster.
+
+## Touching the heap
+
+`-XX:+AlwaysPreTouch` had halved the voters' pauses ([write-throughput.md](write-throughput.md)), at a cost that was measured only for small heaps. With the
+default memory of a 16 GiB machine, the heap is 2.8 GiB, and a joiner began to listen after 3.3 s instead of 0.7 s: 8% of a 7 GB join (one wave of 20 each).
+
+| Option | Verdict |
+|---|---|
+| Touch only on a restart, not on a first start | Every node but one starts as a joiner, so a cluster would run untouched until its first rolling restart. |
+| Allocate large arrays after serving | Starts collections, and can exhaust the heap. |
+| `madvise(MADV_POPULATE_WRITE)` over the heap's address range, after serving, at low priority | Changes no contents and needs no pause. Chosen. |

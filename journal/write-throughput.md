@@ -76,12 +76,6 @@ overload, about 1.16 for each write.
 
 Sending no clients to the sequencer gave 49,000 to 51,000 messages/s against 45,000 to 48,700, with 792 writers on 11 nodes.
 
-## What would gain most next
-
-1. Keep clients and full compactions off the sequencer, or elect the fastest voter.
-2. Let an autocommit `SKIP LOCKED` obtain its read index and its locks in one exchange.
-3. Write to sockets from the thread that has the message, which would remove about six of the wake-ups.
-
 ## What the long runs showed
 
 - **30 s runs flatter.** 40,000 txn/s held in every short run, and for 400 s of the 10-minute one. The remaining 200 s averaged
@@ -93,3 +87,40 @@ Sending no clients to the sequencer gave 49,000 to 51,000 messages/s against 45,
   threads. Parking for 20 us after each 2 ms fixed that case, but not the case of six queries on two
   processors: the queue of woken threads never emptied, and a carrier stays with one queue. Now all long statements together get 85% of the processors, paced in
   2 ms slices, so that queue drains whatever their number: behind 46 such queries on two processors, the `INSERT` took 50 ms. This was tested on one machine only, and its cost to bulk loads was not measured.
+
+## Second round: where a write's 17.7 ms go
+
+Timers on twelve machines under the closed-loop sale, at 43,300 txn/s. Means, for a node that is not the sequencer:
+
+| Step | ms | Floor |
+|---|---|---|
+| Client to node and back | 2.7 | One round trip |
+| Waking the session and executing | 0.5 | |
+| Waiting until the node has applied the session's previous commit | 0.3 on voters, 0.5 to 1.2 one level down | 0 |
+| Waiting for the next call to the sequencer | 1.6 | |
+| Origin to sequencer and back | 4.0 | One round trip |
+| Waiting for the next batch | 1.5 | |
+| Quorum, with an fsync of 0.8 | 4.5 | One round trip and the fsync |
+| The extra exchanges of the 7% that need them, averaged over all | 2.1 | |
+
+A ping between the same machines takes 2.1 to 3.3 ms, loaded or not, and 0.3 to 1 ms more with 14 KB. So the floor of this design is about 11 ms, or 70,000
+txn/s from 768 writers. Settings were switched in the running nodes every 10 s; three or four samples each, in txn/s:
+
+| Option | With | Without | Verdict |
+|---|---|---|---|
+| Seal a batch when the previous one commits, so that the commit index travels at once | 46,200; 43,900; 42,100 | 48,800; 44,200; 43,000 | The wait for the session's commit fell from 0.8 to 0.5 ms. No gain. |
+| Origins call when a reply arrives, which saves acknowledgments | 43,000; 43,900; 39,300, with the row above | The same | No gain. |
+| That, and the commit index sent at once | 44,200; 44,200; 42,700 | The same | The wait fell to 0.2 ms, for 1,200 more heartbeats a second. No gain. |
+| Calls twice as often | 38,800 | 39,800 (one sample each) | 0.5 ms less waiting, 0.2 ms more in the quorum. |
+| Reno instead of the machines' BBR on commit and log connections | 39,800; 46,600; 41,800; 43,600 | 44,700; 47,200; 45,500; 46,400 | I suspected pacing, but BBR's rate was 2 Gbit/s. |
+| Origin, consensus and tail loops on their connections' threads | 42,300 to 48,800 | 39,800 to 42,800 | A restart lay between, and hosts vary by as much. Kept because it removes handoffs; **the gain is not demonstrated**. |
+| The sequencer's loop there too | One thread at 0.46 cores | Two at 0.27 and 0.23 | Not kept: that thread would saturate near 90,000 txn/s. |
+
+The pacing is at a flat optimum: every packet saved is paid for in waiting, and the reverse. What did matter was which machine leads (up to 57%;
+[leader-placement.md](leader-placement.md)), compaction ([compaction.md](compaction.md)) and reads ([sql-read-path.md](sql-read-path.md)).
+
+Not built: an autocommit `SKIP LOCKED` that first tries as an ordinary validated write, and locks only after a conflict. It would save 18 ms on 3.5% of the
+writes, about 4% of the peak, which is less than these machines can resolve.
+
+**Dead members lengthen the tail.** With 20 dead replicas still in the membership, restarted nodes were placed below them in the relay tree, and fell back to chains of
+siblings. The wait for a session's commit was 2 ms two levels down and 5 to 8 ms three levels down. `node remove` ends that.
