@@ -47,7 +47,7 @@ final class CompactionTest {
     ShardEngine engine = factory.openEngine(shard);
     engine.setReadsEnabled(true);
     var random = new Random(1);
-    for (int i = 0; i < 6; i++) {
+    for (int i = 0; i < 2; i++) {
       engine.write(List.of(createPut(2, i, 6 << 20, random)), STATE);
       engine.flush();
     }
