@@ -4,8 +4,7 @@
 
 The commit path, the sequencer with consensus, storage, the join, the change log, the tail, the transport and SQL
 sessions were read in full by a reader that had written none of them, looking for a schedule that breaks one of the
-[guarantees](../docs/guarantees.md). The planner, the executor and the types were not; their differential tests cover
-them. Ratis's segment reader was read in its 3.3.1 source. Three assumptions were compared with
+[guarantees](../docs/guarantees.md). The planner and the executor had a [later review](#review-of-the-planner-and-the-executor). Ratis's segment reader was read in its 3.3.1 source. Three assumptions were compared with
 published source, not necessarily of the pinned versions, and held: a RocksDB read of the persisted tier skips the
 memtables, a write batch skips a log data record, and Netty keeps a channel's first receive handle. The handling of
 messages during `COPY` matches PostgreSQL's protocol documentation. Other assumptions about those projects were not
@@ -128,3 +127,24 @@ writes, and with its Java bytecode. The module does not ingest files.
 | Shards of universal compaction open with leveled compaction | `advanced_options.h` | Holds. `CompactionTest` covers it, and a node opened 767 MB that `8fb9a26` had loaded, with equal sums. |
 
 Not checked: the atomicity of a manifest write under power loss, beyond the fault tests, and iterators' error reporting.
+
+## Review of the planner and the executor
+
+A reader that had not written them read most of the planner, the executor and the row encoding, and a few files of the types
+and functions. Each doubt became a statement in `edge-cases.sql`, about 170 in all, which is compared with PostgreSQL 15. The parser,
+schema changes and most types were checked only through those statements. Index ranges, null handling, outer joins,
+correlated caches and a statement's view of its own writes all agreed.
+
+| Finding | Kind | Fix |
+|---|---|---|
+| `DISTINCT ON ... ORDER BY` with a set-returning function returned one row for each key | Wrong rows | Functions that no key uses run after it |
+| `JOIN USING` on `1` and `1.00` returned `1` | Wrong scale | An inner join prefers the side that needs no conversion |
+| `nextval` was not called for rows that `OFFSET` skips | Wrong value | Volatile outputs are evaluated below the limit |
+| `~*` matched the long s with `s`; RE2's `\s` lacks the vertical tab | Wrong match | Both are translated. Regular expressions left the file of `LIKE`. |
+| `1e23` and `5e-324` were printed with other digits | Other text for the same value | An exact search outside the range in which Java and PostgreSQL agree |
+| `1 / y` in a subquery column that nothing reads raised an error | Needless error | Unused outputs are pruned, one level deep |
+| `GROUP BY ()` was a syntax error | Wrong SQLSTATE | `0A000` |
+| A date after the year 294276 cannot be compared with a timestamp | Needless error | Not fixed; documented |
+
+Afterwards 300 generated seeds agreed too. The duplicate detector reported 42 pairs in the module. The 15 largest were
+constructors, accessors and the operators' `EXPLAIN` methods, and were left.

@@ -71,7 +71,7 @@ I considered switching to a hash join after many probes. It would put the whole 
 conflicts that the index plan does not have.
 
 A scan costs about 1 µs a row, ten times PostgreSQL's parallel scan. Its profile is flat and mostly below SQL: RocksDB and
-JNI about half, the merge of 16 shards 16%, row decoding 6%. An unordered scan, shard by shard, could save the merge.
+JNI about half, the merge of 16 shards 16%, row decoding 6%. [sql-read-path.md](sql-read-path.md) continues this.
 
 ## Differential testing
 
