@@ -55,14 +55,14 @@ network buffers and the JVM itself. We did not attribute the growth, so a larger
 
 With 28 nodes and 100 joiners the existing nodes uploaded 3.4 and 3.8 copies, far above the 1.0 of 20 joiners. I expected
 probe timeouts that split the joiners over several sources. A source now logs each snapshot's grant count, which showed that
-the larger cause was repeated grants: up to 86 for 11 chunks. Each row adds to the one before; single runs:
+the larger cause was repeated grants: up to 86 for 11 chunks. Each row adds to the one before, and each figure is one run:
 
 | Change | 16 + 70 nodes on 12 cores | 28 + 100 on 32 cores |
 |---|---|---|
 | None, with the joiners at low priority | 8.6 copies | |
 | Regrant delay, probe timeout and sharing window grow with the joiner count | 4.6, 4.7 | |
 | No regrant is requested until the peers have answered a poll | | 2.15 |
-| Half of the peers are the joiners with the nearest node IDs | 1.6 | See the docs |
+| Half of the peers are the joiners with the nearest node IDs | 1.6, 3.1 | See the docs |
 
 The longer timeouts only treated a symptom. A download's first claim left before any peer had answered, so it called every
 chunk unavailable, and the source granted any that was old enough. After that fix most chunks were still granted twice: the first

@@ -68,7 +68,9 @@ or more at 300 MB/s, when the disk itself slowed.
   2,048). Each fsync took 0.5 to 3 s on a nearly idle disk. I first blamed the joiners that had regained their priority, and
   the benchmark's polling. `ps` showed about 360 threads in `rq_qos_wait`, the kernel's write throttle, whose few slots go
   to waiters that then have to be scheduled. With the threads that write files exempt, the sampled syncs stayed below 60 ms apart from
-  one burst of unrelated I/O, and nothing was refused.
+  one burst of unrelated I/O, and nothing was refused. A second such run refused nothing either, but its last 15 s, with most of
+  the 86 nodes at normal priority and a test suite beside them, had syncs of 0.3 to 0.6 s and a backlog of 14 s. The
+  exemption reduces the inversion; it cannot remove it from a machine with seven nodes per core.
 - **A priority without privileges.** An unprivileged thread can lower its priority but never raise it again, so the launcher
   checks first and otherwise leaves it. A session's autogroup can be raised again, but has no effect inside a CPU cgroup,
   and a node in its own session would outlive its process group. Neither was built.
