@@ -62,12 +62,13 @@ the larger cause was repeated grants: up to 86 for 11 chunks. Each row adds to t
 | None, with the joiners at low priority | 8.6 copies | |
 | Regrant delay, probe timeout and sharing window grow with the joiner count | 4.6, 4.7 | |
 | No regrant is requested until the peers have answered a poll | | 2.15 |
-| Half of the peers are the joiners with the nearest node IDs | 1.6, 3.1 | See the docs |
+| Half of the peers are the joiners with the nearest node IDs | 1.6, 3.1 | 3.8 (contended host), 1.9, 1.6 |
 
 The longer timeouts only treated a symptom. A download's first claim left before any peer had answered, so it called every
 chunk unavailable, and the source granted any that was old enough. After that fix most chunks were still granted twice: the first
 joiners to reach a shard were seldom among each other's 24 random peers. A tracker at the source would find them exactly,
-but needs a new message; joiners that registered together are a good estimate.
+but needs a new message; joiners that registered together are an estimate. Its gain alone is within the variation
+between runs, and the target of 1.5 is still missed.
 
 `bin/simulate join 1000` passed with 1.36 copies. It took 6 minutes on a busy machine, and a second attempt with a 20 GiB
 heap ran out of memory in the simulated change logs. The profile's top entries are `Codec` reads and string decoding, 38%

@@ -60,6 +60,10 @@ Pacing removes the stall. The low priority removes the remaining second of backl
 those seconds of rows 4 and 5. Both cost time to serve, and the writes win. The slowest seconds of the last two rows coincide with syncs of 150 ms
 or more at 300 MB/s, when the disk itself slowed.
 
+The final commit, alternating with `baseline` three times, took 44 to 47 s against 14 to 19 s, with a p99 of 65 to 73 ms against
+8.6 to 10.9 s. The joiners then write about 420 MB/s together on a disk that bursts to over 1,700, so a longer queue or paced
+verification reads may recover some of that time. Neither has had a clean measurement.
+
 ## What failed
 
 - **A low priority for every thread.** The wait for a processor counted as disk latency, so the joiners paced themselves to
