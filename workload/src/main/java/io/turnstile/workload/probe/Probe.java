@@ -141,22 +141,28 @@ public final class Probe implements AutoCloseable {
   private int connect(List<InetSocketAddress> peers, int maxCount) {
     List<InetSocketAddress> shuffledPeers = new ArrayList<>(peers);
     Collections.shuffle(shuffledPeers);
-    for (InetSocketAddress peer : shuffledPeers) {
-      if (peerSockets.size() < maxCount) {
-        var socket = new Socket();
-        peerSockets.add(socket);
-        try {
-          socket.connect(peer, SOCKET_TIMEOUT_MILLIS);
-          socket.setSoTimeout(SOCKET_TIMEOUT_MILLIS);
-          if (readIdentity(socket) == identity) {
-            peerSockets.removeLast().close();
-          }
-        } catch (IOException exception) {
-          throw new WorkloadException("cannot connect to the probe at " + peer, exception);
-        }
+    // All at once, because the peers' data would starve a late handshake.
+    List<Boolean> isOtherProbe =
+        Tasks.mapInParallel(shuffledPeers.stream().limit(maxCount).toList(), this::connectToPeer);
+    return Collections.frequency(isOtherProbe, true);
+  }
+
+  /** Returns false, and keeps no connection, if {@code peer} is this probe. */
+  private boolean connectToPeer(InetSocketAddress peer) {
+    var socket = new Socket();
+    peerSockets.add(socket);
+    try {
+      socket.connect(peer, SOCKET_TIMEOUT_MILLIS);
+      socket.setSoTimeout(SOCKET_TIMEOUT_MILLIS);
+      if (readIdentity(socket) != identity) {
+        return true;
       }
+      peerSockets.remove(socket);
+      socket.close();
+      return false;
+    } catch (IOException exception) {
+      throw new WorkloadException("cannot connect to the probe at " + peer, exception);
     }
-    return peerSockets.size();
   }
 
   private ProbeResult measureRates(long startMicros, Duration phaseDuration) {
