@@ -43,3 +43,9 @@ follower, so the load's own effect is smaller than I had guessed.
 
 Lower thresholds on single windows then moved the leadership while all nodes were still compiling, to a mediocre voter that had one good window. It
 stayed there, at 39,700 txn/s, because three bad windows in a row never came. Hence the median of nine windows, which allows smaller thresholds.
+
+## In the final runs
+
+The leadership moved at least six times in 20 minutes of benchmarks, at quorum latencies of 2.8 to 4.2 ms. Two of those moves came just before a measurement
+window that then had a backlog. I cannot tell cause from effect: the leader was slow, and the move cost something too. **No run compares the rule with
+its absence**, so its gain is inferred from the forced placements above. If the hosts change faster than the ten-minute memory, the thresholds may now be too low.

@@ -124,3 +124,9 @@ writes, about 4% of the peak, which is less than these machines can resolve.
 
 **Dead members lengthen the tail.** With 20 dead replicas still in the membership, restarted nodes were placed below them in the relay tree, and fell back to chains of
 siblings. The wait for a session's commit was 2 ms two levels down and 5 to 8 ms three levels down. `node remove` ends that.
+
+### Result
+
+The closed-loop peak with 768 writers was 41,700 and 47,000 txn/s on the same machines 50 minutes apart, against 40,000 to 42,800 before this round. That is within what the
+hosts do by themselves. The open loop adds slow writes and reads, and averaged 38,300 over 280 s. I had expected compaction and SQL to free most of a core on the sequencer's node;
+they freed about a tenth. With 1,152 writers the same machines held 40,000 for ten minutes, which confirms that latency, not CPU, sets the first limit.
