@@ -1,8 +1,12 @@
 # Independent check of the promises
 
 A model that wrote none of the code listed the promises, recorded what clients sent and received while nodes failed on
-separate machines, and checked the record. In 32 minutes of faults, no acknowledged transaction was lost or repeated, no
-read was wrong, and every node recovered by itself.
+separate machines, and checked the record. The commit was 28827bc, with TLS and SCRAM. Over 11.1 million sale
+transactions, 140 joins and 48 faults, no acknowledged transaction was lost or repeated, no read was wrong, and every
+node recovered by itself.
+
+The sale offered 40,000 txn/s and kept all 768 writers busy, but the cluster did not carry that rate: it achieved 31,200
+without faults, and 12,000 to 20,500 with them.
 
 ## Promises and their checks
 
@@ -10,91 +14,128 @@ read was wrong, and every node recovered by itself.
 |---|---|---|
 | An acknowledged write is on every serving node exactly once, also after power loss on all nodes | P1, operations.md | The sale's checker; a unique token for each recorded write; `verify` |
 | `40001` and `57P03` mean not committed; an unknown outcome is all or nothing | transactions.md | The same |
-| A joiner's first answer is complete | P2, README | First read after a copy |
+| A joiner's first answer is complete | P2, README | First read after a copy; its applied position when it first serves |
 | A copy resumes or restarts, without a gap | P3 | Faults during copies, then the first read and `verify` |
-| No write is refused because of a join | P4 | One segment in which only joiners fail |
+| No write is refused because of a join | P4 | One wave of 20 joins without faults |
 | Strict serializability; no seat is sold twice | P5 | List-append, the sale's checker, strict reads on all nodes |
 | An old, empty or damaged disk catches up before it votes or answers | P6, consensus.md | First read after a restart; restored and wiped sequencers |
 | A read is no older than `turnstile.max_staleness` | transactions.md | Reads with a bound of 300 ms |
-| A staged statement is atomic | transactions.md | A 10 MB `UPDATE` every 15 s; readers must see one version |
-| Nodes and the cluster recover without an operator | guarantees.md | All 32 nodes are ready after each segment, and no process exits by itself |
+| Nodes and the cluster recover without an operator | guarantees.md | All 32 nodes serve after each segment, and no process exits by itself |
 
-Not checked here: backup and restore, `recover`, `node remove`, wrong clocks, slow disks, schema changes under faults,
-`SKIP LOCKED` under contention, and the performance figures.
+These changed after 8fb9a26, so each has a check of its own:
+
+| Change | Check |
+|---|---|
+| Row cache | Lookups by key of 8 hot and 2,040 cold counters on every node |
+| Skipped lookups of absent keys | Each read also looks up a counter's last token, the absent next one and an older one. Inserts of existing keys must conflict. |
+| Leveled compaction, scan read-ahead | Full scans by the checkers, and `verify` |
+| Staging validation | A 10 MB `UPDATE` must be atomic. Of two concurrent 10 MB loads that share a key, at most one commits. |
+| Coalesced tails | First reads of joiners |
+| Source self-repair | One byte is altered in a table of a source's snapshot during a wave |
+| Leader placement | 3 ms of delay on the sequencer |
 
 ## Method
 
-There were 33 virtual machines: 12 existing nodes and 20 joiners with 2 cores each, and an 8-core client. TLS and
-SCRAM were on. The only changed limits were `--log-retention 512MiB` and, on joiners, `--max-copy-rate` of 12 to 25 MiB/s,
-which stretches a join to between 20 s and 2 minutes. The data grew from 0.77 GB to 1.1 GiB logical, about half of that
-on disk. The sale offered 4,000 to 5,000 writes/s, near what these machines sustain. Every 70 to 115 s the joiners were
-wiped and joined again together. A seeded schedule hit the sequencer, a voter or an existing node every 5 to 13 s;
-partitions, power losses and the joiners' faults overlapped with those. Wipes, restores and damage of voters were at
-least 22 s apart.
+There were 37 virtual machines with 4 cores: 12 existing nodes, 20 joiners, four generators at 10,000 txn/s each, and a
+recorder. The only changed option was `--log-retention 768MiB`. The data began at 2.2 GB logical and reached 1.6 GB on
+disk. Each of four segments ended with `verify`, and the joiners were then removed. The fault schedule was fixed, and chose
+most victims by their role at that moment. In the segments with faults, the sale's socket timeout was 8 s.
 
-Reading the project's checkers showed no false pass, but these gaps:
+The project's checkers look at the end state, and `verify` passes if all nodes have lost the same transaction. So a
+separate JDBC recorder logs every request and reply, for a check offline. Its 16 writers increment counters through
+random nodes, joiners included. One reader for each node polls from process start. Its first read allows an hour of
+staleness, and must contain everything acknowledged before the process started or before its last refusal in `COPYING`.
+Later strict reads must contain everything that was acknowledged, or read on any node, before they began. List-append ran
+at 150 txn/s on all 32 nodes.
 
-- `workload run` and `workload check` look at the end state. They miss a node that answers wrongly just after a restart.
-- `verify` compares nodes with each other, so it passes if all have lost the same transaction.
-- `workload check` passes an empty history, so its transaction count must be read too.
-- Neither covers the staleness bound or staged statements.
+## Results
 
-A separate JDBC recorder filled them. Its 24 writers increment 17 counters through random nodes. One reader for each node
-polls from process start (every 10 ms; 100 ms during a copy). Its first read allows an hour of staleness, so that the
-read index cannot hide an early read gate, and must contain everything acknowledged before the last refusal that
-preceded the ready barrier. Later strict reads must contain everything that was acknowledged, or read on any node, before they began.
+| Segment | Seconds | Achieved txn/s | Longest backlog | Refused; unknown | Last joiner of each wave serves after |
+|---|---|---|---|---|---|
+| No fault | 60 | 31,204 | 15 s | 0; 0 | 11 s |
+| Kills, pauses, old disks | 160 | 20,476 | 30 s | 1,957,167; 1,001 | 20 s, 15 s |
+| Partitions, a wiped sequencer | 160 | 20,234 | 31 s | 1,996,900; 689 | 18 s, 35 s |
+| Power loss | 170 | 11,975 | 40 s | 3,598,142; 4,512 | 36 s, 25 s |
 
-## Counts
+The generators count an arrival as refused once it is 30 s late, and then do not send it. The first segment ended
+before its backlog grew that far; its only errors were `40001`. Its rate was 21,000 to 28,000 in the 10 s before the wave,
+shortly after the load of the data, and 22,000 to 30,000 during it. The other segments also carried the staged statements.
 
-| | Round 1 | Round 2 |
-|---|---|---|
-| Commits tested | 64f3fb0, dd80e68, 35860a5 | cc3be83, 73cccc6 |
-| Segments; seconds of faults | 6; 1,343, of which 270 without the sale | 2; 600 |
-| Sale transactions found and checked | 3,366,265 | 2,419,672 |
-| Sale writes with an unknown outcome | 4,666 | 3,662 |
-| List-append transactions | 203,174 | 76,184 |
-| Recorder: acknowledged writes; staged statements | 268,469; 64 | 111,961; 34 |
-| Recorder: strict reads; bounded reads | 132,163; 132,124 | 88,942; 88,919 |
-| First reads after a copy; after a restart | 187; 141 | 104; 99 |
-| Joins started by a wave; copies completed, repairs included | 319; 233 | 100; 105 |
-| Shard copies resumed; restarted | 650; 389 | 241; 175 |
-| Sequencer terms | 68 | 32 |
-
-| Fault | Round 1 | Round 2 | On the sequencer | On another voter |
-|---|---|---|---|---|
-| SIGKILL | 133 | 72 | 19 | 29 |
-| SIGSTOP for 0.2 to 18 s | 67 | 36 | 16 | 18 |
-| SIGTERM | 7 | 8 | 6 | 6 |
-| A file altered, truncated or deleted | 66 | 24 | 6 | 10 |
-| An old disk restored | 12 | 8 | 9 | 9 |
-| An existing node or voter wiped | 5 | 3 | 4 | 2 |
-| Disk full | 7 | 4 | 8 | 2 |
-| Partitions (one-way) | 17 (7) | 6 (4) | | |
-| Power loss: all 32 nodes; the 12; the 20; one | 3; 2; 4; 5 | 3; 0; 0; 2 | | |
-
-With only joiners failing, at 2,500 writes/s for 110 s, no write was refused, retried or unknown; p99 was 647 ms. The
-other segments refused writes, because their outages and backlogs exceeded the client's 30 s timeout. At the end, three
-nodes each passed the histories of all segments.
-
-## Every failure
-
-| Observation | Cause |
+| Checked | Count |
 |---|---|
-| Round 2: the sale's check and `verify` (exit 3) could not read one node | Their scans met a byte that had been altered 200 s earlier. The node refused the read, copied the shard again and served after 2 s, as documented. It passed all histories later. |
-| 13 installs of that shard on joiners failed their checksum | Correct, but the source is not told, so it keeps offering the damaged shard until it reads the block itself. |
-| No writes for 56 s, and for 91 s | Several voters had restarted and one was wiped or restored, so the gate needed all four others. Further pauses, restarts and a partition kept one away. It opened about 11 s after the last of them ended. |
-| No writes for 30 s | The sequencer was wiped and the other voters killed at the same instant; then all lost power. |
-| The recorder wrote nothing for 40 s | Its sockets got no reset after a power loss; the cluster served after 16 s. Most timeouts were then lowered to 5 s. |
-| Round 1: one final read of the recorder and 17 of list-append got `57P03` | The test read nodes that were still joining or recovering. `verify` then matched all 32. |
-| Round 1: the sale did not start in one segment | The test separated JDBC URLs with commas, which `--urls` does not split. |
+| Sale transactions; each generator's on 8 nodes, with `verify` equal on all 32 | 11,091,663 |
+| List-append transactions | 85,624 |
+| Recorder: acknowledged writes; unknown ones, of which 33 had committed | 107,840; 78 |
+| Recorder: strict reads; bounded reads, of which 2,269 lagged within the bound | 45,140; 45,201 |
+| Inserts of existing keys | 11,199 |
+| Staged updates; acknowledged loads; overlapping loads that got `23505` | 22; 28; 10 |
+| First reads after a copy; after a restart | 147; 109 |
+| Shard copies resumed; restarted | 16; 57 |
+
+| Fault | Count | Victims |
+|---|---|---|
+| SIGKILL | 15 | The sequencer 3, a voter 1, sources 3, joiners 8 (5 while copying) |
+| SIGSTOP for 3 to 18 s | 8 | The sequencer 2, a voter 1, a source, a relay, joiners 3 |
+| SIGTERM | 1 | The sequencer |
+| A file altered or truncated | 7 | A voter, a source, a replica's change log, joiners 4 |
+| An old disk restored | 4 | The sequencer, voters 2, a relay |
+| A disk wiped | 2 | The sequencer, a source |
+| Partition for 5 to 7 s; clients reach both sides | 5 | The sequencer 2 (once one-way), two voters, 10 joiners, all joiners |
+| Power loss | 6 | One joiner 2, the sequencer, the 12 existing nodes, all 32 nodes 2 |
+
+## Observations
+
+| Observation | Detail |
+|---|---|
+| Leadership left the delayed sequencer after 16.0 s | The sale ran at about 25,000 txn/s under the delay, and at 28,000 to 32,000 about 10 s after the transfer. |
+| Leadership also moved six times by itself in those 490 s and their checks | Each time it left a node that had led for only 11 to 27 s, so a sequencer whose code is not yet compiled may look slow. The log does not say which rule fired. |
+| Several changes of sequencer were followed by half the rate for 10 to 30 s | The outages themselves lasted 2 s or less. The cause was not measured. |
+| Writes resumed 10 to 12 s after each power loss of all voters | The rate then stayed below 16,000 for 20 s or more. |
+| The damaged source repaired itself | All 20 joiners rejected that shard, and the source began to copy it again 5 s after the damage. |
+
+## Not covered
+
+- Copies took only 10 to 35 s, so some faults meant for them hit nodes that already served. The losses of power on all
+  nodes caught one joiner in its last phase, and none in its copy. Nothing outlasted the log retention.
+- Two altered joiners were wiped for the next wave before any read met the damage. A second alteration of a source
+  failed in the test's script.
+- P4 with failing joiners only, and full disks: the earlier check and the process tests cover them.
+- Backup and restore, wrong clocks, slow disks, schema changes under faults, `SKIP LOCKED` under contention.
 
 ## Can the check fail?
 
-Two power losses with the defect `NO_FSYNC` lost nothing, against expectation. The first guess was that the machines lost
-power up to a second apart, which lets the last ones sync; from then on, all nodes were frozen at one instant before a
-full power loss. That did not change the result. The defect sets Ratis's unsafe flush, which still calls fsync, in the
-background, so the window is about a millisecond. `FsyncTest` sees that; a power loss rarely does.
+| Control | Result |
+|---|---|
+| `HANDOFF_BY_LOG_KEY` on four joiners, one machine | All four checks failed: 40 missing transactions in the sale, a list-append cycle, four incomplete first reads, and `verify`. |
+| Ten kinds of edit to the real record, such as a lost write, a stale read or a torn staged update | Each was reported as that violation. |
+| `fsync` replaced by a no-op through `LD_PRELOAD`, then power loss on all nodes | The voters' logs fell back by more than a million positions, so the power loss is real. Their state files were damaged too, the cluster stayed closed, and the checks failed only for want of an answer. `/status` gave no reason beyond `phase=REGISTERING`. |
+| `EARLY_READ_GATE`, on one machine and on 20 | **Not detected.** A joiner applies the tail during its copy, so it was already past what these checks require. `DefectTest` suspends the apply to see it. |
 
-With `fsync` and `fdatasync` replaced by no-ops through `LD_PRELOAD`, one power loss failed all three checkers: the sale's
-found 47,744 transactions missing on each node, list-append found a cycle, and the recorder reported 1,544 wrong reads,
-11 first reads among them. `verify` matched all 32 nodes. These three control runs are not in the counts above.
+## Upgrade from 8fb9a26
+
+On one machine, with TLS:
+
+- Three nodes were killed with one staged transaction open and one just published. With the product code of 729a6ae, which
+  28827bc shares, dumps of six tables were unchanged on each node, only the published rows were present, and no shard was
+  copied again.
+- Ten nodes were upgraded one at a time, by SIGTERM or SIGKILL, while one old and one new node joined: to 1aa4564 under
+  560 txn/s, and to 28827bc under 280 txn/s, where the load ended before the last three. Both loads saturated the six
+  shared cores. All checks passed.
+
+A timing error in a rehearsal wiped one voter, gave a second a disk from before its promotion, and restarted a third, within
+13 s. The cluster waited and named the two voters, as documented. After `turnstile recover`, nothing was missing.
+
+## The earlier check
+
+It ran on commits up to 73cccc6, with 2-core nodes at 4,000 to 5,000 txn/s: 32 minutes, 6.4 million transactions, 419 joins
+stretched to as much as 2 minutes, and 494 faults. It found no violation. Its lessons:
+
+- A source kept offering a damaged shard after 13 joiners had rejected it, and `workload check` passed an empty history.
+  Both are fixed.
+- Writes stopped for 56 s and 91 s when several voters had restarted, one had lost its disk, and further faults kept
+  another away. The gate then needs all four.
+- With only joiners failing, at 2,500 txn/s for 110 s, no write was refused, retried or unknown.
+- A client's socket gets no reset after a power loss, so its timeout decides how long the outage seems.
+- `NO_FSYNC` lost nothing in two power losses, against expectation: Ratis's unsafe flush still calls fsync, about a
+  millisecond later. With the `LD_PRELOAD` control the sale missed 47,744 transactions, list-append found a cycle and the
+  recorder 1,544 wrong reads, while `verify` matched all 32 nodes.
