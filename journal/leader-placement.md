@@ -49,3 +49,7 @@ stayed there, at 39,700 txn/s, because three bad windows in a row never came. He
 The leadership moved at least six times in 20 minutes of benchmarks, at quorum latencies of 2.8 to 4.2 ms. Two of those moves came just before a measurement
 window that then had a backlog. I cannot tell cause from effect: the leader was slow, and the move cost something too. **No run compares the rule with
 its absence**, so its gain is inferred from the forced placements above. If the hosts change faster than the ten-minute memory, the thresholds may now be too low.
+
+The [fault check](independent-check.md) then saw six moves in 490 s of overload, each off a node that had led for only 11 to 27 s. A new leader's history still holds its
+windows as a follower, and its code is cold, so it can be judged too early. A minimum tenure of about a minute is the obvious remedy; it is not built. The same check moved the
+leadership off a sequencer with 3 ms of added delay after 16 s, and the rate rose from 25,000 to about 30,000 txn/s.
