@@ -40,3 +40,8 @@ A leader that is slow but answers is never deposed by a timeout. Each voter ther
 few seconds in which its ticks were late or an entry waited a whole tick for fsync, and followers report theirs. The
 leader transfers at 40% if a majority is at 10% or less, so uniformly overloaded nodes do not pass leadership around. The
 thresholds are a guess that only `ReplicationTest.movesLeadershipOffASlowNode` exercises, with delayed timers.
+
+## Pauses on one machine
+
+Measured near `17c9b66`. With six nodes on one overloaded 32-core machine and 1,500 txn/s, writes on a surviving node paused for 0.37 to 0.84 s
+after SIGKILL of the leader, 1.6 to 1.7 s after SIGSTOP, and 0.2 s after SIGTERM.

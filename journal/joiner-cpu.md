@@ -75,3 +75,6 @@ Runs beat the probed floor. The probe wrote through the page cache, at 141 to 20
 which gave 122 to 227 MB/s on the slowest machine. It now calls the joiner's own write function, and takes the best 2 s
 of 6, because interference can only lower a rate. Letting each machine stop sending for a while would give a stricter bound,
 but not the defined one, in which all joiners exchange data.
+
+One of 20 probes on separate machines then received nothing, which cost a whole run. It connected to its peers one after another, and the likely cause is that
+the others' data starved its later handshakes. It now connects to all at once; that has run only on loopback.
