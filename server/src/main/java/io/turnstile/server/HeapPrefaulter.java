@@ -2,10 +2,6 @@ package io.turnstile.server;
 
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -36,19 +32,9 @@ final class HeapPrefaulter {
       Pattern.compile("\\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+)\\)");
 
   private final EventLoop loop;
-  private final MethodHandle madvise;
 
   private HeapPrefaulter(EventLoop loop) {
     this.loop = loop;
-    Linker linker = Linker.nativeLinker();
-    madvise =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("madvise"),
-            FunctionDescriptor.of(
-                ValueLayout.JAVA_INT,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.JAVA_INT));
   }
 
   static void start(Environment environment, BooleanSupplier isServing) {
@@ -94,7 +80,7 @@ final class HeapPrefaulter {
 
   private boolean populatePages(long address, long lengthBytes) {
     try {
-      return (int) madvise.invokeExact(address, lengthBytes, MADV_POPULATE_WRITE) == 0;
+      return (int) SystemCalls.MADVISE.invokeExact(address, lengthBytes, MADV_POPULATE_WRITE) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call madvise for address=" + address, e);
     }

@@ -4,17 +4,12 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,20 +44,6 @@ final class ThreadPriorities {
           Map.entry("rocksdb:low", COMPACTION_NICE_INCREMENT),
           Map.entry("rocksdb:bottom", COMPACTION_NICE_INCREMENT));
 
-  /** Linked on first use, because linking would delay the node's start. */
-  private static final class SystemCalls {
-    private static final ValueLayout INT = ValueLayout.JAVA_INT;
-    static final MethodHandle GET_PRIORITY =
-        link("getpriority", FunctionDescriptor.of(INT, INT, INT));
-    static final MethodHandle SET_PRIORITY =
-        link("setpriority", FunctionDescriptor.of(INT, INT, INT, INT));
-
-    private static MethodHandle link(String name, FunctionDescriptor descriptor) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-    }
-  }
-
   private ThreadPriorities() {}
 
   /**
@@ -87,8 +68,7 @@ final class ThreadPriorities {
       previousCount = restoredThreads.size();
       for (Path threadDirectory : disk.listDirectory(THREADS_DIRECTORY)) {
         if (restoredThreads.add(threadDirectory)) {
-          Integer increment = findNiceIncrement(readName(threadDirectory));
-          setNiceValue(threadDirectory, niceValue + (increment == null ? 0 : increment));
+          setNiceValue(threadDirectory, niceValue + getNiceIncrement(readName(threadDirectory)));
         }
       }
     }
@@ -104,13 +84,12 @@ final class ThreadPriorities {
 
   private static void lowerPriority(Path threadDirectory) {
     String name = readName(threadDirectory);
-    Integer increment = findNiceIncrement(name);
+    int increment = getNiceIncrement(name);
     if (JoinPriority.SERVING_NICE != null && JoinPriority.isExempt(name)) {
-      setNiceValue(
-          threadDirectory, JoinPriority.SERVING_NICE + (increment == null ? 0 : increment));
+      setNiceValue(threadDirectory, JoinPriority.SERVING_NICE + increment);
       return;
     }
-    if (increment == null) {
+    if (increment == 0) {
       return;
     }
     try {
@@ -133,12 +112,12 @@ final class ThreadPriorities {
     }
   }
 
-  private static @Nullable Integer findNiceIncrement(String name) {
+  private static int getNiceIncrement(String name) {
     return NICE_INCREMENT_BY_NAME_PREFIX.entrySet().stream()
         .filter(entry -> name.startsWith(entry.getKey()))
         .map(Map.Entry::getValue)
         .findAny()
-        .orElse(null);
+        .orElse(0);
   }
 
   /** Returns an empty name if the thread has exited. */

@@ -142,22 +142,17 @@ final class ElectionTimer {
             postponeAttempt(Duration.ZERO);
           }
         };
-    context
-        .loop()
-        .onCompletion(
-            context
-                .consensus()
-                .call(
-                    leader.get(),
-                    ConsensusProtocol.POLL,
-                    new PollRequest(leaderNodeId, 0),
-                    ConsensusTimeouts.RPC),
-            response ->
-                recordResult.accept(response.voterState().filter(VoterState::isLeader).isEmpty()),
-            failure ->
-                recordResult.accept(
-                    !(failure instanceof RpcException e
-                        && e.getReason() == RpcException.Reason.TIMEOUT)));
+    context.callPeer(
+        leader.get(),
+        ConsensusProtocol.POLL,
+        new PollRequest(leaderNodeId, 0),
+        ConsensusTimeouts.RPC,
+        response ->
+            recordResult.accept(response.voterState().filter(VoterState::isLeader).isEmpty()),
+        failure ->
+            recordResult.accept(
+                !(failure instanceof RpcException e
+                    && e.getReason() == RpcException.Reason.TIMEOUT)));
   }
 
   private void startPreVote() {
@@ -188,20 +183,19 @@ final class ElectionTimer {
       if (peer.nodeId() != context.getNodeId()) {
         var request =
             new VoteRequest(peer.nodeId(), context.getNodeId(), kind, term, node.getLastEntry());
-        context
-            .loop()
-            .onCompletion(
-                context
-                    .consensus()
-                    .call(peer, ConsensusProtocol.VOTE, request, ConsensusTimeouts.RPC),
-                response -> {
-                  if (response.isGranted()) {
-                    recordGrant.accept(peer.nodeId());
-                  } else {
-                    node.raiseTerm(response.term());
-                  }
-                },
-                _ -> {});
+        context.callPeer(
+            peer,
+            ConsensusProtocol.VOTE,
+            request,
+            ConsensusTimeouts.RPC,
+            response -> {
+              if (response.isGranted()) {
+                recordGrant.accept(peer.nodeId());
+              } else {
+                node.raiseTerm(response.term());
+              }
+            },
+            _ -> {});
       }
     }
   }

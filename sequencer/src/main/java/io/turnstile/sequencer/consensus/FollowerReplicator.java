@@ -197,23 +197,24 @@ final class FollowerReplicator {
     sentRound = round;
     lastSendTick = context.getTick();
     addInFlightRequests(isHeartbeat, 1);
-    context
-        .loop()
-        .onCompletion(
-            context.consensus().call(peer, ConsensusProtocol.APPEND, request, APPEND_TIMEOUT),
-            response -> {
-              addInFlightRequests(isHeartbeat, -1);
-              if (requestGeneration == generation) {
-                handleResponse(response, round);
-              }
-              onResponse.run();
-            },
-            _ -> {
-              addInFlightRequests(isHeartbeat, -1);
-              if (requestGeneration == generation) {
-                reset(nextIndex, RETRY_DELAY);
-              }
-            });
+    context.callPeer(
+        peer,
+        ConsensusProtocol.APPEND,
+        request,
+        APPEND_TIMEOUT,
+        response -> {
+          addInFlightRequests(isHeartbeat, -1);
+          if (requestGeneration == generation) {
+            handleResponse(response, round);
+          }
+          onResponse.run();
+        },
+        _ -> {
+          addInFlightRequests(isHeartbeat, -1);
+          if (requestGeneration == generation) {
+            reset(nextIndex, RETRY_DELAY);
+          }
+        });
   }
 
   private void addInFlightRequests(boolean isHeartbeat, int requestCount) {
@@ -261,25 +262,20 @@ final class FollowerReplicator {
     reset(base.entry().index() + 1, Duration.ZERO);
     isInstalling = true;
     matchIndex = 0;
-    context
-        .loop()
-        .onCompletion(
-            context
-                .consensus()
-                .call(
-                    peer,
-                    ConsensusProtocol.INSTALL,
-                    new InstallRequest(peer.nodeId(), base),
-                    INSTALL_TIMEOUT),
-            _ -> {
-              isInstalling = false;
-              lastResponseTick = context.getTick();
-              appender.reportResponse();
-            },
-            _ -> {
-              isInstalling = false;
-              reset(nextIndex, RETRY_DELAY);
-            });
+    context.callPeer(
+        peer,
+        ConsensusProtocol.INSTALL,
+        new InstallRequest(peer.nodeId(), base),
+        INSTALL_TIMEOUT,
+        _ -> {
+          isInstalling = false;
+          lastResponseTick = context.getTick();
+          appender.reportResponse();
+        },
+        _ -> {
+          isInstalling = false;
+          reset(nextIndex, RETRY_DELAY);
+        });
   }
 
   private void reset(long newNextIndex, Duration delay) {

@@ -131,32 +131,27 @@ final class GateOpener {
   private void requestFence(VoterSet.Peer leader) {
     waitReason = "waiting for leaderNodeId=" + leader.nodeId() + " to commit a fence entry";
     long requestTick = context.getTick();
-    context
-        .loop()
-        .onCompletion(
-            context
-                .consensus()
-                .call(
-                    leader,
-                    ConsensusProtocol.FENCE,
-                    new FenceRequest(leader.nodeId(), context.getNodeId()),
-                    ConsensusTimeouts.RPC),
-            response -> {
-              finishPoll();
-              // Contact since the request can belong to a new promotion, which the response
-              // predates.
-              Duration requestAge =
-                  ConsensusTimeouts.TICK.multipliedBy(context.getTick() - requestTick + 1);
-              if (response.isRemoved() && !electionTimer.hasLeaderContactWithin(requestAge)) {
-                onRemoved.run();
-                return;
-              }
-              node.raiseTerm(response.fence().term());
-              gate.openAtCommittedEntry(response.fence());
-              waitReason = "catching up to the fence entry=" + response.fence();
-              logger.info("Recovery gate opened at fence={}", response.fence());
-            },
-            _ -> finishPoll());
+    context.callPeer(
+        leader,
+        ConsensusProtocol.FENCE,
+        new FenceRequest(leader.nodeId(), context.getNodeId()),
+        ConsensusTimeouts.RPC,
+        response -> {
+          finishPoll();
+          // Contact since the request can belong to a new promotion, which the response
+          // predates.
+          Duration requestAge =
+              ConsensusTimeouts.TICK.multipliedBy(context.getTick() - requestTick + 1);
+          if (response.isRemoved() && !electionTimer.hasLeaderContactWithin(requestAge)) {
+            onRemoved.run();
+            return;
+          }
+          node.raiseTerm(response.fence().term());
+          gate.openAtCommittedEntry(response.fence());
+          waitReason = "catching up to the fence entry=" + response.fence();
+          logger.info("Recovery gate opened at fence={}", response.fence());
+        },
+        _ -> finishPoll());
   }
 
   private boolean isSufficient(PollResult result) {

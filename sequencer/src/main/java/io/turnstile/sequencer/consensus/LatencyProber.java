@@ -53,23 +53,18 @@ final class LatencyProber {
   private void sendPing(VoterSet.Peer peer) {
     Clock clock = context.consensus().environment().getClock();
     long startNanos = clock.getMonotonicNanos();
-    context
-        .loop()
-        .onCompletion(
-            context
-                .consensus()
-                .call(
-                    peer,
-                    ConsensusProtocol.PING,
-                    new PingRequest(peer.nodeId()),
-                    ConsensusTimeouts.RPC),
-            response ->
-                placement.recordRoundTrip(
-                    peer.nodeId(),
-                    TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - startNanos),
-                    response.expectedMicros() > 0
-                        ? OptionalLong.of(response.expectedMicros())
-                        : OptionalLong.empty()),
-            _ -> {});
+    context.callPeer(
+        peer,
+        ConsensusProtocol.PING,
+        new PingRequest(peer.nodeId()),
+        ConsensusTimeouts.RPC,
+        response ->
+            placement.recordRoundTrip(
+                peer.nodeId(),
+                TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - startNanos),
+                response.expectedMicros() > 0
+                    ? OptionalLong.of(response.expectedMicros())
+                    : OptionalLong.empty()),
+        _ -> {});
   }
 }

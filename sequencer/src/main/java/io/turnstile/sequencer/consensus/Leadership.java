@@ -133,7 +133,6 @@ final class Leadership {
         && stallPercent >= SLOW_STALL_PERCENT
         && context.hasElapsed(startTick, MIN_TENURE)) {
       // A successor helps only if it and a majority are healthy.
-
       if (node.getVoters().hasMajority(this::isHealthyFollower)) {
         logger.warn(
             "Leaving term={} because this node is slow: stallPercent={}", term, stallPercent);

@@ -1,7 +1,9 @@
 package io.turnstile.sequencer.consensus;
 
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * What the parts of one running voter share.
@@ -17,6 +19,17 @@ record VoterContext(
 
   long getTick() {
     return stallMonitor.getTickCount();
+  }
+
+  /** Calls {@code peer}, and runs one of the two callbacks on {@link #loop}. */
+  <RequestT, ResponseT> void callPeer(
+      VoterSet.Peer peer,
+      RpcMethod<RequestT, ResponseT> method,
+      RequestT request,
+      Duration timeout,
+      Consumer<ResponseT> onResponse,
+      Consumer<Throwable> onFailure) {
+    loop.onCompletion(consensus.call(peer, method, request, timeout), onResponse, onFailure);
   }
 
   boolean hasElapsed(long startTick, Duration duration) {
