@@ -16,7 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles Parse, Bind, Describe, Execute and Close. Each method is a step that can be repeated. */
 final class ExtendedQueryHandler {
-  private record Statement(PreparedCommand command, int[] parameterOids, long heapBytes) {}
+  private static final class Statement {
+    final PreparedCommand command;
+    final int[] parameterOids;
+    final long heapBytes;
+
+    /**
+     * Set if the reply to its Parse or Close was discarded. Some drivers then assume that the
+     * statement exists, and others that it does not, so both Bind and Parse accept its name.
+     */
+    boolean isReplaceable;
+
+    Statement(PreparedCommand command, int[] parameterOids, long heapBytes) {
+      this.command = command;
+      this.parameterOids = parameterOids;
+      this.heapBytes = heapBytes;
+    }
+  }
 
   private static final class BoundStatement {
     final PreparedCommand command;
@@ -65,7 +81,7 @@ final class ExtendedQueryHandler {
     this.executor = executor;
     rowSender = new RowSender(session, writer, executor);
     statements =
-        new NamedObjects<>("prepared statement", MAX_STATEMENT_COUNT, budget, Statement::heapBytes);
+        new NamedObjects<>("prepared statement", MAX_STATEMENT_COUNT, budget, statement -> statement.heapBytes);
     portals = new NamedObjects<>("portal", MAX_PORTAL_COUNT, budget, bound -> bound.heapBytes);
     portalCleanup = portals::clear;
   }
@@ -81,19 +97,20 @@ final class ExtendedQueryHandler {
       declaredTypes.add(ParameterTypes.resolveType(declaredOids[index]));
     }
     reader.expectEnd();
-    if (name.isEmpty()) {
+    Statement existing = statements.find(name);
+    if (existing != null && (name.isEmpty() || existing.isReplaceable)) {
       removeStatement(name);
     }
     PreparedCommand command = session.prepare(text, declaredTypes);
     int[] oids = ParameterTypes.mergeOids(declaredOids, command.getDescription().parameterTypes());
-    addStatement(
-        name,
+    var statement =
         new Statement(
             command,
             oids,
             message.estimateHeapBytes() * HEAP_BYTES_PER_STATEMENT_BYTE
-                + command.estimateHeapBytes()));
-    executor.addUndoAction(() -> statements.remove(name));
+                + command.estimateHeapBytes());
+    addStatement(name, statement);
+    executor.addUndoAction(() -> statement.isReplaceable = true);
     writer.writeEmpty(MessageWriter.Type.PARSE_COMPLETE);
   }
 
@@ -275,7 +292,11 @@ final class ExtendedQueryHandler {
   private void removeStatement(String name) {
     Statement removed = statements.remove(name);
     if (removed != null) {
-      executor.addUndoAction(() -> addStatement(name, removed));
+      executor.addUndoAction(() -> {
+            statements.remove(name);
+            removed.isReplaceable = true;
+            addStatement(name, removed);
+          });
     }
   }
 

@@ -81,6 +81,24 @@ final class RetryTest extends ServerTestBase {
   }
 
   @Test
+  void statementWhoseReplyWasDroppedCanBeExecutedAndPreparedAgain() throws IOException {
+    client.addParse("closed", "SELECT 1").addParse("replaced", "SELECT 2").sync();
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.LOCK_NOT_AVAILABLE));
+    client.addParse("first", INCREMENT).addBind("", "first").addMessage('E', "", 0);
+    client.addMessage('C', 'S', "closed").addMessage('C', 'S', "replaced");
+    client.addParse("replaced", INCREMENT).addParse("second", INCREMENT);
+    assertThat(client.sync()).isEqualTo("E:55P03 Z:I");
+
+    for (String name : List.of("first", "second", "replaced")) {
+      client.addBind("", name).addMessage('E', "", 0);
+    }
+    assertThat(client.sync()).isEqualTo("2 D:11 C:UPDATE 1 2 D:12 C:UPDATE 1 2 D:2 C:SELECT 1 Z:I");
+    assertThat(client.addParse("closed", "SELECT 5").addParse("second", "SELECT 6").sync())
+        .isEqualTo("1 1 Z:I");
+    assertThat(client.addParse("second", "SELECT 7").sync()).isEqualTo("E:42P05 Z:I");
+  }
+
+  @Test
   void pipelinedTransactionIsRetriedAndAppliedOnce() throws IOException {
     replica.commitFailures.addAll(
         Collections.nCopies(100, Optional.of(TransactionException.Reason.CONFLICT)));
