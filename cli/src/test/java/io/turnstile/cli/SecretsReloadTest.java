@@ -2,6 +2,7 @@ package io.turnstile.cli;
 
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.server.SecretsDirectory;
@@ -56,8 +57,25 @@ final class SecretsReloadTest {
     Files.writeString(secrets.getUsersFile(), users + "misspelt line\n");
     waitUntil("the reload fails", () -> readMetric("secrets_reload_failed") == 1);
     assertThat(canLogIn(node, "shop", secrets.readPassword("shop"))).isTrue();
-    Files.writeString(secrets.getUsersFile(), users.replaceAll("(?m)^shop .*\n", ""));
-    waitUntil("the reload succeeds", () -> readMetric("secrets_reload_failed") == 0);
+    try (Connection deleted = logIn(node, "shop", secrets.readPassword("shop"));
+        Connection demoted = logIn(node, "writer", secrets.readPassword("writer"));
+        Connection promoted = logIn(node, "reader", secrets.readPassword("reader"));
+        Connection unchanged = testCluster.connect(node)) {
+      Queries.execute(unchanged, "CREATE TABLE seat (id int PRIMARY KEY)");
+      Queries.execute(deleted, "BEGIN; INSERT INTO seat VALUES (1)");
+      Files.writeString(
+          secrets.getUsersFile(),
+          users
+              .replaceAll("(?m)^shop .*\n", "")
+              .replace("writer read-write", "writer read-only")
+              .replace("reader read-only", "reader read-write"));
+      waitUntil("the reload succeeds", () -> readMetric("secrets_reload_failed") == 0);
+      assertThatThrownBy(() -> Queries.execute(deleted, "COMMIT")).isInstanceOf(SQLException.class);
+      assertThatThrownBy(() -> Queries.execute(demoted, "INSERT INTO seat VALUES (2)"))
+          .isInstanceOf(SQLException.class);
+      assertThat(Queries.queryLong(promoted, "SELECT count(*) FROM seat")).isZero();
+      assertThat(Queries.queryLong(unchanged, "SELECT count(*) FROM seat")).isZero();
+    }
     assertThat(canLogIn(node, "shop", secrets.readPassword("shop"))).isFalse();
   }
 
@@ -117,15 +135,18 @@ final class SecretsReloadTest {
     }
   }
 
-  private boolean canLogIn(LocalNode node, String user, String password) throws Exception {
+  private Connection logIn(LocalNode node, String user, String password) throws SQLException {
     var properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty("password", password);
     properties.setProperty("sslmode", "verify-ca");
     properties.setProperty("sslrootcert", secrets.getCaCertificateFile().toString());
-    try (var _ =
-        DriverManager.getConnection(
-            "jdbc:postgresql://" + node.getSqlAddress() + "/turnstile", properties)) {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + node.getSqlAddress() + "/turnstile", properties);
+  }
+
+  private boolean canLogIn(LocalNode node, String user, String password) throws Exception {
+    try (var _ = logIn(node, user, password)) {
       return true;
     } catch (SQLException e) {
       Thread.sleep(200); // Stays below the limit of logged failures.

@@ -180,6 +180,12 @@ final class ConnectionWorker {
           OptionalLong.of(System.nanoTime() + login.lifetime().plus(RETIREMENT_MARGIN).toNanos());
     }
     queries = protocol;
+    // After the registration, so that a concurrent change of the users cannot miss this session.
+    if (!server.isAuthorized(login.userName(), login.role())) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "user \"" + login.userName() + "\" was deleted or demoted during the login");
+    }
     authenticationTimer.cancel(false);
     onAuthenticated.run();
     writer.writeBackendKeyData(cancellationKey.getAsLong());

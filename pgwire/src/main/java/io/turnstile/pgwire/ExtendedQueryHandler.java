@@ -81,7 +81,8 @@ final class ExtendedQueryHandler {
     this.executor = executor;
     rowSender = new RowSender(session, writer, executor);
     statements =
-        new NamedObjects<>("prepared statement", MAX_STATEMENT_COUNT, budget, statement -> statement.heapBytes);
+        new NamedObjects<>(
+            "prepared statement", MAX_STATEMENT_COUNT, budget, statement -> statement.heapBytes);
     portals = new NamedObjects<>("portal", MAX_PORTAL_COUNT, budget, bound -> bound.heapBytes);
     portalCleanup = portals::clear;
   }
@@ -292,7 +293,8 @@ final class ExtendedQueryHandler {
   private void removeStatement(String name) {
     Statement removed = statements.remove(name);
     if (removed != null) {
-      executor.addUndoAction(() -> {
+      executor.addUndoAction(
+          () -> {
             statements.remove(name);
             removed.isReplaceable = true;
             addStatement(name, removed);

@@ -1,6 +1,7 @@
 package io.turnstile.pgwire;
 
 import io.netty.handler.ssl.SslContext;
+import io.turnstile.sql.session.Role;
 import java.net.SocketAddress;
 import java.util.List;
 
@@ -12,6 +13,12 @@ public interface PgSecurity {
   SslContext getTlsContext();
 
   List<PgUser> getUsers();
+
+  /** Returns whether {@code userName} exists and has at least {@code role}. */
+  default boolean isAuthorized(String userName, Role role) {
+    return getUsers().stream()
+        .anyMatch(user -> user.name().equals(userName) && user.role().includes(role));
+  }
 
   /** Reports a wrong password or an unknown user. {@code userName} is the client's raw input. */
   void recordFailedLogin(String userName, SocketAddress clientAddress);

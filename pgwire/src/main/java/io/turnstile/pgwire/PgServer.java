@@ -144,6 +144,11 @@ public final class PgServer implements AutoCloseable {
     return context.getBudget().getUsedBytes();
   }
 
+  /** Ends the sessions of deleted and demoted users. Called after each change of the users. */
+  public void terminateUnauthorizedSessions() {
+    context.getSessions().getRegistry().terminateUnauthorizedSessions(context::isAuthorized);
+  }
+
   /**
    * Stops accepting, and keeps serving the connections whose declared lifetime ends within {@link
    * #RETIREMENT_TIMEOUT}, until their pools close them. Ends each other connection with {@code

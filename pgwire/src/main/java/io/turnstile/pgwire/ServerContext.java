@@ -65,6 +65,10 @@ final class ServerContext {
         .orElseThrow(this::refuseConnection);
   }
 
+  boolean isAuthorized(String userName, Role role) {
+    return !isSecure() || getSecurity().isAuthorized(userName, role);
+  }
+
   /** Counts a refused connection and returns its error. */
   SqlException refuseConnection() {
     refusedConnectionCount.increment();

@@ -174,6 +174,7 @@ public final class Node {
     // SQL listens first, so that a node that reports ready over HTTP accepts connections.
     PgServer server = listenForSql(security);
     sqlServer = server;
+    security.ifPresent(secrets -> secrets.setUsersListener(server::terminateUnauthorizedSessions));
     core.getConsensus().setClientCount(server::getConnectionCount);
     var routes =
         new NodeRoutes(

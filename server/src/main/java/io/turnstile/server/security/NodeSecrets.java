@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The certificate and users of a running node, which follow the secrets directory. Files that are
- * unusable never replace those in use. Open connections are not affected. Thread-safe.
+ * unusable never replace those in use. Thread-safe.
  */
 public final class NodeSecrets implements PgSecurity {
   private static final Logger logger = LoggerFactory.getLogger(NodeSecrets.class);
@@ -36,6 +36,7 @@ public final class NodeSecrets implements PgSecurity {
   private final AtomicLong failedLoginCount = new AtomicLong();
   private volatile long failedLoginCountAtPoll;
   private volatile List<PgUser> users;
+  private volatile Runnable usersListener = () -> {};
   private volatile @Nullable NodeCertificate certificate;
 
   /** Reads the users. The slower work on the certificate is left to {@link #start}. */
@@ -98,6 +99,12 @@ public final class NodeSecrets implements PgSecurity {
     }
   }
 
+  /** Runs {@code listener} now, and after each reload of the users. */
+  public void setUsersListener(Runnable listener) {
+    usersListener = listener;
+    listener.run();
+  }
+
   public long getFailedLoginCount() {
     return failedLoginCount.get();
   }
@@ -117,6 +124,7 @@ public final class NodeSecrets implements PgSecurity {
       throw new IOException("path=" + directory.getUsersFile() + " defines no user");
     }
     users = loadedUsers;
+    usersListener.run();
   }
 
   private void reloadCertificate(Clock clock, Runnable reloadPeerTls) throws IOException {

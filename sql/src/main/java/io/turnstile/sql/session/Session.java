@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -273,6 +274,12 @@ public final class Session implements AutoCloseable {
       case TERMINATE -> client.terminateConnection();
     }
     return Signal.Result.DELIVERED;
+  }
+
+  void terminateUnless(BiPredicate<String, Role> isAuthorized) {
+    if (!isAuthorized.test(context.getUserName(), role)) {
+      client.terminateConnection();
+    }
   }
 
   SessionActivity describeActivity(int nodeId) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 
 /**
  * A node's sessions by cancellation key, whose high half is the process ID and whose low half is a
@@ -79,6 +80,11 @@ public final class SessionRegistry {
   public Signal.Result signalLocalSession(Signal signal) {
     Entry entry = entriesByProcessId.get(signal.processId());
     return entry == null ? Signal.Result.NO_SUCH_SESSION : entry.session().receiveSignal(signal);
+  }
+
+  /** Ends each session whose user name and role fail {@code isAuthorized}. */
+  public void terminateUnauthorizedSessions(BiPredicate<String, Role> isAuthorized) {
+    entriesByProcessId.values().forEach(entry -> entry.session().terminateUnless(isAuthorized));
   }
 
   public CompletableFuture<NodeActivity> collectLocalActivity() {
