@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -49,17 +48,11 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class BenchJoinCommand implements Callable<Integer> {
   private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(2);
-  private static final Set<SaleOptions.Mix> SUPPORTED_MIXES =
-      Set.of(SaleOptions.Mix.SALE, SaleOptions.Mix.INTERACTIVE, SaleOptions.Mix.RANDOM_UPDATE);
 
   @Spec private CommandSpec spec;
   @Mixin private LoadOptions load;
 
-  @Option(
-      names = "--mix",
-      paramLabel = "MIX",
-      description = "sale (default), interactive or random-update.")
-  private String mixName = "sale";
+  @Mixin private WriteMixOption mix;
 
   @Option(
       names = "--before",
@@ -170,7 +163,7 @@ final class BenchJoinCommand implements Callable<Integer> {
       report =
           connection.hasUrls()
               ? runOnRemoteNodes(runner)
-              : local.runOnNewCluster(data, timeout, output, runner);
+              : local.runOnNewCluster(data, mix.getMix(), timeout, output, runner);
       if (timeSeries.checkError()) {
         spec.commandLine()
             .getErr()
@@ -197,15 +190,7 @@ final class BenchJoinCommand implements Callable<Integer> {
   }
 
   private SaleOptions createSaleOptions(int nodeCount) {
-    SaleOptions.Mix mix = LoadOptions.parseConstant("--mix", mixName, SaleOptions.Mix.class);
-    if (!SUPPORTED_MIXES.contains(mix)) {
-      throw new CommandException(
-          ExitCode.INVALID_ARGUMENTS,
-          "Invalid value for option '--mix': "
-              + mixName
-              + "; expected sale, interactive or random-update");
-    }
-    return load.createSaleOptions(mix, nodeCount, false, Optional.empty());
+    return load.createSaleOptions(mix.getMix(), nodeCount, false, Optional.empty());
   }
 
   private JoinPlan createPlan(Deployment deployment, Optional<ProbeResult> probeResult) {

@@ -7,6 +7,7 @@ import io.turnstile.workload.SqlEndpoint;
 import io.turnstile.workload.Tasks;
 import io.turnstile.workload.sale.SaleLayout;
 import io.turnstile.workload.sale.SaleLoader;
+import io.turnstile.workload.sale.SaleOptions;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +23,7 @@ final class DataOptions {
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
       defaultValue = "256MiB",
-      description = "Logical size of the cold order history. Default: ${DEFAULT-VALUE}.")
+      description = "Logical size of the past orders. Default: ${DEFAULT-VALUE}.")
   private long historyBytes;
 
   @Option(
@@ -43,11 +44,11 @@ final class DataOptions {
       description = "Parallel COPY transactions. Default: ${DEFAULT-VALUE}.")
   private int connectionCount = 8;
 
-  SaleLoader createLoader() {
+  SaleLoader createLoader(SaleOptions.Mix mix) {
     Options.checkRange("--events", eventCount, 1, 1_000_000);
     Options.checkRange("--seats", seatsPerEvent, 50, 100_000_000);
     Options.checkRange("--load-connections", connectionCount, 1, 1000);
-    return new SaleLoader(new SaleLayout(eventCount, seatsPerEvent), historyBytes);
+    return new SaleLoader(new SaleLayout(eventCount, seatsPerEvent), historyBytes, mix);
   }
 
   /** Runs {@code loader} and prints its progress. */

@@ -91,6 +91,7 @@ public final class DemoCommand implements Callable<Integer> {
     JoinReport report =
         local.runOnNewCluster(
             data,
+            SaleOptions.Mix.SALE,
             TIMEOUT,
             output,
             (deployment, _) -> new JoinBenchmark(deployment, plan, this::printProgress).run());

@@ -11,6 +11,7 @@ import io.turnstile.workload.benchmark.JoinReport;
 import io.turnstile.workload.probe.Probe;
 import io.turnstile.workload.probe.ProbeResult;
 import io.turnstile.workload.sale.SaleLoader;
+import io.turnstile.workload.sale.SaleOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -122,14 +123,18 @@ final class LocalBenchOptions {
 
   /** Creates and loads a cluster, passes it to {@code runner}, and removes it, also on SIGINT. */
   JoinReport runOnNewCluster(
-      DataOptions data, Duration timeout, PrintWriter output, BenchmarkRunner runner)
+      DataOptions data,
+      SaleOptions.Mix mix,
+      Duration timeout,
+      PrintWriter output,
+      BenchmarkRunner runner)
       throws IOException, InterruptedException {
 
     Options.checkRange("--nodes", nodeCount, 1, LocalCluster.MAX_NODE_COUNT - 1);
     Options.checkRange("--joiners", joinerCount, 1, LocalCluster.MAX_NODE_COUNT - nodeCount);
     Options.checkRange("--load-nodes", loadNodeCount, 1, nodeCount);
     basePort.ifPresent(port -> Options.checkRange("--base-port", port, 1, 64_536));
-    SaleLoader loader = data.createLoader();
+    SaleLoader loader = data.createLoader(mix);
     List<String> flags =
         Stream.of(
                 List.of("--memory", Long.toString(memoryBytes)),

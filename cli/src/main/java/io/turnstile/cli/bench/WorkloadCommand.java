@@ -34,11 +34,12 @@ public final class WorkloadCommand {
   void initializeSale(
       @Mixin ConnectionOptions connection,
       @Mixin DataOptions data,
+      @Mixin WriteMixOption mix,
       @Option(names = "--drop", description = "Drop the sale's tables first, with their rows.")
           boolean shouldDrop)
       throws IOException {
     List<SqlEndpoint> endpoints = connection.getEndpoints();
-    SaleLoader loader = data.createLoader();
+    SaleLoader loader = data.createLoader(mix.getMix());
     if (shouldDrop) {
       SaleLoader.dropTables(endpoints.getFirst());
     }

@@ -41,7 +41,7 @@ final class WorkloadRunCommand implements Callable<Integer> {
       names = "--mix",
       paramLabel = "MIX",
       description =
-          "sale (default), interactive, random-update, hot-event, hot-counter, hot-read-update,"
+          "sale (default), shop, interactive, random-update, hot-event, hot-counter, hot-read-update,"
               + " hot-lock-update, seat-map, point-read or list-append.")
   private String mixName = "sale";
 

@@ -16,6 +16,13 @@ final class AuditTotals {
   long seatCountSum;
   long visitCount;
   long amendedOrderCount;
+  long shopWriteCount;
+  long shopRefundCount;
+
+  /**
+   * The expected sum of {@code seat_count * order_number} over the writer's {@code shop_orders}.
+   */
+  long shopOrderChecksum;
 
   /** The effects of the transactions whose audit rows {@link HistoryCheck} found missing. */
   long missingSeatCountSum;
@@ -49,6 +56,10 @@ final class AuditTotals {
     seatCountSum += row.getLong(6);
     visitCount += action == Action.COUNT_VISIT ? row.getLong(3) : 0;
     amendedOrderCount += action == Action.AMEND_PAST_ORDERS ? row.getLong(8) : 0;
+    shopWriteCount +=
+        action == Action.SHOP_BUY || action == Action.SHOP_REFUND ? row.getLong(3) : 0;
+    shopRefundCount += action == Action.SHOP_REFUND ? row.getLong(3) : 0;
+    shopOrderChecksum += action == Action.SHOP_BUY ? row.getLong(7) : 0;
     heldChecksum += action.getHeldSign() * row.getLong(7);
     soldChecksum += action.getSoldSign() * row.getLong(7);
   }

@@ -63,13 +63,20 @@ record StateCheck(
         visitCount,
         totals -> totals.visitCount,
         totals -> totals.missingRowCount);
-    // The table can have terabytes, so it is read only if a write has changed it.
+    // These tables can have terabytes, so each is read only if a write has changed it.
     if (totalsByWriter.values().stream().anyMatch(totals -> totals.amendedOrderCount > 0)) {
       compareSum(
           "sum(order_history.version)",
           Queries.queryLong(connection, "SELECT sum(version) FROM order_history"),
           totals -> totals.amendedOrderCount,
           totals -> MAX_AMENDED_ORDER_COUNT * totals.missingRowCount);
+    }
+    if (totalsByWriter.values().stream().anyMatch(totals -> totals.shopWriteCount > 0)) {
+      compareSum(
+          "sum(shop_orders.refund_count)",
+          new ShopCheck(connection, totalsByWriter, findings).run(),
+          totals -> totals.shopRefundCount,
+          totals -> totals.missingRowCount);
     }
   }
 

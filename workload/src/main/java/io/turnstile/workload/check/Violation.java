@@ -16,7 +16,9 @@ public enum Violation {
   SEAT_MISMATCH,
   /** A writer whose orders differ from the sum of its audit rows. */
   ORDER_MISMATCH,
-  /** A list that contradicts another read of it, or the appends of one transaction. */
+  /**
+   * A read of a list, or of a customer's orders, that contradicts the other reads and the writes.
+   */
   INCONSISTENT_READ,
   /** List transactions that have no serial order consistent with real time. One is reported. */
   DEPENDENCY_CYCLE,

@@ -8,6 +8,8 @@ public enum Action {
   RELEASE(-1, 0),
   EXPIRE(-1, 0),
   REFUND(0, -1),
+  SHOP_BUY(-1, 1),
+  SHOP_REFUND(0, -1),
   COUNT_VISIT(0, 0),
   AMEND_PAST_ORDERS(0, 0);
 

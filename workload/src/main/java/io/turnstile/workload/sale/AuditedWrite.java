@@ -56,7 +56,7 @@ abstract class AuditedWrite implements Operation {
 
   @Override
   public final boolean isPurchase() {
-    return action == Action.BUY;
+    return action.getSoldSign() > 0;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,6 +32,7 @@ final class Buyer {
 
   private final WriterHistory history;
   private final SeatChooser chooser;
+  private final Optional<ShopData> shop;
   private final Queue<Order> holds = new ArrayDeque<>();
   private final Queue<Order> purchases = new ArrayDeque<>();
   private final Queue<AbandonedHold> abandonedHolds = new ArrayDeque<>();
@@ -38,6 +40,12 @@ final class Buyer {
   private record AbandonedHold(Order order, long expiryMicros) {}
 
   Buyer(WriterHistory history, SeatChooser chooser) {
+    this(history, chooser, Optional.empty());
+  }
+
+  /** With a {@code shop}, purchases and refunds also use its large table. */
+  Buyer(WriterHistory history, SeatChooser chooser, Optional<ShopData> shop) {
+    this.shop = shop;
     this.history = history;
     this.chooser = chooser;
   }
@@ -136,10 +144,7 @@ final class Buyer {
 
   /** After an unknown outcome, the order is queued for each state in which it may now be. */
   private AuditedWrite createOrderWrite(Action action, Order order) {
-    return new OrderWrite(
-        history,
-        action,
-        order,
+    Consumer<Outcome> outcomeConsumer =
         outcome -> {
           if (outcome == Outcome.ACKNOWLEDGED && action == Action.BUY) {
             purchases.add(order);
@@ -151,6 +156,14 @@ final class Buyer {
               purchases.add(order.withUnknownState());
             }
           }
-        });
+        };
+    return shop.isPresent() && action.getSoldSign() != 0
+        ? new ShopOrderWrite(
+            history,
+            action == Action.BUY ? Action.SHOP_BUY : Action.SHOP_REFUND,
+            order,
+            shop.get(),
+            outcomeConsumer)
+        : new OrderWrite(history, action, order, outcomeConsumer);
   }
 }

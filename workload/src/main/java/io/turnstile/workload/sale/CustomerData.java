@@ -43,13 +43,13 @@ final class CustomerData {
     String givenName = generateWord(random);
     String familyName = generateWord(random);
     int ticketCount = random.nextInt(2, 6);
-    int priceCents = 2500 + 500 * random.nextInt(40);
+    int priceCents = choosePriceCents(random);
     buffer
         .addLong(orderId)
         .addUuid(generateUuid(random))
         .addInt(random.nextInt(1, 5000))
         .addInt(ticketCount * priceCents)
-        .addTimestamp(HISTORY_START.plusMillis(orderId * 50 + random.nextInt(50)))
+        .addTimestamp(getPastOrderTime(orderId).plusMillis(random.nextInt(50)))
         .addText(givenName + " " + familyName)
         .addText(formatEmail(givenName, familyName, random))
         .addText(generateAddress(random))
@@ -58,6 +58,26 @@ final class CustomerData {
         .addText(generateTickets(ticketCount, priceCents, random))
         .addInt(0)
         .endRow();
+  }
+
+  /** Appends one row of {@code shop_customers}. */
+  static void addCustomer(CopyBuffer buffer, long customerId, RandomGenerator random) {
+    String givenName = generateWord(random);
+    String familyName = generateWord(random);
+    buffer
+        .addLong(customerId)
+        .addText(givenName + " " + familyName)
+        .addText(formatEmail(givenName, familyName, random))
+        .addText(generateAddress(random))
+        .endRow();
+  }
+
+  static Instant getPastOrderTime(long orderIndex) {
+    return HISTORY_START.plusMillis(orderIndex * 50);
+  }
+
+  static int choosePriceCents(RandomGenerator random) {
+    return 2500 + 500 * random.nextInt(40);
   }
 
   static String generatePaymentToken(RandomGenerator random) {
@@ -82,7 +102,7 @@ final class CustomerData {
         + choose(COUNTRIES, random);
   }
 
-  private static String generateUserAgent(RandomGenerator random) {
+  static String generateUserAgent(RandomGenerator random) {
     return "Mozilla/5.0 ("
         + choose(PLATFORMS, random)
         + ") AppleWebKit/537.36 (KHTML, like Gecko) Chrome/"
@@ -92,7 +112,7 @@ final class CustomerData {
         + ".0 Safari/537.36";
   }
 
-  private static CharSequence generateTickets(int count, int priceCents, RandomGenerator random) {
+  static CharSequence generateTickets(int count, int priceCents, RandomGenerator random) {
     var json = new StringBuilder(160 * count);
     int firstSeatId = random.nextInt(1, 40_000);
     for (int index = 0; index < count; index++) {

@@ -4,12 +4,15 @@ import io.turnstile.workload.load.Outcome;
 import io.turnstile.workload.load.Session;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Buys, releases, expires or refunds an order. */
-final class OrderWrite extends AuditedWrite {
-  private final Order order;
+sealed class OrderWrite extends AuditedWrite permits ShopOrderWrite {
+  final Order order;
   private final Consumer<Outcome> outcomeConsumer;
 
   OrderWrite(WriterHistory history, Action action, Order order, Consumer<Outcome> outcomeConsumer) {
@@ -28,7 +31,7 @@ final class OrderWrite extends AuditedWrite {
     int writerId = history.getWriterId();
     int orderNumber = order.orderNumber();
     SeatRange seats = order.seats();
-    String status = action == Action.REFUND ? "sold" : "held";
+    String status = action.getSoldSign() < 0 ? "sold" : "held";
     if (hasStatementPerRow()) {
       new SaleSteps(session, this, orderNumber).changeOrder(status);
       return;
@@ -39,36 +42,31 @@ final class OrderWrite extends AuditedWrite {
         seats = new SeatRange(row.getInt(1), row.getInt(2), row.getInt(3));
       }
     }
-    ResultSet rows =
-        action == Action.BUY
-            ? session.query(
-                SaleStatements.BUY,
-                withAuditParameters(
-                    orderNumber,
-                    seats.eventId(),
-                    seats.firstSeatId(),
-                    seats.lastSeatId(),
-                    writerId,
-                    orderNumber,
-                    status,
-                    CustomerData.generateUuid(ThreadLocalRandom.current()),
-                    writerId,
-                    orderNumber,
-                    status))
-            : session.query(
-                SaleStatements.CANCEL,
-                withAuditParameters(
-                    orderNumber,
-                    seats.eventId(),
-                    seats.firstSeatId(),
-                    seats.lastSeatId(),
-                    writerId,
-                    orderNumber,
-                    status,
-                    writerId,
-                    orderNumber,
-                    status));
-    seatCount = getOnlyRow(rows).getInt(1);
+    List<Object> parameters = new ArrayList<>(32);
+    Collections.addAll(
+        parameters,
+        seats.eventId(),
+        seats.firstSeatId(),
+        seats.lastSeatId(),
+        writerId,
+        orderNumber,
+        status);
+    if (isPurchase()) {
+      parameters.add(CustomerData.generateUuid(ThreadLocalRandom.current()));
+    }
+    Collections.addAll(parameters, writerId, orderNumber, status);
+    seatCount = getOnlyRow(changeOrder(session, parameters)).getInt(1);
+  }
+
+  /** Runs the write statement, to whose {@code parameters} a subclass may append. */
+  ResultSet changeOrder(Session session, List<Object> parameters) throws SQLException {
+    return queryWithAuditRow(
+        session, isPurchase() ? SaleStatements.BUY : SaleStatements.CANCEL, parameters);
+  }
+
+  final ResultSet queryWithAuditRow(Session session, String sql, List<Object> parameters)
+      throws SQLException {
+    return session.query(sql, withAuditParameters(order.orderNumber(), parameters.toArray()));
   }
 
   @Override

@@ -25,6 +25,7 @@ public record SaleOptions(
   /** The transactions to run. */
   public enum Mix {
     SALE,
+    SHOP,
     INTERACTIVE,
     RANDOM_UPDATE,
     HOT_EVENT,

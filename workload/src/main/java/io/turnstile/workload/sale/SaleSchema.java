@@ -14,7 +14,15 @@ public final class SaleSchema {
   static final String LOGICAL_BYTES_COUNTER = "logical_bytes";
 
   static final List<String> TABLE_NAMES =
-      List.of("events", "counters", "seats", "orders", "audit", "order_history");
+      List.of(
+          "events",
+          "counters",
+          "seats",
+          "orders",
+          "audit",
+          "order_history",
+          "shop_orders",
+          "shop_customers");
 
   static final List<String> CREATE_STATEMENTS =
       List.of(

@@ -37,19 +37,18 @@ final class SaleStatements {
           """
           + HOLD_SUFFIX;
 
-  static final String BUY =
+  private static final String BUY_PREFIX =
       """
       WITH changed AS (
         UPDATE seats SET status = 'sold', version = version + 1
         WHERE event_id = ? AND seat_id BETWEEN ? AND ?
-          AND writer_id = ? AND order_number = ? AND status = ? RETURNING seat_id),
+          AND writer_id = ? AND order_number = ? AND status = ? RETURNING seat_id%s),
       ordered AS (
         UPDATE orders SET status = 'sold', payment_token = ?
         WHERE writer_id = ? AND order_number = ? AND status = ?)
-      INSERT INTO audit SELECT ?, ?, ?, ?, ?, count(*), ?, now() FROM changed RETURNING seat_count\
       """;
 
-  static final String CANCEL =
+  private static final String CANCEL_PREFIX =
       """
       WITH changed AS (
         UPDATE seats
@@ -57,8 +56,32 @@ final class SaleStatements {
         WHERE event_id = ? AND seat_id BETWEEN ? AND ?
           AND writer_id = ? AND order_number = ? AND status = ? RETURNING seat_id),
       ordered AS (DELETE FROM orders WHERE writer_id = ? AND order_number = ? AND status = ?)
-      INSERT INTO audit SELECT ?, ?, ?, ?, ?, count(*), ?, now() FROM changed RETURNING seat_count\
       """;
+
+  private static final String AUDIT_SUFFIX =
+      "INSERT INTO audit SELECT ?, ?, ?, ?, ?, count(*), ?, now() FROM changed RETURNING seat_count";
+
+  static final String BUY = BUY_PREFIX.formatted("") + AUDIT_SUFFIX;
+  static final String CANCEL = CANCEL_PREFIX + AUDIT_SUFFIX;
+
+  /** No index has {@code total_cents}, so every plan must read the earlier orders themselves. */
+  static final String SHOP_BUY =
+      BUY_PREFIX.formatted(", price_cents")
+          + """
+          , earlier AS (
+            SELECT count(*) AS order_count, coalesce(sum(total_cents), 0) AS spent_cents
+            FROM shop_orders WHERE customer_id = ?),
+          bought AS (SELECT count(*) AS seat_count, sum(price_cents) AS total_cents FROM changed),
+          recorded AS (
+            INSERT INTO shop_orders SELECT ?, ?, ?, ?, seat_count, total_cents, now(), ?, ?, ?, ?, ?,
+              order_count, spent_cents, 0 FROM bought, earlier WHERE seat_count > 0)
+          """
+          + AUDIT_SUFFIX;
+
+  static final String SHOP_REFUND =
+      CANCEL_PREFIX
+          + ", refunded AS (UPDATE shop_orders SET refund_count = refund_count + 1 WHERE order_id = ?) "
+          + AUDIT_SUFFIX;
 
   static final String LOCK_EXPIRED_ORDER =
       """

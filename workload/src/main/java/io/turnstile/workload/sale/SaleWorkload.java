@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,7 +61,8 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
       double rate = options.ratePerSecond();
       int count = options.clientCount();
       switch (options.mix()) {
-        case SALE -> addSaleGroups(rate, count);
+        case SALE -> addSaleGroups(rate, count, Optional.empty());
+        case SHOP -> addSaleGroups(rate, count, Optional.of(ShopData.read(connection)));
         case HOT_EVENT ->
             addWriters(
                 Category.WRITE,
@@ -94,13 +96,14 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
       }
     }
 
-    private void addSaleGroups(double rate, int count) throws SQLException {
+    private void addSaleGroups(double rate, int count, Optional<ShopData> shop)
+        throws SQLException {
       double slowRate = rate * options.slowPerThousand() / 1000;
       addWriters(
           Category.WRITE,
           rate - slowRate,
           count,
-          history -> new Buyer(history, chooser)::createSaleOperation);
+          history -> new Buyer(history, chooser, shop)::createSaleOperation);
       if (slowRate > 0) {
         double meanBusyCount = slowRate * Buyer.MEAN_COMMIT_DELAY_SECONDS;
         int slowCount = (int) (1.25 * meanBusyCount + 4 * Math.sqrt(meanBusyCount)) + 4;
@@ -108,7 +111,7 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
             Category.SLOW_WRITE,
             slowRate,
             slowCount,
-            history -> new Buyer(history, chooser)::createSlowOperation);
+            history -> new Buyer(history, chooser, shop)::createSlowOperation);
       }
       if (rate > 0) {
         addReaders(

@@ -242,6 +242,13 @@ final class SaleCheckerTest {
 
   private static CheckResult checkAfter(List<WriterHistory> checkedHistories, String... statements)
       throws SQLException {
+    return checkAfter(server, checkedHistories, statements);
+  }
+
+  /** Checks the state after {@code statements}, in a transaction that it discards. */
+  static CheckResult checkAfter(
+      PostgresServer server, List<WriterHistory> checkedHistories, String... statements)
+      throws SQLException {
     Connection connection = server.getEndpoint().connect(SqlEndpoint.BULK_TIMEOUT);
     connection.setAutoCommit(false);
     for (String sql : statements) {

@@ -15,6 +15,7 @@ import io.turnstile.workload.sale.SaleOptions.Mix;
 import io.turnstile.workload.sale.SaleWorkload;
 import io.turnstile.workload.sale.WriterHistory;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs the mixes other than the sale together on PostgreSQL, as a reference for their statements.
+ * Runs the mixes other than the sale and the shop together on PostgreSQL, as a reference for their
+ * statements.
  */
 final class WriteMixesTest {
   @Test
@@ -36,7 +38,10 @@ final class WriteMixesTest {
               .map(mix -> new SaleOptions(mix, 200, 4, 0, Optional.empty(), Isolation.SERIALIZABLE))
               .map(options -> SaleWorkload.create(server.getEndpoint(), options))
               .toList();
-      List<String> expectedNames = Stream.of(Action.values()).map(Action::name).toList();
+      List<String> expectedNames =
+          EnumSet.complementOf(EnumSet.of(Action.SHOP_BUY, Action.SHOP_REFUND)).stream()
+              .map(Action::name)
+              .toList();
       long startSecond = EpochClock.getSeconds();
       try (var generator =
           LoadGenerator.start(

@@ -1,0 +1,62 @@
+package io.turnstile.workload.sale;
+
+import io.turnstile.workload.EpochClock;
+import io.turnstile.workload.load.Outcome;
+import io.turnstile.workload.load.Session;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A purchase or a refund that also reads and writes the shop's large table. */
+final class ShopOrderWrite extends OrderWrite {
+  private final ShopData shop;
+  private final long customerId;
+  private final UUID idempotencyKey;
+
+  ShopOrderWrite(
+      WriterHistory history,
+      Action action,
+      Order order,
+      ShopData shop,
+      Consumer<Outcome> outcomeConsumer) {
+    super(history, action, order, outcomeConsumer);
+    this.shop = shop;
+    customerId = shop.chooseCustomerId(ThreadLocalRandom.current());
+    idempotencyKey = CustomerData.generateUuid(ThreadLocalRandom.current());
+  }
+
+  @Override
+  public int getWrittenRowCount() {
+    return super.getWrittenRowCount() + 1;
+  }
+
+  @Override
+  ResultSet changeOrder(Session session, List<Object> parameters) throws SQLException {
+    RandomGenerator random = ThreadLocalRandom.current();
+    if (isPurchase()) {
+      Collections.addAll(
+          parameters,
+          customerId,
+          ShopData.generateOrderId(EpochClock.getMicros() / 1000, random),
+          idempotencyKey,
+          customerId,
+          order.seats().eventId(),
+          CustomerData.generateUserAgent(random),
+          CustomerData.generatePaymentToken(random),
+          CustomerData.generateTickets(
+                  order.seatCount().orElseThrow(), CustomerData.choosePriceCents(random), random)
+              .toString(),
+          history.getWriterId(),
+          order.orderNumber());
+    } else {
+      parameters.add(shop.chooseLoadedOrderId(random));
+    }
+    return queryWithAuditRow(
+        session, isPurchase() ? SaleStatements.SHOP_BUY : SaleStatements.SHOP_REFUND, parameters);
+  }
+}
