@@ -29,7 +29,7 @@ final class StatusTables {
             "LAG",
             "WRITES/S",
             "P99",
-            "DATA",
+            "DATA", "VERSION",
             "NOTE");
     var joins = new ArrayList<NodeStatus>();
     for (ClusterStatus.Entry entry : cluster.nodes()) {
@@ -43,7 +43,7 @@ final class StatusTables {
               "-",
               member.zone(),
               role,
-              "DISPLACED",
+              "DISPLACED", "",
               "",
               "",
               "",
@@ -65,7 +65,7 @@ final class StatusTables {
           status.lagMillis() + " ms",
           status.writesPerSecond(),
           String.format(Locale.ROOT, "%.1f ms", status.writeP99Millis()),
-          Units.formatSize(status.diskBytes()),
+          Units.formatSize(status.diskBytes()), status.version(),
           renderNote(member, status));
       if (status.state() == JoinStatus.State.JOINING) {
         joins.add(status);

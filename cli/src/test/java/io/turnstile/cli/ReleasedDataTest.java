@@ -1,5 +1,9 @@
 package io.turnstile.cli;
 
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.Parameter;
 import static io.turnstile.cli.TestCluster.TIMEOUT;
 import static io.turnstile.cli.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,16 +32,24 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Opens what release 0.1.0 wrote; see {@code src/test/fixtures/generate}. */
+/** Opens what each release wrote; see {@code src/test/fixtures/generate}. */
+@ParameterizedClass
+@CsvSource({"0.1.0, 32000", "0.2.0, 15390"})
 @Execution(ExecutionMode.CONCURRENT)
 final class ReleasedDataTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures").toAbsolutePath();
-  private static final Path RELEASE_DIRECTORY = FIXTURE_DIRECTORY.resolve("0.1.0");
 
-  /** The data directories record their addresses. */
-  private static final int RECORDED_BASE_PORT = 32_000;
+  /** The fixtures of a release also have the schemas of all earlier ones. */
+  private static final List<String> RELEASES = List.of("0.1.0", "0.2.0");
 
   private static final List<String> START_FLAGS = List.of("--memory", "768MiB");
+
+  @Parameter(0)
+  String release = "";
+
+  /** The data directories record their addresses. */
+  @Parameter(1)
+  int recordedBasePort;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -47,7 +59,7 @@ final class ReleasedDataTest {
     extractArchive("stopped");
     extractArchive("backup");
     try (var _ = reserveRecordedPorts();
-        LocalCluster cluster = createCluster(RECORDED_BASE_PORT)) {
+        LocalCluster cluster = createCluster(recordedBasePort)) {
       startNodes(cluster);
       restoreBackup(cluster.planNode(3), "--replica");
       cluster.waitUntilServing(cluster.addNodes(1, NodeOptions.NONE), TIMEOUT);
@@ -59,12 +71,12 @@ final class ReleasedDataTest {
     }
   }
 
-  /** The last commits are in two of the three Raft logs, and in no change log or shard. */
+  /** The last commits are in two of the three voters' logs, and in no shard. */
   @Test
   void opensKilledVoters() throws Exception {
     extractArchive("killed");
     try (var _ = reserveRecordedPorts();
-        LocalCluster cluster = createCluster(RECORDED_BASE_PORT)) {
+        LocalCluster cluster = createCluster(recordedBasePort)) {
       startNodes(cluster);
       checkRows(cluster, "killed");
       for (LocalNode node : cluster.getNodes()) {
@@ -88,19 +100,19 @@ final class ReleasedDataTest {
   }
 
   private void extractArchive(String name) throws Exception {
-    String archive = RELEASE_DIRECTORY.resolve(name + ".tar.xz").toString();
+    String archive = FIXTURE_DIRECTORY.resolve(release).resolve(name + ".tar.xz").toString();
     TestCluster.runSuccessfully("tar", "-C", directory.toString(), "-xof", archive);
   }
 
   /** Waits for any other test, also of another checkout, that uses the recorded ports. */
-  private static ServerSocket reserveRecordedPorts() throws Exception {
+  private ServerSocket reserveRecordedPorts() throws Exception {
     List<ServerSocket> reservation = new ArrayList<>();
     TestCluster.waitUntil(
         "the recorded ports are free",
         () -> {
           try {
             return reservation.add(
-                new ServerSocket(RECORDED_BASE_PORT + 600, 1, InetAddress.getLoopbackAddress()));
+                new ServerSocket(recordedBasePort + 600, 1, InetAddress.getLoopbackAddress()));
           } catch (BindException e) {
             return false;
           }
@@ -126,15 +138,15 @@ final class ReleasedDataTest {
     runCommand("restore", "--backup", backup, "--data-dir", dataDirectory, mode).assertSuccess();
   }
 
-  private static void checkRows(LocalCluster cluster, String fixtureName) throws Exception {
+  private void checkRows(LocalCluster cluster, String fixtureName) throws Exception {
     List<String> expectedRows =
-        Files.readAllLines(RELEASE_DIRECTORY.resolve(fixtureName + ".rows"));
+        Files.readAllLines(FIXTURE_DIRECTORY.resolve(release).resolve(fixtureName + ".rows"));
     for (LocalNode node : cluster.getNodes()) {
       List<String> rows = new ArrayList<>();
       try (Connection connection = connect(cluster, node);
           Statement statement = connection.createStatement()) {
         statement.execute("SET TIME ZONE 'UTC'");
-        for (String query : Files.readAllLines(FIXTURE_DIRECTORY.resolve("queries.sql"))) {
+        for (String query : readQueries()) {
           try (ResultSet result = statement.executeQuery(query)) {
             while (result.next()) {
               rows.add(formatRow(result));
@@ -146,6 +158,18 @@ final class ReleasedDataTest {
     }
   }
 
+  private List<String> listSchemaReleases() {
+    return RELEASES.subList(0, RELEASES.indexOf(release) + 1);
+  }
+
+  private List<String> readQueries() throws IOException {
+    List<String> queries = new ArrayList<>();
+    for (String name : listSchemaReleases()) {
+      queries.addAll(Files.readAllLines(FIXTURE_DIRECTORY.resolve(name).resolve("queries.sql")));
+    }
+    return queries;
+  }
+
   private static String formatRow(ResultSet result) throws SQLException {
     var row = new StringJoiner("|");
     for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
@@ -155,7 +179,7 @@ final class ReleasedDataTest {
   }
 
   /** The stored constraints, defaults and counters still apply, and all replicas stay equal. */
-  private static void checkWrites(LocalCluster cluster) throws Exception {
+  private void checkWrites(LocalCluster cluster) throws Exception {
     try (Connection connection = connect(cluster, cluster.getNode(1))) {
       assertRefused(connection, "INSERT INTO events (name) VALUES ('Matinée')", "23505");
       assertRefused(connection, "INSERT INTO events (name) VALUES (NULL)", "23502");
@@ -190,9 +214,56 @@ final class ReleasedDataTest {
                   connection,
                   "SELECT count(*) FROM seats WHERE seat_id = 9 AND customer_id IS NULL"))
           .isOne();
+      if (listSchemaReleases().contains("0.2.0")) {
+        checkWritesWithStoredExpressions(connection);
+      }
     }
     String endpoint = cluster.getNode(0).getHttpAddress().toString();
     runCommand("verify", "--insecure", "--endpoints", endpoint).assertSuccess();
+    String version = cluster.getClient().getStatus(cluster.getNode(0).getHttpAddress()).version();
+    assertThat(version).matches("\\d+\\.\\d+\\.\\d+").isNotEqualTo(release);
+    assertThat(runCommand("node", "list", "--insecure", "--endpoints", endpoint).output())
+        .contains("VERSION", " " + version);
+  }
+
+  private static void checkWritesWithStoredExpressions(Connection connection) throws SQLException {
+    assertRefused(connection, "INSERT INTO tickets (status) VALUES ('void')", "22P02");
+    assertRefused(connection, "INSERT INTO tickets (price_cents) VALUES (0)", "23514");
+    assertRefused(connection, "UPDATE tickets SET valid_from = '2029-12-31 21:59+00'", "23514");
+    assertRefused(connection, "UPDATE tickets SET replaces = 1 WHERE ticket_id = 4", "23514");
+    assertRefused(connection, "UPDATE tickets SET replaces = 99 WHERE ticket_id = 1", "23503");
+    assertRefused(connection, "UPDATE tickets SET valid_from = '2030-06-30 22:00+00'", "23505");
+    assertRefused(connection, "INSERT INTO artists VALUES (6, 'bjÖrk')", "23505");
+    assertRefused(connection, "INSERT INTO artists VALUES (6, 'Falco', 'Wien')", "23514");
+    assertRefused(connection, "DROP VIEW sold_tickets", "2BP01");
+    assertRefused(connection, "DROP TYPE ticket_status", "2BP01");
+
+    Queries.execute(
+        connection,
+        """
+        SET TIME ZONE 'Asia/Tokyo';
+        INSERT INTO tickets (replaces, status) VALUES (99, 'sold');
+        INSERT INTO tickets (ticket_id, valid_from) VALUES (99, '2029-12-31 22:00+00');
+        INSERT INTO numbers VALUES ('invoice', nextval('invoice_numbers'));
+        DELETE FROM artists WHERE artist_id IN (1, 3);
+        INSERT INTO artists VALUES (6, 'BJÖRK');
+        ALTER TABLE artists ADD COLUMN agent text;
+        UPDATE artists SET name = 'ÉDITH' WHERE artist_id = 5
+        """);
+    Map<String, Long> expectedResults = Map.of(
+            "SELECT total FROM revenue",
+            399L,
+            "SELECT count(*) FROM tickets WHERE replaces = 99 AND valid_from = '2030-06-01 18:00+00' AND valid_until = '2030-06-02 19:00+00'",
+            1L,
+            "SELECT sum(artist_id) FROM artists WHERE lower(name) = lower('BJÖRK')",
+            6L,
+            "SELECT sum(artist_id) FROM artists WHERE upper(name) = upper('Édith')",
+            5L,
+            "SELECT sum(artist_id) FROM artists WHERE name ILIKE 'zoë%' AND city = 'wien'",
+            2L);
+    for (var entry : expectedResults.entrySet()) {
+      assertThat(Queries.queryLong(connection, entry.getKey())).as("%s", entry.getKey()).isEqualTo(entry.getValue());
+    }
   }
 
   private static Connection connect(LocalCluster cluster, LocalNode node) throws Exception {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * docs/operations.md describes them.
  *
  * @param clusterId empty until the node has created or contacted a cluster
+ * @param version the release that the node runs
  * @param lagPositions records that are known to be committed and are not applied here
  * @param lagMillis how long the oldest of those records has been known
  * @param writesPerSecond write transactions that this node originated, over the last seconds
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
     int nodeId,
     String clusterId,
+    String version,
     State state,
     Phase phase,
     boolean voter,

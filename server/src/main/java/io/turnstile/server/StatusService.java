@@ -114,6 +114,7 @@ public final class StatusService {
     return new NodeStatus(
         join.nodeId(),
         membership.map(view -> view.clusterId().toString()).orElse(""),
+        StatusService.class.getPackage().getImplementationVersion(),
         join.state(),
         join.phase(),
         membership

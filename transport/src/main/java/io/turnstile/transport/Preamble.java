@@ -20,8 +20,8 @@ import java.util.Optional;
  * node.
  */
 record Preamble(int version, TrafficClass trafficClass, boolean usesTls) {
-  static final int MIN_VERSION = 2;
-  static final int MAX_VERSION = 2;
+  static final int MIN_VERSION = 3;
+  static final int MAX_VERSION = 3;
 
   private static final int MAGIC = 0x54_52_4E_53;
   private static final int SIZE_BYTES = 8;
@@ -48,8 +48,8 @@ record Preamble(int version, TrafficClass trafficClass, boolean usesTls) {
   }
 
   private static String describeVersionMismatch(Preamble peer) {
-    return "the peer has protocolVersion=%d; expected %d to %d. Stop all nodes, and start them with the same release"
-        .formatted(peer.version, MIN_VERSION, MAX_VERSION);
+    return "the peer runs %s release, with protocolVersion=%d; this one has protocolVersion=%d. Stop all nodes, and start them with the same release"
+        .formatted(peer.version < MIN_VERSION ? "an earlier" : "a later", peer.version, MAX_VERSION);
   }
 
   /** Returns why a node with this preamble cannot talk to {@code peer}, if it cannot. */

@@ -256,16 +256,16 @@ class NettyNetworkTest {
   }
 
   @Test
-  void refusesACallerOfVersionOne() throws Exception {
+  void refusesACallerOfAnEarlierRelease() throws Exception {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
-      assertThat(exchangePreambles(socket, 1)).isEqualTo(Preamble.MIN_VERSION);
+      assertThat(exchangePreambles(socket, 2)).isEqualTo(Preamble.MIN_VERSION);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }
 
   @Test
   void namesTheVersionOfAnIncompatibleServer() throws Exception {
-    for (int version : List.of(1, Preamble.MAX_VERSION + 1)) {
+    for (int version : List.of(1, 2, Preamble.MAX_VERSION + 1)) {
       try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         var call =
             client.call(
