@@ -30,9 +30,9 @@ public final class JvmOptions {
       if (size == null) {
         size = OptionSources.load(findLastValue(arguments, "--config")).findValue("memory");
       }
-      return size == null
-          ? getMachineMemoryBytes() / 2
-          : Math.max(Units.parseSizeBytes(size), MemoryPlan.MIN_TOTAL_BYTES);
+      return Math.max(
+          size == null ? getMachineMemoryBytes() / 2 : Units.parseSizeBytes(size),
+          MemoryPlan.MIN_TOTAL_BYTES);
     } catch (IOException | TypeConversionException e) {
       // The node reads the same sources, and reports the error.
       return MemoryPlan.MIN_TOTAL_BYTES;

@@ -2,6 +2,8 @@ package io.turnstile.cli;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -16,6 +18,9 @@ import picocli.CommandLine.ParameterException;
  */
 public final class OptionDefaults implements IDefaultValueProvider {
   private static final String FILE_OPTION = "--config";
+  private static final Pattern QUOTED = Pattern.compile("^[\"'`\\p{Pi}\\p{Pf}„]");
+  private static final Pattern COMMENT = Pattern.compile("(^|\\h)[#;]|\\h(!|//|--)|;$");
+  private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[^ ]]");
 
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
@@ -25,7 +30,7 @@ public final class OptionDefaults implements IDefaultValueProvider {
     String key = option.longestName().substring("--".length());
     OptionSpec fileOption = option.command().findOption(FILE_OPTION);
     if (fileOption == null || option.equals(fileOption)) {
-      return OptionSources.readEnvironmentVariable(key);
+      return checkValue(option, OptionSources.readEnvironmentVariable(key));
     }
     List<String> files = fileOption.originalStringValues();
     CommandLine commandLine = option.command().commandLine();
@@ -42,6 +47,38 @@ public final class OptionDefaults implements IDefaultValueProvider {
             FILE_OPTION + " " + sources.file() + " has the unknown option '" + fileKey + "'");
       }
     }
-    return sources.findValue(key);
+    return checkValue(option, sources.findValue(key));
+  }
+
+  /** Refuses syntax that other formats remove, and that here would be a part of the value. */
+  private static @Nullable String checkValue(OptionSpec option, @Nullable String value) {
+    String problem = value == null ? null : findProblem(value);
+    if (problem != null) {
+      throw new ParameterException(
+          option.command().commandLine(),
+          "Invalid value for option '%s': '%s' %s".formatted(option.longestName(), value, problem));
+    }
+    return value;
+  }
+
+  private static @Nullable String findProblem(String value) {
+    if (value.isEmpty()) {
+      return "is empty; give a value, or delete the line";
+    }
+    if (QUOTED.matcher(value).find()) {
+      return "is quoted; remove the quotation marks";
+    }
+    if (COMMENT.matcher(value).find()) {
+      return "ends in a comment or semicolon; a comment needs its own line";
+    }
+    // picocli would replace an undefined variable with "null".
+    if (value.contains("${")) {
+      return "has a variable, which is not expanded; give the full value";
+    }
+    Matcher invisible = INVISIBLE.matcher(value);
+    return invisible.find()
+        ? "has the invisible character U+%04X; remove it"
+            .formatted(invisible.group().codePointAt(0))
+        : null;
   }
 }

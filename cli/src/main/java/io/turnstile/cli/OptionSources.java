@@ -1,8 +1,8 @@
 package io.turnstile.cli;
 
+import io.turnstile.runtime.TextFiles;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Properties;
@@ -15,8 +15,8 @@ record OptionSources(@Nullable String file, Properties properties) {
     String file = fileArgument != null ? fileArgument : readEnvironmentVariable("config");
     var properties = new Properties();
     if (file != null) {
-      try (Reader reader = Files.newBufferedReader(Path.of(file))) {
-        properties.load(reader);
+      try {
+        properties.load(new StringReader(TextFiles.readText(Path.of(file))));
       } catch (IOException | IllegalArgumentException e) {
         throw new IOException("--config " + file + " cannot be read: " + e, e);
       }

@@ -29,7 +29,8 @@ final class StatusTables {
             "LAG",
             "WRITES/S",
             "P99",
-            "DATA", "VERSION",
+            "DATA",
+            "VERSION",
             "NOTE");
     var joins = new ArrayList<NodeStatus>();
     for (ClusterStatus.Entry entry : cluster.nodes()) {
@@ -43,7 +44,8 @@ final class StatusTables {
               "-",
               member.zone(),
               role,
-              "DISPLACED", "",
+              "DISPLACED",
+              "",
               "",
               "",
               "",
@@ -65,7 +67,8 @@ final class StatusTables {
           status.lagMillis() + " ms",
           status.writesPerSecond(),
           String.format(Locale.ROOT, "%.1f ms", status.writeP99Millis()),
-          Units.formatSize(status.diskBytes()), status.version(),
+          Units.formatSize(status.diskBytes()),
+          status.version(),
           renderNote(member, status));
       if (status.state() == JoinStatus.State.JOINING) {
         joins.add(status);

@@ -14,6 +14,7 @@ import io.turnstile.transport.Address;
 import io.turnstile.workload.WorkloadException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -84,6 +85,7 @@ public final class TurnstileCommand {
     var root = new CommandLine(new TurnstileCommand());
     subcommands.forEach(root::addSubcommand);
     return root.registerConverter(Address.class, TurnstileCommand::parseAddress)
+        .registerConverter(Path.class, TurnstileCommand::parsePath)
         .registerConverter(Duration.class, Units::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
@@ -94,10 +96,22 @@ public final class TurnstileCommand {
 
   private static Address parseAddress(String text) {
     try {
-      return Address.parse(text);
+      return Address.parse(text.strip());
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException("'" + text + "' is not HOST:PORT");
     }
+  }
+
+  /** Each refused form would silently be relative to the working directory. */
+  private static Path parsePath(String text) {
+    if (text.isBlank()) {
+      throw new TypeConversionException("the path is empty");
+    }
+    if (text.startsWith("~") || text.startsWith("$")) {
+      throw new TypeConversionException(
+          "'" + text + "' has a ~ or a variable that no shell has expanded; give the full path");
+    }
+    return Path.of(text);
   }
 
   private static int reportInvalidArguments(ParameterException exception) {

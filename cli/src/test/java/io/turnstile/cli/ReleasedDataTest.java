@@ -1,9 +1,5 @@
 package io.turnstile.cli;
 
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.Parameter;
 import static io.turnstile.cli.TestCluster.TIMEOUT;
 import static io.turnstile.cli.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
@@ -31,6 +28,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens what each release wrote; see {@code src/test/fixtures/generate}. */
 @ParameterizedClass
@@ -250,7 +250,8 @@ final class ReleasedDataTest {
         ALTER TABLE artists ADD COLUMN agent text;
         UPDATE artists SET name = 'ÉDITH' WHERE artist_id = 5
         """);
-    Map<String, Long> expectedResults = Map.of(
+    Map<String, Long> expectedResults =
+        Map.of(
             "SELECT total FROM revenue",
             399L,
             "SELECT count(*) FROM tickets WHERE replaces = 99 AND valid_from = '2030-06-01 18:00+00' AND valid_until = '2030-06-02 19:00+00'",
@@ -262,7 +263,9 @@ final class ReleasedDataTest {
             "SELECT sum(artist_id) FROM artists WHERE name ILIKE 'zoë%' AND city = 'wien'",
             2L);
     for (var entry : expectedResults.entrySet()) {
-      assertThat(Queries.queryLong(connection, entry.getKey())).as("%s", entry.getKey()).isEqualTo(entry.getValue());
+      assertThat(Queries.queryLong(connection, entry.getKey()))
+          .as("%s", entry.getKey())
+          .isEqualTo(entry.getValue());
     }
   }
 

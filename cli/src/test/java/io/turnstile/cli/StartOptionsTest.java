@@ -4,6 +4,7 @@ import static io.turnstile.cli.TestCluster.LAUNCHER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.TestCluster.CommandResult;
+import io.turnstile.server.MemoryPlan;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,10 +28,17 @@ final class StartOptionsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "--memory, lots", "--memory, 1MiB", "--memory, 999999999999999TiB", "--shards, 0",
-        "--listen, nowhere",
-    "--advertise, 0.0.0.0:7432", "--max-copy-rate, 0", "--log-retention, -1",
-        "--secrets-dir, conflicting", "--config, missing",
+    "--memory, lots",
+    "--memory, 1MiB",
+    "--memory, 999999999999999TiB",
+    "--shards, 0",
+    "--listen, nowhere",
+    "--advertise, 0.0.0.0:7432",
+    "--max-copy-rate, 0",
+    "--log-retention, -1",
+    "--secrets-dir, conflicting",
+    "--config, missing",
+    "--state-dir, ''",
   })
   void invalidValueNamesItsOption(String option, String value) {
     CommandResult result =
@@ -64,6 +72,7 @@ final class StartOptionsTest {
   @ValueSource(
       strings = {
         "memory 600MiB\n",
+        "\uFEFFmemory=600MiB\r\n",
         "zone=a\rmemory=600MiB\r",
         "memory : 6\\\n  00MiB \r\n",
         "memory=600MiB\nzone=a\\\nmemory=8GiB\n"
@@ -86,6 +95,22 @@ final class StartOptionsTest {
     assertThat(readHeapMebibytes(builder)).isEqualTo(400);
   }
 
+  @Test
+  void defaultMemoryOfASmallContainerIsTheMinimum() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    var builder =
+        new ProcessBuilder(
+            java,
+            "-XX:MaxRAM=512m",
+            "-XX:MaxRAMPercentage=100",
+            "-XX:+UseSerialGC",
+            "-cp",
+            System.getProperty("java.class.path"),
+            JvmOptions.class.getName());
+    assertThat(TestCluster.runProcess(builder).output())
+        .contains(JvmOptions.MEMORY_PROPERTY + "=" + MemoryPlan.MIN_TOTAL_BYTES);
+  }
+
   private static long readHeapMebibytes(ProcessBuilder builder) throws Exception {
     builder.environment().put("TURNSTILE_JAVA_OPTS", "-XX:+PrintFlagsFinal");
     String output = TestCluster.runProcess(builder).output();
@@ -99,6 +124,39 @@ final class StartOptionsTest {
     Path file = Files.writeString(directory.resolve("node.properties"), "memroy=1GiB\n");
     assertThat(TestCluster.runCommand("start", "--config", file.toString()).output())
         .contains("unknown option 'memroy'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '^',
+      value = {
+        "data-dir= | is empty",
+        "data-dir=\"data\" | is quoted",
+        "data-dir='data' | is quoted",
+        "data-dir=“data” | is quoted",
+        "data-dir=data # the SSD | comment",
+        "data-dir=# none | comment",
+        "data-dir=data; | semicolon",
+        "data-dir=data\u00a0 | U+00A0",
+        "data-dir=~/data | expanded",
+        "data-dir=/srv/${NAME} | expanded",
+        "zone=a ; Paris | comment",
+        "\uFEFF# A comment | '--shards'",
+        "\uFEFFzone=rack#1 | '--shards'",
+        "data-dir=/srv/Zoë's data | '--shards'",
+      })
+  void lineOfTheFileIsReadAsMeantOrRefusedWithTheCause(String line, String expectedMessage)
+      throws Exception {
+    // No node starts, because the last check refuses the shard count.
+    String defaults = line.contains("data-dir") ? "" : "data-dir=data\n";
+    Path file =
+        Files.writeString(
+            directory.resolve("node.properties"), line + "\n" + defaults + "shards=0");
+    CommandResult result =
+        TestCluster.runCommand("start", "--bootstrap", "--insecure", "--config", file.toString());
+    assertThat(result.exitCode()).isEqualTo(ExitCode.INVALID_ARGUMENTS);
+    assertThat(result.output()).contains(expectedMessage);
   }
 
   @Test

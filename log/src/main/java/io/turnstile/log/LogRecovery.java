@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,8 @@ final class LogRecovery {
   private static final Logger logger = LoggerFactory.getLogger(LogRecovery.class);
   private static final int REWRITE_BUFFER_BYTES = 1 << 20;
   private static final String COPY_SUFFIX = ".copy";
+  private static final String COPY_NAME_PATTERN =
+      "(partial|" + SegmentFile.NAME_PATTERN + "\\.\\d+)" + Pattern.quote(COPY_SUFFIX);
 
   /**
    * A recovered log, all of which is on disk.
@@ -193,9 +196,7 @@ final class LogRecovery {
     SegmentFile.listFiles(disk, directory).stream()
         .filter(path -> !retained.contains(path))
         .forEach(disk::deleteRecursively);
-    disk.listDirectory(directory).stream()
-        .filter(path -> path.toString().endsWith(COPY_SUFFIX))
-        .forEach(disk::deleteRecursively);
+    disk.listDirectory(directory, COPY_NAME_PATTERN).forEach(disk::deleteRecursively);
     disk.deleteRecursively(SegmentFile.getSparePath(directory));
     disk.syncDirectory(directory);
   }

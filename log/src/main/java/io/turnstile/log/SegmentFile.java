@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * batch's hash and its previous cursor verify the entry, so equal batches give equal files.
  */
 final class SegmentFile {
-  private static final String SUFFIX = ".log";
+  static final String NAME_PATTERN = "\\d{20}\\.log";
+
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
   private static final int READ_BUFFER_BYTES = 256 << 10;
 
@@ -88,8 +89,7 @@ final class SegmentFile {
   private SegmentFile() {}
 
   static Path getPath(Path directory, Cursor start) {
-    return directory.resolve(
-        String.format(Locale.ROOT, "%020d%s", start.position().value(), SUFFIX));
+    return directory.resolve(String.format(Locale.ROOT, "%020d.log", start.position().value()));
   }
 
   /** Returns the path of a purged segment's file that waits to be overwritten. */
@@ -99,9 +99,7 @@ final class SegmentFile {
 
   /** Returns the segment files in position order. */
   static List<Path> listFiles(Disk disk, Path directory) {
-    return disk.listDirectory(directory).stream()
-        .filter(path -> path.toString().endsWith(SUFFIX))
-        .toList();
+    return disk.listDirectory(directory, NAME_PATTERN);
   }
 
   static long getEntryBytes(Batch batch) {

@@ -1,27 +1,30 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.TextFiles;
 import io.turnstile.sql.session.Role;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** A user, stored as the line {@code NAME ROLE VERIFIER}. */
 public record PgUser(String name, Role role, ScramVerifier verifier) {
+  private static final Pattern QUOTE_OR_INVISIBLE = Pattern.compile("^[\"'`\\p{Pi}„]|\\p{C}");
+
   /**
-   * Reads one user from each line that is neither blank nor starts with {@code #}.
+   * Reads one user from each line that is not blank. A word that starts with {@code #} begins a
+   * comment.
    *
    * @throws IllegalArgumentException naming the line, if one is malformed or repeats a name
    */
   public static List<PgUser> parseFile(Path file) throws IOException {
-    List<String> lines = Files.readAllLines(file, StandardCharsets.UTF_8);
+    List<String> lines = TextFiles.readText(file).lines().toList();
     Map<String, PgUser> users = new LinkedHashMap<>();
     for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index).strip();
-      if (line.isEmpty() || line.startsWith("#")) {
+      String line = lines.get(index).replaceAll("\\h", " ").replaceFirst("(^| )#.*", "").strip();
+      if (line.isEmpty()) {
         continue;
       }
       try {
@@ -45,6 +48,10 @@ public record PgUser(String name, Role role, ScramVerifier verifier) {
     String[] fields = line.split("\\s+", -1);
     if (fields.length != 3) {
       throw new IllegalArgumentException("expected NAME ROLE VERIFIER");
+    }
+    if (QUOTE_OR_INVISIBLE.matcher(fields[0]).find()) {
+      throw new IllegalArgumentException(
+          "name=" + fields[0] + " has a quotation mark or an invisible character; remove it");
     }
     Role role =
         Role.findByName(fields[1])

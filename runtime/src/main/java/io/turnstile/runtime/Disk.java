@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * The file system. Methods block, are thread-safe and throw {@link UncheckedIOException}. File
@@ -12,6 +14,9 @@ import java.util.Objects;
  * {@link #syncDirectory}.
  */
 public interface Disk {
+  /** Matches a UUID in a file name. */
+  String UUID_PATTERN = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+
   /**
    * A file's metadata. Renaming or linking the file does not change it.
    *
@@ -33,6 +38,17 @@ public interface Disk {
 
   /** Returns the entries of {@code directory} in name order, or none if it is absent. */
   List<Path> listDirectory(Path directory);
+
+  /**
+   * Returns the entries whose whole name matches {@code namePattern}. Use it to choose what to
+   * delete, since any directory can also hold an operator's files.
+   */
+  default List<Path> listDirectory(Path directory, String namePattern) {
+    Predicate<String> isMatch = Pattern.compile(namePattern).asMatchPredicate();
+    return listDirectory(directory).stream()
+        .filter(path -> isMatch.test(String.valueOf(path.getFileName())))
+        .toList();
+  }
 
   void createDirectories(Path directory);
 

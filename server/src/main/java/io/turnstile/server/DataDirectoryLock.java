@@ -26,7 +26,6 @@ public final class DataDirectoryLock {
           "shards",
           "incoming",
           "snapshots",
-          "backup",
           "native");
 
   private DataDirectoryLock() {}

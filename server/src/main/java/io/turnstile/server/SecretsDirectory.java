@@ -1,6 +1,7 @@
 package io.turnstile.server;
 
 import io.turnstile.pgwire.PgUser;
+import io.turnstile.runtime.TextFiles;
 import io.turnstile.transport.PeerTls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,7 +90,8 @@ public record SecretsDirectory(Path path) {
 
   public String readPassword(String user) throws IOException {
     String prefix = formatPasswordPrefix(user);
-    return Files.readAllLines(getPasswordFile()).stream()
+    return TextFiles.readText(getPasswordFile())
+        .lines()
         .filter(line -> line.startsWith(prefix))
         .map(line -> line.substring(prefix.length()))
         .findFirst()

@@ -117,8 +117,7 @@ final class ShardDirectories {
   void resumeDeletions() {
     runDeletion(
         () ->
-            disk.listDirectory(rootDirectory).stream()
-                .filter(path -> String.valueOf(path.getFileName()).startsWith("deleted-"))
+            disk.listDirectory(rootDirectory, "deleted-" + Disk.UUID_PATTERN)
                 .forEach(disk::deleteRecursively));
   }
 

@@ -49,7 +49,8 @@ record Preamble(int version, TrafficClass trafficClass, boolean usesTls) {
 
   private static String describeVersionMismatch(Preamble peer) {
     return "the peer runs %s release, with protocolVersion=%d; this one has protocolVersion=%d. Stop all nodes, and start them with the same release"
-        .formatted(peer.version < MIN_VERSION ? "an earlier" : "a later", peer.version, MAX_VERSION);
+        .formatted(
+            peer.version < MIN_VERSION ? "an earlier" : "a later", peer.version, MAX_VERSION);
   }
 
   /** Returns why a node with this preamble cannot talk to {@code peer}, if it cannot. */

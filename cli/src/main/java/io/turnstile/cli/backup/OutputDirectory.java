@@ -27,6 +27,8 @@ final class OutputDirectory {
   /** A file system's root has this entry, and can still be used. */
   private static final String FILE_SYSTEM_ENTRY = "lost+found";
 
+  private static final String LOCK_FILE_NAME = "lock";
+
   private OutputDirectory() {}
 
   /** Runs {@code writer} in an empty or absent directory, and deletes its output if it fails. */
@@ -50,14 +52,16 @@ final class OutputDirectory {
     Path workDirectory = directory.resolve(BackupWriter.WORK_DIRECTORY_NAME);
     Path pendingManifest = directory.resolve(BackupManifest.PENDING_FILE_NAME);
     if (!disk.isDirectory(directory)
-        || !(disk.isDirectory(workDirectory) || disk.exists(pendingManifest))
+        || !(isWorkDirectory(disk, workDirectory) || disk.exists(pendingManifest))
         || BackupManifest.exists(disk, directory)) {
       checkEmpty(disk, optionName, directory);
     }
     disk.createDirectories(workDirectory);
     try (var channel =
         FileChannel.open(
-            workDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            workDirectory.resolve(LOCK_FILE_NAME),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
       boolean isLocked = channel.tryLock() != null;
       if (isLocked) {
         // A backup that has deleted its lock file has either finished by now, or cannot finish.
@@ -72,6 +76,13 @@ final class OutputDirectory {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A backup deletes its work directory, whose first entry is the lock file. */
+  private static boolean isWorkDirectory(SystemDisk disk, Path directory) {
+    return disk.isDirectory(directory)
+        && (disk.exists(directory.resolve(LOCK_FILE_NAME))
+            || disk.listDirectory(directory).isEmpty());
   }
 
   private static void checkEmpty(SystemDisk disk, String optionName, Path directory) {

@@ -32,7 +32,6 @@ import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
 import io.turnstile.log.VoterEligibility;
 import io.turnstile.replication.MembershipView;
-import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.transport.Network;
@@ -42,7 +41,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -127,11 +125,7 @@ public final class RaftConsensus implements Consensus {
    * precedes {@link #start}. The log stays valid, since none of it belongs to a node ID.
    */
   public void discardVoterState() {
-    Disk disk = environment.getDisk();
-    if (disk.exists(directory)) {
-      disk.deleteRecursively(directory);
-      disk.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
-    }
+    VoteFile.delete(environment.getDisk(), directory);
   }
 
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */

@@ -35,6 +35,14 @@ public final class VoteFile {
     file.write(vote);
   }
 
+  static void delete(Disk disk, Path directory) {
+    Path path = getFile(disk, directory).path();
+    if (disk.exists(path)) {
+      disk.deleteRecursively(path);
+      disk.syncDirectory(directory);
+    }
+  }
+
   static StateFile<Vote> getFile(Disk disk, Path directory) {
     return new StateFile<>(disk, directory.resolve("vote"), 1, Codec.derive(Vote.class));
   }

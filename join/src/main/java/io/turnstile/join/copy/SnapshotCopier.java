@@ -18,6 +18,7 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.storage.FileSample;
@@ -202,7 +203,10 @@ public final class SnapshotCopier {
 
   private List<PartialSnapshot> loadPartialSnapshots() {
     List<PartialSnapshot> snapshots = new ArrayList<>();
-    for (Path directory : transfer.getDisk().listDirectory(getIncomingDirectory(context))) {
+    for (Path directory :
+        transfer
+            .getDisk()
+            .listDirectory(getIncomingDirectory(context), "\\d+-" + Disk.UUID_PATTERN)) {
       PartialSnapshot.load(transfer.getDisk(), directory)
           .ifPresentOrElse(snapshots::add, () -> transfer.deleteDirectory(directory));
     }

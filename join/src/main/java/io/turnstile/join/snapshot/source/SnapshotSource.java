@@ -12,6 +12,7 @@ import io.turnstile.join.snapshot.SnapshotProtocol.OpenRequest;
 import io.turnstile.join.snapshot.TransferContext;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.VoterEligibility;
+import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.ReadView;
@@ -65,9 +66,11 @@ public final class SnapshotSource {
 
   public void start() {
     TransferContext transfer = context.transfer();
-    transfer.getDisk().listDirectory(snapshotsDirectory).forEach(transfer::deleteDirectory);
-    // Release 0.1.0 kept the checkpoints of running backups there.
-    transfer.deleteDirectory(snapshotsDirectory.resolveSibling("backup"));
+    // RocksDB builds a checkpoint under the suffix.
+    transfer
+        .getDisk()
+        .listDirectory(snapshotsDirectory, Disk.UUID_PATTERN + "(\\.tmp)?")
+        .forEach(transfer::deleteDirectory);
     registerHandler(SnapshotProtocol.LIST_SNAPSHOTS, _ -> createOffer());
     registerHandler(SnapshotProtocol.CLAIM_CHUNKS, this::grantChunks);
     registerHandler(SnapshotProtocol.RENEW_LEASE, this::renewLease);
