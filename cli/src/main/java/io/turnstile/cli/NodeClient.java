@@ -57,8 +57,15 @@ public final class NodeClient implements AutoCloseable {
 
   /** Returns the status, or empty if the node does not answer. */
   public Optional<NodeStatus> findStatus(Address httpAddress) {
+    return findStatus(httpAddress, NodeStatus.class);
+  }
+
+  /**
+   * Returns the fields of the status that {@code type} has, or empty if the node does not answer.
+   */
+  public <T> Optional<T> findStatus(Address httpAddress, Class<T> type) {
     try {
-      return Optional.of(getStatus(httpAddress));
+      return Optional.of(get(httpAddress, "/status", type));
     } catch (CommandException e) {
       return Optional.empty();
     }

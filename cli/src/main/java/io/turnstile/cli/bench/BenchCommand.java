@@ -21,7 +21,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code turnstile bench}. */
-@Command(name = "bench", description = "Run benchmarks.", subcommands = BenchJoinCommand.class)
+@Command(
+    name = "bench",
+    description = "Run benchmarks.",
+    subcommands = {BenchJoinCommand.class, BenchClusterCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand {
   static final Duration PROBE_PHASE_DURATION = Duration.ofSeconds(3);

@@ -224,7 +224,7 @@ final class BenchJoinCommand implements Callable<Integer> {
               address -> Probe.fetchResult(BenchCommand.resolveAddress(address), PROBE_TIMEOUT));
       return runner.run(
           deployment,
-          results.isEmpty() ? Optional.empty() : Optional.of(ProbeResult.findSlowest(results)));
+          results.isEmpty() ? Optional.empty() : Optional.of(ProbeResult.combineMachines(results)));
     }
   }
 

@@ -3,18 +3,14 @@ package io.turnstile.cli.bench;
 import io.turnstile.cli.ClusterVerifier;
 import io.turnstile.cli.CommandException;
 import io.turnstile.cli.NodeClient;
-import io.turnstile.server.NodeStatus;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.transport.Address;
 import io.turnstile.workload.SqlEndpoint;
 import io.turnstile.workload.benchmark.Deployment;
 import io.turnstile.workload.benchmark.NodeSample;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +55,7 @@ class TurnstileDeployment implements Deployment {
 
   @Override
   public Optional<NodeSample> sampleNode(int nodeIndex) {
-    return client.findStatus(httpAddresses.get(nodeIndex)).map(TurnstileDeployment::createSample);
+    return client.findStatus(httpAddresses.get(nodeIndex), NodeSample.class);
   }
 
   @Override
@@ -80,22 +76,5 @@ class TurnstileDeployment implements Deployment {
   @Override
   public boolean isPostgres() {
     return false;
-  }
-
-  private static NodeSample createSample(NodeStatus status) {
-    Map<String, Long> phaseMillis = new LinkedHashMap<>();
-    new TreeMap<>(status.phaseMillis())
-        .forEach((phase, millis) -> phaseMillis.put(phase.name(), millis));
-    return new NodeSample(
-        status.copiedBytes(),
-        status.reusedBytes(),
-        status.totalBytes(),
-        status.snapshotBytesSent(),
-        status.snapshotBytesReceived(),
-        status.copyRestartCount(),
-        status.diskBytes(),
-        status.logBytesAppended(),
-        status.residentBytes(),
-        phaseMillis);
   }
 }

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
@@ -28,8 +27,6 @@ import java.util.regex.Pattern;
  * #checkFirstReads}.
  */
 public final class FirstReadObserver implements JoinerObserver {
-  /** A transaction may last 5 minutes, so an older snapshot is scanned without further delay. */
-  private static final long MAX_SCAN_DELAY_MICROS = 180_000_000;
 
   /** Any other error, such as a missing table, is a wrong answer to an accepted read. */
   private static final List<String> REFUSAL_CLASSES = List.of("08", "40", "53", "57");
@@ -91,8 +88,7 @@ public final class FirstReadObserver implements JoinerObserver {
     }
     servingMicros = strict.get().takenByMicros();
     snapshots.add(strict.get());
-    long scanMicros = snapshots.getFirst().takenByMicros() + MAX_SCAN_DELAY_MICROS;
-    var _ = scanRequested.await(scanMicros - EpochClock.getMicros(), TimeUnit.MICROSECONDS);
+    scanRequested.await();
     if (isClosed) {
       snapshots.forEach(Snapshot::close);
       return CheckResult.createFailure(endpoint + " was not checked");

@@ -320,15 +320,11 @@ public final class JoinBenchmark {
         transfer.getDiskBytes(),
         transfer.getSnapshotBytes(),
         isPostgres ? null : transfer.getUploadedBytes(),
-        isPostgres
-            ? null
-            : Json.round(
-                (double) transfer.getUploadedBytes() / Math.max(1, transfer.getSnapshotBytes())),
+        isPostgres ? null : transfer.getUploadedCopies(),
         monitor.getPeakResidentBytes(0, nodeCount),
         monitor.getPeakResidentBytes(nodeCount, joinerCount),
         before.maxBacklogMillis() > MAX_BASELINE_BACKLOG_MILLIS,
-        Json.round(
-            during.writeLatency().p99Millis() / Math.max(0.001, before.writeLatency().p99Millis())),
+        during.writeLatency().computeP99Ratio(before.writeLatency()),
         Json.round(minThroughputFraction),
         refusedWriteCount,
         unknownWriteCount,

@@ -109,13 +109,7 @@ public record JoinReport(
               joiners.stream().mapToLong(Joiner::snapshotBytesReceived).sum() / 1e6 / joinerCount));
     }
     if (probe != null) {
-      lines.add(
-          formatLine(
-              "rates",
-              "link %,.0f MB/s, disk %,.0f MB/s, log %,.1f MB/s",
-              probe.linkBytesPerSecond() / 1e6,
-              probe.diskBytesPerSecond() / 1e6,
-              logBytesPerSecond / 1e6));
+      lines.add(describeRates(probe, logBytesPerSecond));
     }
     lines.add(
         formatLine(
@@ -146,25 +140,34 @@ public record JoinReport(
     errors.forEach(error -> lines.add(error.describe()));
     lines.add(formatLine("first reads", "%s", firstReadCheck.describe()));
     lines.add(formatLine("final state", "%s", finalCheck.describe()));
-    if (verified != null) {
-      lines.add(formatLine("verify", "%s", verified ? "all nodes agree" : "FAILED"));
-    }
-    lines.add(
-        formatLine(
-            "result",
-            "%s",
-            passed
-                ? "passed"
-                : correct ? "MISSED: correct, but the offered rate was not sustained" : "FAILED"));
+    lines.add(describeVerdict(verified, passed, correct));
     return String.join("\n", lines);
   }
 
+  static String describeRates(ProbeResult probe, long logBytesPerSecond) {
+    return formatLine(
+        "rates",
+        "link %,.0f MB/s, disk %,.0f MB/s, log %,.1f MB/s",
+        probe.linkBytesPerSecond() / 1e6,
+        probe.diskBytesPerSecond() / 1e6,
+        logBytesPerSecond / 1e6);
+  }
+
+  static String describeVerdict(@Nullable Boolean isVerified, boolean isPassed, boolean isCorrect) {
+    String failure =
+        isCorrect ? "MISSED: correct, but the offered rate was not sustained" : "FAILED";
+    return (isVerified == null
+            ? ""
+            : formatLine("verify", "%s%n", isVerified ? "all nodes agree" : "FAILED"))
+        + formatLine("result", "%s", isPassed ? "passed" : failure);
+  }
+
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
-  private static String formatLine(String label, String format, Object... arguments) {
+  static String formatLine(String label, String format, Object... arguments) {
     return "%-15s".formatted(label) + String.format(Locale.ROOT, format, arguments);
   }
 
-  private static String formatFigure(@Nullable Double value) {
+  static String formatFigure(@Nullable Double value) {
     return value == null ? "-" : String.format(Locale.ROOT, "%.2f", value);
   }
 }

@@ -1,6 +1,5 @@
 package io.turnstile.workload.benchmark;
 
-import io.turnstile.workload.Json;
 import io.turnstile.workload.SqlEndpoint;
 import io.turnstile.workload.load.LoadGenerator;
 import io.turnstile.workload.load.LoadSummary;
@@ -71,9 +70,7 @@ final class NewReplicaProbe implements AutoCloseable {
         new JoinReport.NewReplica(
             replica.writeLatency(),
             existing.writeLatency(),
-            Json.round(
-                replica.writeLatency().p99Millis()
-                    / Math.max(0.001, existing.writeLatency().p99Millis()))));
+            replica.writeLatency().computeP99Ratio(existing.writeLatency())));
   }
 
   /** Returns the summaries of the probe's whole load, for its refused and unknown writes. */

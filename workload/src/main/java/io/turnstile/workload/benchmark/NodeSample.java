@@ -3,7 +3,7 @@ package io.turnstile.workload.benchmark;
 import java.util.Map;
 
 /**
- * One node's counters at one moment.
+ * One node's counters at one moment, named as in its {@code /status}.
  *
  * @param totalBytes the size of the snapshot that a joiner copies
  * @param phaseMillis the time from process start to the start of each join phase

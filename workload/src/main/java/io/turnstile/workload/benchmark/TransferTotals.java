@@ -1,5 +1,6 @@
 package io.turnstile.workload.benchmark;
 
+import io.turnstile.workload.Json;
 import io.turnstile.workload.probe.ProbeResult;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,10 @@ record TransferTotals(
 
   long getUploadedBytes() {
     return getIncreases(NodeSample::snapshotBytesSent).sum();
+  }
+
+  double getUploadedCopies() {
+    return Json.round((double) getUploadedBytes() / Math.max(1, getSnapshotBytes()));
   }
 
   long getLogBytesPerSecond() {

@@ -1,5 +1,6 @@
 package io.turnstile.workload.load;
 
+import io.turnstile.workload.Json;
 import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
@@ -8,14 +9,19 @@ import org.HdrHistogram.Histogram;
 public record LatencySummary(
     long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {
   static LatencySummary summarize(List<LoadInterval> intervals, Category category) {
-    var histogram = new Histogram(LoadMetrics.SIGNIFICANT_DIGITS);
-    intervals.forEach(interval -> histogram.add(interval.getLatencyMicros(category)));
+    Histogram histogram =
+        LoadInterval.sumHistograms(
+            intervals.stream().map(interval -> interval.getLatencyMicros(category)));
     return new LatencySummary(
         histogram.getTotalCount(),
         histogram.getValueAtPercentile(50) / 1000.0,
         histogram.getValueAtPercentile(99) / 1000.0,
         histogram.getValueAtPercentile(99.9) / 1000.0,
         histogram.getMaxValue() / 1000.0);
+  }
+
+  public double computeP99Ratio(LatencySummary baseline) {
+    return Json.round(p99Millis / Math.max(0.001, baseline.p99Millis));
   }
 
   public String describe() {

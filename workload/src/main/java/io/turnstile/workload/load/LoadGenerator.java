@@ -115,12 +115,11 @@ public final class LoadGenerator implements AutoCloseable {
       checkClients();
       EpochClock.sleepMicros(2_000);
     }
-    return LoadSummary.summarize(
-        intervals.stream()
-            .filter(
-                interval ->
-                    interval.epochSecond() >= startSecond && interval.epochSecond() < endSecond)
-            .toList());
+    return LoadSummary.summarize(intervals, startSecond, endSecond);
+  }
+
+  public List<LoadInterval> getIntervals() {
+    return List.copyOf(intervals);
   }
 
   public List<ErrorCount> getErrors() {

@@ -1,8 +1,18 @@
 package io.turnstile.workload.load;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.util.StdConverter;
 
 /**
  * The transactions that ended during one second.
@@ -12,7 +22,9 @@ import org.HdrHistogram.Histogram;
  */
 public record LoadInterval(
     long epochSecond,
-    Map<Category, Histogram> latencyMicros,
+    @JsonSerialize(contentConverter = HistogramEncoder.class)
+        @JsonDeserialize(contentConverter = HistogramDecoder.class)
+        Map<Category, Histogram> latencyMicros,
     Map<LoadInterval.Counter, Long> counts,
     Map<String, Long> operationCounts,
     long backlogMicros) {
@@ -26,11 +38,59 @@ public record LoadInterval(
     WRITTEN_ROWS
   }
 
+  static final class HistogramEncoder extends StdConverter<Histogram, byte[]> {
+    @Override
+    public byte[] convert(Histogram histogram) {
+      byte[] bytes = new byte[histogram.getNeededByteBufferCapacity()];
+      return Arrays.copyOf(bytes, histogram.encodeIntoByteBuffer(ByteBuffer.wrap(bytes)));
+    }
+  }
+
+  static final class HistogramDecoder extends StdConverter<byte[], Histogram> {
+    @Override
+    public Histogram convert(byte[] bytes) {
+      return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), 0);
+    }
+  }
+
+  /** Merges the intervals of several generators into one for each second, in ascending order. */
+  public static List<LoadInterval> mergeBySecond(List<LoadInterval> intervals) {
+    Map<Long, LoadInterval> merged = new TreeMap<>();
+    intervals.forEach(
+        interval -> merged.merge(interval.epochSecond, interval, LoadInterval::merge));
+    return List.copyOf(merged.values());
+  }
+
+  private LoadInterval merge(LoadInterval other) {
+    return new LoadInterval(
+        epochSecond,
+        mergeMaps(
+            latencyMicros,
+            other.latencyMicros,
+            (first, second) -> sumHistograms(Stream.of(first, second))),
+        mergeMaps(counts, other.counts, Long::sum),
+        mergeMaps(operationCounts, other.operationCounts, Long::sum),
+        Math.max(backlogMicros, other.backlogMicros));
+  }
+
+  static Histogram sumHistograms(Stream<Histogram> histograms) {
+    var sum = new Histogram(LoadMetrics.SIGNIFICANT_DIGITS);
+    histograms.forEach(sum::add);
+    return sum;
+  }
+
+  private static <K, V> Map<K, V> mergeMaps(
+      Map<K, V> first, Map<K, V> second, BinaryOperator<V> merger) {
+    Map<K, V> merged = new HashMap<>(first);
+    second.forEach((key, value) -> merged.merge(key, value, merger));
+    return merged;
+  }
+
   public Histogram getLatencyMicros(Category category) {
     return Objects.requireNonNull(latencyMicros.get(category));
   }
 
-  public long getWriteCount() {
+  long getWriteCount() {
     return getLatencyMicros(Category.WRITE).getTotalCount()
         + getLatencyMicros(Category.SLOW_WRITE).getTotalCount();
   }

@@ -31,7 +31,15 @@ public record LoadSummary(
     double maxBacklogMillis,
     Map<String, Long> operationCounts) {
 
-  public static LoadSummary summarize(List<LoadInterval> intervals) {
+  /** Summarizes the seconds from {@code startSecond} to {@code endSecond} (exclusive). */
+  public static LoadSummary summarize(
+      List<LoadInterval> allIntervals, long startSecond, long endSecond) {
+    List<LoadInterval> intervals =
+        allIntervals.stream()
+            .filter(
+                interval ->
+                    interval.epochSecond() >= startSecond && interval.epochSecond() < endSecond)
+            .toList();
     var writeCounts = intervals.stream().mapToLong(LoadInterval::getWriteCount).summaryStatistics();
     double seconds = Math.max(1, intervals.size());
     double writeCount = (double) Math.max(1, writeCounts.getSum());

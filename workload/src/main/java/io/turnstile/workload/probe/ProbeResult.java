@@ -10,10 +10,13 @@ public record ProbeResult(long linkBytesPerSecond, long diskBytesPerSecond) {
         results.stream().mapToLong(ProbeResult::diskBytesPerSecond).sum() / results.size());
   }
 
-  /** Returns the lowest rate of each kind. */
-  public static ProbeResult findSlowest(List<ProbeResult> results) {
+  /**
+   * Returns the mean link rate, since fast machines can upload for slow ones, and the lowest disk
+   * rate.
+   */
+  public static ProbeResult combineMachines(List<ProbeResult> results) {
     return new ProbeResult(
-        results.stream().mapToLong(ProbeResult::linkBytesPerSecond).min().orElseThrow(),
+        computeMean(results).linkBytesPerSecond(),
         results.stream().mapToLong(ProbeResult::diskBytesPerSecond).min().orElseThrow());
   }
 }

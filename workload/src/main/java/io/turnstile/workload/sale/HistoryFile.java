@@ -4,6 +4,8 @@ import io.turnstile.workload.WorkloadException;
 import io.turnstile.workload.load.Outcome;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -22,21 +24,7 @@ public final class HistoryFile {
 
   public static void write(Path file, List<WriterHistory> histories) {
     try (var output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
-      output.writeInt(MAGIC);
-      output.writeInt(FORMAT_VERSION);
-      output.writeInt(histories.size());
-      for (WriterHistory history : histories) {
-        output.writeInt(history.getWriterId());
-        output.writeInt(history.getSeatMismatchCount());
-        output.writeInt(history.getAttemptCount());
-        for (int number = 1; number <= history.getAttemptCount(); number++) {
-          WriterHistory.Attempt attempt = history.getAttempt(number);
-          output.writeLong(attempt.startMicros());
-          output.writeLong(attempt.endMicros());
-          output.writeByte(attempt.outcome().ordinal());
-          output.writeByte(attempt.seatCount());
-        }
-      }
+      writeHistories(output, histories);
     } catch (IOException exception) {
       throw new WorkloadException("cannot write the history file " + file, exception);
     }
@@ -44,19 +32,55 @@ public final class HistoryFile {
 
   public static List<WriterHistory> read(Path file) {
     try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      if (input.readInt() != MAGIC || input.readInt() != FORMAT_VERSION) {
-        throw new WorkloadException(file + " is not a history file of version " + FORMAT_VERSION);
-      }
-      List<WriterHistory> histories = new ArrayList<>();
-      for (int remaining = input.readInt(); remaining > 0; remaining--) {
-        histories.add(readWriter(input));
-      }
-      return histories;
+      return readHistories(input, file.toString());
     } catch (EOFException exception) {
       throw new WorkloadException("the history file " + file + " is truncated");
     } catch (IOException exception) {
       throw new WorkloadException("cannot read the history file " + file, exception);
     }
+  }
+
+  /** Returns the contents of a history file. */
+  public static byte[] encode(List<WriterHistory> histories) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    writeHistories(new DataOutputStream(bytes), histories);
+    return bytes.toByteArray();
+  }
+
+  public static List<WriterHistory> decode(byte[] bytes) throws IOException {
+    return readHistories(new DataInputStream(new ByteArrayInputStream(bytes)), "the received data");
+  }
+
+  private static void writeHistories(DataOutputStream output, List<WriterHistory> histories)
+      throws IOException {
+    output.writeInt(MAGIC);
+    output.writeInt(FORMAT_VERSION);
+    output.writeInt(histories.size());
+    for (WriterHistory history : histories) {
+      output.writeInt(history.getWriterId());
+      output.writeInt(history.getSeatMismatchCount());
+      output.writeInt(history.getAttemptCount());
+      for (int number = 1; number <= history.getAttemptCount(); number++) {
+        WriterHistory.Attempt attempt = history.getAttempt(number);
+        output.writeLong(attempt.startMicros());
+        output.writeLong(attempt.endMicros());
+        output.writeByte(attempt.outcome().ordinal());
+        output.writeByte(attempt.seatCount());
+      }
+    }
+  }
+
+  private static List<WriterHistory> readHistories(DataInputStream input, String sourceName)
+      throws IOException {
+    if (input.readInt() != MAGIC || input.readInt() != FORMAT_VERSION) {
+      throw new WorkloadException(
+          sourceName + " is not a history file of version " + FORMAT_VERSION);
+    }
+    List<WriterHistory> histories = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      histories.add(readWriter(input));
+    }
+    return histories;
   }
 
   private static WriterHistory readWriter(DataInputStream input) throws IOException {

@@ -52,6 +52,16 @@ public final class WriterHistory {
     words[2 * attemptCount - 1] = endMicros << 8 | (seatCount & 15L) << 4 | outcome.ordinal();
   }
 
+  /**
+   * Makes each attempt start earlier and end later, for comparison with another machine's clock.
+   */
+  public synchronized void widenAttempts(long clockSkewMicros) {
+    for (int index = 0; index < attemptCount; index++) {
+      words[2 * index] -= clockSkewMicros;
+      words[2 * index + 1] += clockSkewMicros << 8;
+    }
+  }
+
   /** Records that an order no longer owned exactly the seats that the server had assigned to it. */
   public synchronized void recordSeatMismatch() {
     seatMismatchCount++;
