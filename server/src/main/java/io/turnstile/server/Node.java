@@ -164,7 +164,8 @@ public final class Node {
   }
 
   private void startListeners(Optional<NodeSecrets> security) {
-    var verifyService = new VerifyService(environment, network, core);
+    var verifyService =
+        new VerifyService(environment, network, core, configuration.dataDirectory());
     verifyService.start();
     BackupSource.registerHandlers(environment, network, core);
     var statusService =

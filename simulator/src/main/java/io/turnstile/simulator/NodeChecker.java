@@ -79,8 +79,9 @@ final class NodeChecker {
               "P2: %s serves at position=%s before requiredPosition=%s"
                   .formatted(node, cursor.position(), requiredPosition));
       simulation.checkInvariant(
-          ReferenceModel.hashEntries(view.scan(ALL_KEYS, false))
-              == model.getContentHash(cursor.position()),
+          node.hasAlteredContents()
+              || ReferenceModel.hashEntries(view.scan(ALL_KEYS, false))
+                  == model.getContentHash(cursor.position()),
           () -> "P1: " + node + " serves wrong contents at position=" + cursor.position());
     } catch (IllegalStateException e) {
       // Without a view the node answers no read, which is safe only as an effect of a fault.

@@ -57,6 +57,7 @@ final class SimulatedNode {
   private boolean hasJoinOption = true;
   private boolean isMoveUnconfirmed;
   private boolean hasBeenFaulted;
+  private boolean hasAlteredContents;
 
   SimulatedNode(SimulatedCluster cluster, int clientCount, boolean shouldBootstrap) {
     this.cluster = cluster;
@@ -150,6 +151,15 @@ final class SimulatedNode {
 
   boolean hasBeenFaulted() {
     return hasBeenFaulted;
+  }
+
+  /** Suspends the comparison with the model, while a test has changed the stored rows. */
+  void setContentsAltered(boolean isAltered) {
+    hasAlteredContents = isAltered;
+  }
+
+  boolean hasAlteredContents() {
+    return hasAlteredContents;
   }
 
   void checkContents() {

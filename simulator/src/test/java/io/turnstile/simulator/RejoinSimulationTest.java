@@ -7,17 +7,28 @@ import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.server.verify.VerifyReport;
+import io.turnstile.server.verify.VerifyService;
+import io.turnstile.storage.ShardEngine;
+import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Replicas that return with old files. {@link NodeChecker} compares a node's contents with the
@@ -119,6 +130,95 @@ final class RejoinSimulationTest {
     waitUntilAllServe();
 
     assertThat(getStatus(ahead).copyRestartCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatDiffersInVerifyCopiesTheShardAgainWithoutReuse(boolean losesPower) {
+    List<SimulatedNode> nodes = startVoters();
+    SimulatedNode altered = nodes.getLast();
+    cluster.markEstablishedNodeFaulted();
+    stopNode(altered);
+    addUnloggedRow(altered);
+    altered.startProcess();
+    waitUntilAllServe();
+    List<VerifyService> services =
+        nodes.stream().map(RejoinSimulationTest::startVerifyService).toList();
+
+    assertThat(
+            runVerify(nodes.getFirst(), services.getFirst())
+                .countNodes(VerifyReport.Outcome.DIFFERS))
+        .isOne();
+
+    assertThat(altered.isServing()).isFalse();
+    altered.setContentsAltered(false);
+    if (losesPower) {
+      altered.restartAfterExit(altered.getProcess(), /* losesPower= */ true);
+    }
+    waitUntilAllServe();
+    assertThat(getStatus(altered).snapshotBytesReceived()).isPositive();
+    assertThat(getStatus(altered).reusedBytes()).isZero();
+    VerifyService restartedService = startVerifyService(altered);
+    assertThat(restartedService.hasMismatch()).isTrue();
+    assertThat(runVerify(altered, restartedService).isConsistent()).isTrue();
+    assertThat(startVerifyService(altered).hasMismatch()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".table", "INVENTORY"})
+  void unreadableOldFileIsFetchedInstead(String nameSuffix) {
+    var _ = startVoters();
+    SimulatedNode replica = addReplicas(1).getFirst();
+    stopUntilPurged(List.of(replica));
+    // Table files with another modification time must be read before they are reused.
+    SimulatedDisk disk = replica.getDisk();
+    for (Path path : disk.listNonEmptyFiles(SimulatedNode.DATA_DIRECTORY.resolve("shards"))) {
+      disk.writeAtomically(path, disk.readAllBytes(path));
+    }
+    var errorCount = new AtomicInteger();
+    disk.injectErrors(
+        (operation, path) -> {
+          if (operation == SimulatedDisk.Operation.READ
+              && path.toString().contains("/spare-")
+              && path.toString().endsWith(nameSuffix)) {
+            errorCount.incrementAndGet();
+            throw new UncheckedIOException(new IOException("an error of no known class"));
+          }
+          return false;
+        });
+
+    replica.startProcess();
+
+    waitUntilAllServe();
+    assertThat(errorCount).hasPositiveValue();
+  }
+
+  private void addUnloggedRow(SimulatedNode node) {
+    node.setContentsAltered(true);
+    var factory =
+        new MemoryShardEngine.EngineFactory(
+            simulation, new SimulatedProcess(simulation, "editor", node.getDisk()));
+    try (ShardEngine engine =
+        factory.openEngine(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-1"))) {
+      engine.write(
+          List.of(new Mutation(Mutation.Kind.PUT, new byte[] {(byte) 0xFE, 1}, new byte[] {1})),
+          engine.getDurableState());
+      engine.flush();
+    }
+  }
+
+  private static VerifyService startVerifyService(SimulatedNode node) {
+    var service =
+        new VerifyService(
+            node.getProcess(), node.getNetwork(), node.getCore(), SimulatedNode.DATA_DIRECTORY);
+    service.start();
+    return service;
+  }
+
+  private VerifyReport runVerify(SimulatedNode node, VerifyService service) {
+    CompletableFuture<VerifyReport> report = node.runCommand(_ -> service.verifyCluster(TIMEOUT));
+    simulation.runUntil(report::isDone, TIMEOUT);
+    return report.resultNow();
   }
 
   private List<SimulatedNode> startVoters() {

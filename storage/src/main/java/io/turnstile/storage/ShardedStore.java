@@ -22,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -248,6 +249,17 @@ public final class ShardedStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<Void> discardShard(int shardIndex) {
     return callOnEventLoop(() -> enqueueOperation(shardIndex, () -> retireShard(shardIndex)));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteShard(int shardIndex) {
+    return callOnEventLoop(
+        () ->
+            enqueueOperation(
+                shardIndex,
+                () ->
+                    retireShard(shardIndex)
+                        .thenRunAsync(() -> directories.deleteSpareFiles(shardIndex), workers)));
   }
 
   @Override

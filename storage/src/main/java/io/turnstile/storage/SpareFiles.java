@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,9 +49,9 @@ final class SpareFiles {
   /** See {@link Store#sampleReusableFiles}. */
   FileSample sampleFiles(int shardIndex, Optional<FileInventory> openInventory) {
     List<FileInventory> inventories = loadInventories(shardIndex);
-    inventories.add(
-        openInventory.orElseGet(
-            () -> new FileInventory(context, directories.getDirectory(shardIndex))));
+    openInventory
+        .or(() -> loadInventory(directories.getDirectory(shardIndex)))
+        .ifPresent(inventories::add);
     return FileSample.selectFrom(
         listFiles(inventories).stream().map(SpareFile::describeFile).distinct().toList());
   }
@@ -128,50 +129,48 @@ final class SpareFiles {
   private List<FileInventory> loadInventories(int shardIndex) {
     List<FileInventory> inventories = new ArrayList<>();
     for (Path directory : directories.listSpareDirectories(shardIndex)) {
-      inventories.add(new FileInventory(context, directory));
+      loadInventory(directory).ifPresent(inventories::add);
     }
     return inventories;
+  }
+
+  private Optional<FileInventory> loadInventory(Path directory) {
+    return tryOperation(() -> new FileInventory(context, directory));
   }
 
   private List<SpareFile> listFiles(List<FileInventory> inventories) {
     List<SpareFile> files = new ArrayList<>();
     for (FileInventory inventory : inventories) {
-      for (String name : context.listTableFiles(inventory.getDirectory())) {
-        try {
-          files.add(new SpareFile(inventory, name, inventory.readStatus(name)));
-        } catch (ShardException e) {
-          skipUnusableFile(e);
-        }
+      for (String name :
+          tryOperation(() -> context.listTableFiles(inventory.getDirectory())).orElse(List.of())) {
+        tryOperation(() -> new SpareFile(inventory, name, inventory.readStatus(name)))
+            .ifPresent(files::add);
       }
     }
     return files;
   }
 
   private static Optional<ContentHash> readHash(SpareFile file) {
-    try {
-      return Optional.of(file.inventory().verifyFile(file.name()).digest().hash());
-    } catch (ShardException e) {
-      skipUnusableFile(e);
-      return Optional.empty();
-    }
+    return tryOperation(() -> file.inventory().verifyFile(file.name()).digest().hash());
   }
 
   private boolean tryLink(Path link, Path existingFile) {
-    try {
-      context.disk().deleteRecursively(link);
-      context.disk().createHardLink(link, existingFile);
-      return true;
-    } catch (UncheckedIOException e) {
-      skipUnusableFile(ShardException.translate(existingFile, e));
-      return false;
-    }
+    return tryOperation(
+            () -> {
+              context.disk().deleteRecursively(link);
+              context.disk().createHardLink(link, existingFile);
+              return link;
+            })
+        .isPresent();
   }
 
-  /** A lack of resources fails the operation instead, because it says nothing about the file. */
-  private static void skipUnusableFile(ShardException failure) {
-    if (failure.getKind() == ShardException.Kind.TRANSIENT) {
-      throw failure;
+  /** Returns empty after any I/O error: an old file is optional, so the copy fetches it instead. */
+  private static <T> Optional<T> tryOperation(Supplier<T> operation) {
+    try {
+      return Optional.of(operation.get());
+    } catch (ShardException | UncheckedIOException e) {
+      logger.info("An old file is not reused: {}", e.getMessage());
+      return Optional.empty();
     }
-    logger.debug("An old file is not reused: {}", failure.getMessage());
   }
 }

@@ -114,6 +114,9 @@ public interface Store {
    */
   CompletableFuture<Void> discardShard(int shardIndex);
 
+  /** Like {@link #discardShard}, but deletes the files, for a shard whose contents are wrong. */
+  CompletableFuture<Void> deleteShard(int shardIndex);
+
   /**
    * While not serving (the initial state), the store favors apply throughput over reads, and does
    * not scrub. Reads are correct in both modes.

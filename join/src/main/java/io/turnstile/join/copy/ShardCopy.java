@@ -64,6 +64,7 @@ final class ShardCopy {
   /** The last operation on the store or on the snapshot's directory. */
   private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
 
+  private int installationFailureCount;
   private boolean isInstalling;
   private boolean wasLostWhileInstalling;
   private boolean isStalled;
@@ -228,7 +229,8 @@ final class ShardCopy {
                         .installShard(
                             manifest.shardIndex(),
                             checkpoint,
-                            complete.getSync().state() == Future.State.SUCCESS));
+                            complete.getSync().state() == Future.State.SUCCESS))
+            .thenRunAsync(complete.getSnapshot()::markInstalled, transfer.syncWorkers());
     lastOperation = installation;
     steps.runStep(
         "install shardIndex=" + shardIndex,
@@ -275,8 +277,11 @@ final class ShardCopy {
   /** The source is at fault only if every chunk on this disk still matches its checksum. */
   private void handleInstallationFailure(Download complete, Throwable failure) {
     PartialSnapshot partial = complete.getSnapshot();
-    if (!(failure instanceof ShardException shardFailure)
-        || shardFailure.getKind() != ShardException.Kind.DAMAGED) {
+    boolean isDamage =
+        failure instanceof ShardException shardFailure
+            && shardFailure.getKind() == ShardException.Kind.DAMAGED;
+    // Any error can come from one unreadable file, so every second attempt reads them all.
+    if (++installationFailureCount % 2 == 1 && !isDamage) {
       retryDownload(partial, failure);
       return;
     }
@@ -293,6 +298,8 @@ final class ShardCopy {
                 shardIndex,
                 failure.toString());
             startDownload(partial, contents);
+          } else if (!isDamage) {
+            retryDownload(partial, failure);
           } else {
             services.sources().rejectSnapshot(partial.getManifest());
             restart(

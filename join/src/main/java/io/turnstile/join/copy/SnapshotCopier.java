@@ -58,6 +58,7 @@ public final class SnapshotCopier {
 
   private final CopyContext context;
   private final TransferContext transfer;
+  private final SnapshotSource source;
   private final SourceSelector sources;
   private final ShardCopy.Services services;
 
@@ -112,7 +113,8 @@ public final class SnapshotCopier {
     startupPin = node.changeLog().createPin(LogPosition.ZERO);
     lastCheckNanos = transfer.getNowNanos() - CHECK_PERIOD.toNanos();
     lastRetentionNanos = transfer.getNowNanos() - RETENTION_PERIOD.toNanos();
-    new SnapshotSource(context, foregroundLatency, damageListener).start();
+    source = new SnapshotSource(context, foregroundLatency, damageListener);
+    source.start();
   }
 
   static Path getIncomingDirectory(CopyContext context) {
@@ -133,6 +135,7 @@ public final class SnapshotCopier {
 
   /** Must precede {@link #copyShards} for a shard that the store has reported lost. */
   public void handleShardLost(int shardIndex) {
+    source.endLeases(shardIndex);
     Optional.ofNullable(copies.get(shardIndex)).ifPresent(ShardCopy::handleShardLost);
   }
 

@@ -15,12 +15,14 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -141,6 +143,24 @@ public final class NodeLifecycle {
   public CompletableFuture<Integer> confirmMove(List<Integer> excludedNodeIds) {
     return CompletableFuture.completedFuture(excludedNodeIds)
         .thenComposeAsync(resolver::confirmMove, loop);
+  }
+
+  /**
+   * Stops serving, and copies shards again without reusing their files. Callable on any thread.
+   * Completes when they are deleted, so that a restart cannot serve them either.
+   */
+  public CompletableFuture<?> replaceShards(List<Integer> shardIndexes, String reason) {
+    return CompletableFuture.allOf()
+        .thenComposeAsync(
+            _ -> {
+              List<CompletableFuture<Void>> deletions = new ArrayList<>();
+              for (int shardIndex : shardIndexes) {
+                handleShardLost(shardIndex, reason);
+                deletions.add(node.store().deleteShard(shardIndex));
+              }
+              return Futures.collectAll(deletions);
+            },
+            loop);
   }
 
   private void handleEvent(Event event) {

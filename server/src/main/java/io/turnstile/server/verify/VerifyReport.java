@@ -58,6 +58,21 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
     return countNodes(Outcome.MATCHES) == nodes.size();
   }
 
+  /**
+   * Returns whether the matching nodes are a majority of those scanned, and include at least half
+   * of the voters. Replicas alone decide nothing, because all of them can have copied one wrong
+   * source.
+   */
+  boolean isConclusive(List<Integer> voterNodeIds) {
+    long matchingVoterCount =
+        nodes.stream()
+            .filter(
+                node -> node.outcome() == Outcome.MATCHES && voterNodeIds.contains(node.nodeId()))
+            .count();
+    return countNodes(Outcome.MATCHES) > countNodes(Outcome.DIFFERS)
+        && 2 * matchingVoterCount >= voterNodeIds.size();
+  }
+
   public long countNodes(Outcome outcome) {
     return nodes.stream().filter(node -> node.outcome() == outcome).count();
   }

@@ -4,7 +4,9 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.verify.VerifyReport.Outcome;
@@ -14,6 +16,8 @@ import io.turnstile.storage.ReadView;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,18 +37,21 @@ import org.slf4j.LoggerFactory;
 public final class VerifyService {
   private record ScanRequest(int nodeId, LogPosition barrierPosition, long timeoutMillis) {}
 
+  /** Tells a node whether it differed, and which shards it must copy again. */
+  private record Verdict(int nodeId, boolean hasMismatch, List<Integer> wrongShardIndexes) {}
+
   private static final RpcMethod<ScanRequest, Scan> SCAN =
       RpcMethod.of("verify.scan", TrafficClass.CONTROL, ScanRequest.class, Scan.class);
 
-  /** Tells a node whether it differed, so that its own status and metrics show it. */
-  private static final RpcMethod<Outcome, RpcMethod.Empty> REPORT =
-      RpcMethod.of("verify.report", TrafficClass.CONTROL, Outcome.class, RpcMethod.Empty.class);
+  private static final RpcMethod<Verdict, RpcMethod.Empty> REPORT =
+      RpcMethod.of("verify.report", TrafficClass.CONTROL, Verdict.class, RpcMethod.Empty.class);
 
   private static final RpcMethod<RpcMethod.Empty, RpcMethod.Empty> PING =
       RpcMethod.of(
           "verify.ping", TrafficClass.CONTROL, RpcMethod.Empty.class, RpcMethod.Empty.class);
 
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(30);
   private static final Logger logger = LoggerFactory.getLogger(VerifyService.class);
 
@@ -52,9 +59,20 @@ public final class VerifyService {
   private final Network network;
   private final NodeCore core;
   private final Executor scanPool;
+  private final EventLoop loop;
+  private final Disk disk;
+
+  /** Exists while {@link #hasMismatch}, so that a restart does not clear the alert. */
+  private final Path mismatchFile;
+
   private volatile boolean hasMismatch;
 
-  public VerifyService(Environment environment, Network network, NodeCore core) {
+  public VerifyService(
+      Environment environment, Network network, NodeCore core, Path dataDirectory) {
+    loop = environment.createEventLoop("verify-report");
+    disk = environment.getDisk();
+    mismatchFile = dataDirectory.resolve("verify-mismatch");
+    hasMismatch = disk.exists(mismatchFile);
     this.clock = environment.getClock();
     this.network = network;
     this.core = core;
@@ -68,16 +86,10 @@ public final class VerifyService {
   public void start() {
     network.register(SCAN, Runnable::run, this::scanLocally);
     network.register(PING, Runnable::run, CompletableFuture::completedFuture);
-    network.register(
-        REPORT,
-        Runnable::run,
-        outcome -> {
-          hasMismatch = outcome == Outcome.DIFFERS;
-          return CompletableFuture.completedFuture(new RpcMethod.Empty());
-        });
+    network.register(REPORT, loop, this::applyVerdict);
   }
 
-  /** Returns whether this node differed in the last verification since its process started. */
+  /** Returns whether this node differed in the last verification . */
   public boolean hasMismatch() {
     return hasMismatch;
   }
@@ -114,25 +126,73 @@ public final class VerifyService {
   }
 
   private CompletableFuture<?> publishOutcomes(Membership view, VerifyReport report) {
+    boolean isConclusive =
+        report.isConclusive(
+            view.members().stream().filter(Member::isVoter).map(Member::nodeId).toList());
     var calls = new ArrayList<CompletableFuture<RpcMethod.Empty>>();
     for (VerifyReport.NodeResult node : report.nodes()) {
       if (node.outcome() == Outcome.DIFFERS) {
         logger.error(
-            "nodeId={} differs in shards={} at barrierPosition={}",
+            "nodeId={} differs in shards={} at barrierPosition={}; {}",
             node.nodeId(),
             node.differingShards(),
-            report.barrierPosition());
+            report.barrierPosition(),
+            isConclusive ? "it copies them again" : "no majority shows which contents are right");
       }
       if (node.outcome() != Outcome.NOT_VERIFIED) {
         calls.add(
-            network.call(
-                view.findMember(node.nodeId()).orElseThrow().getPeerAddress(),
-                REPORT,
-                node.outcome(),
-                RESPONSE_TIMEOUT));
+            sendVerdict(
+                new Verdict(
+                    node.nodeId(),
+                    node.outcome() == Outcome.DIFFERS,
+                    isConclusive ? node.differingShards() : List.of())));
       }
     }
     return Futures.collectAll(calls).exceptionally(_ -> List.of());
+  }
+
+  /** Returns the first attempt. A member with wrong shards is called until it has deleted them. */
+  private CompletableFuture<RpcMethod.Empty> sendVerdict(Verdict verdict) {
+    CompletableFuture<RpcMethod.Empty> call =
+        core.getMembershipView()
+            .getMembership()
+            .flatMap(view -> view.findMember(verdict.nodeId()))
+            .map(member -> network.call(member.getPeerAddress(), REPORT, verdict, RESPONSE_TIMEOUT))
+            .orElseGet(() -> CompletableFuture.completedFuture(new RpcMethod.Empty()));
+    if (!verdict.wrongShardIndexes().isEmpty()) {
+      loop.onCompletion(
+          call,
+          _ -> {},
+          _ ->
+              loop.schedule(
+                  RETRY_DELAY,
+                  () -> {
+                    var _ = sendVerdict(verdict);
+                  }));
+    }
+    return call;
+  }
+
+  private CompletableFuture<RpcMethod.Empty> applyVerdict(Verdict verdict) {
+    if (verdict.nodeId() != getNodeId()) {
+      throw new IllegalStateException(
+          "the verdict is for nodeId=" + verdict.nodeId() + "; expected " + getNodeId());
+    }
+    // The deletion comes first, because it also works on a full disk.
+    CompletableFuture<?> deletion =
+        core.getLifecycle()
+            .replaceShards(verdict.wrongShardIndexes(), "it differs from the majority in verify");
+    hasMismatch = verdict.hasMismatch();
+    try {
+      if (hasMismatch) {
+        disk.writeAtomically(mismatchFile, new byte[0]);
+      } else {
+        disk.deleteRecursively(mismatchFile);
+      }
+    } catch (UncheckedIOException e) {
+      logger.warn("Cannot update file={}: {}", mismatchFile, e.toString());
+    }
+    return deletion.thenApply(_ -> new RpcMethod.Empty());
   }
 
   private CompletableFuture<Scan> scanLocally(ScanRequest request) {

@@ -52,6 +52,18 @@ final class VerifyReportTest {
         .containsExactly(Outcome.MATCHES, Outcome.NOT_VERIFIED);
   }
 
+  @Test
+  void needsAMajorityWithHalfOfTheVotersToBeConclusive() {
+    var tie = VerifyReport.compare(7, List.of(createScan(1, SEATS), createScan(2, ORDERS)));
+    assertThat(tie.isConclusive(List.of(1, 2))).isFalse();
+
+    var report =
+        VerifyReport.compare(
+            7, List.of(createScan(1, ORDERS), createScan(2, SEATS), createScan(3, SEATS)));
+    assertThat(report.isConclusive(List.of(1, 2, 3))).isTrue();
+    assertThat(report.isConclusive(List.of(1))).isFalse();
+  }
+
   private static Scan createScan(int nodeId, ShardSummary secondShard) {
     return new Scan(nodeId, List.of(ORDERS, secondShard), "");
   }

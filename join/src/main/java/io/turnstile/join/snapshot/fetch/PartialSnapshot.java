@@ -8,8 +8,10 @@ import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.storage.CheckpointFile;
+import io.turnstile.storage.ShardException;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.BulkData;
+import java.io.EOFException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -116,7 +118,7 @@ public final class PartialSnapshot {
   }
 
   /**
-   * Returns empty if the manifest is absent, damaged or of another version. The source of such a
+   * Returns empty if the manifest is absent, unreadable or of another version. The source of such a
    * snapshot has been restarted for the upgrade, so it could not be finished.
    */
   public static Optional<PartialSnapshot> load(Disk disk, Path directory) {
@@ -125,6 +127,9 @@ public final class PartialSnapshot {
           .read()
           .map(manifest -> new PartialSnapshot(disk, directory, manifest));
     } catch (MalformedDataException | StateFile.UnsupportedVersionException e) {
+      return Optional.empty();
+    } catch (UncheckedIOException e) {
+      throwIfTransient(directory, e);
       return Optional.empty();
     }
   }
@@ -165,10 +170,9 @@ public final class PartialSnapshot {
    */
   public Contents findContents(boolean shouldReadAll) {
     createSubdirectories();
-    byte[] recorded =
-        disk.exists(getProgressFile()) ? disk.readAllBytes(getProgressFile()) : new byte[0];
+
     var progress =
-        ByteBuffer.wrap(Arrays.copyOf(recorded, getChecksumOffset(chunks.getChunkCount())));
+        ByteBuffer.wrap(Arrays.copyOf(readProgress(), getChecksumOffset(chunks.getChunkCount())));
     var contents = new Contents(chunks.getChunkCount());
     Set<Path> reusedPaths = new HashSet<>(disk.listDirectory(getReusedDirectory()));
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
@@ -180,16 +184,16 @@ public final class PartialSnapshot {
           !shouldReadAll
               && syncedModifiedNanos != 0
               && syncedModifiedNanos == readModifiedNanos(file.path);
-      findIntactChunks(fileIndex, isTrusted, progress, contents);
+      boolean isReadable = findIntactChunks(fileIndex, isTrusted, progress, contents);
       if (isComplete(fileIndex, contents)) {
         contents.syncedFiles.set(fileIndex, isTrusted || file.isReused());
       } else {
         if (syncedModifiedNanos != 0) {
           recordModifiedNanos(fileIndex, 0);
         }
-        if (file.isReused()) {
+        if (file.isReused() || !isReadable) {
           // Another directory may share this file, so it is replaced instead of repaired.
-          disk.deleteRecursively(reusedPath);
+          disk.deleteRecursively(file.path);
           file.reset(file.fetchedPath);
           contents.storedChunks.clear(
               chunks.getFirstChunkIndex(fileIndex), chunks.getFirstChunkIndex(fileIndex + 1));
@@ -317,7 +321,31 @@ public final class PartialSnapshot {
     return new Store.Checkpoint(manifest.cursor(), installation, listed);
   }
 
-  private void findIntactChunks(
+  /** Keeps a later process from installing the same files again. They can still be relayed. */
+  public void markInstalled() {
+    disk.deleteRecursively(directory.resolve("manifest"));
+    disk.syncDirectory(directory);
+  }
+
+  private byte[] readProgress() {
+    try {
+      return disk.readAllBytes(getProgressFile());
+    } catch (UncheckedIOException e) {
+      throwIfTransient(getProgressFile(), e);
+      disk.deleteRecursively(getProgressFile());
+      return new byte[0];
+    }
+  }
+
+  /** A lack of resources says nothing about the file, and must not discard a download. */
+  private static void throwIfTransient(Path path, UncheckedIOException failure) {
+    if (ShardException.translate(path, failure).getKind() == ShardException.Kind.TRANSIENT) {
+      throw failure;
+    }
+  }
+
+  /** Returns false if the file is absent or unreadable. */
+  private boolean findIntactChunks(
       int fileIndex, boolean isTrusted, ByteBuffer progress, Contents contents) {
     FileState file = files.get(fileIndex);
     for (int i = chunks.getFirstChunkIndex(fileIndex);
@@ -326,14 +354,19 @@ public final class PartialSnapshot {
       SnapshotChunks.Chunk chunk = chunks.getChunk(i);
       int recordedChecksum = progress.getInt(getChecksumOffset(i));
       int checksum = chunk.expectedChecksum().orElse(recordedChecksum);
-      // Without a digest, only a read shows that the recorded checksum is intact.
-      boolean isIntact =
-          (isTrusted && chunk.expectedChecksum().isPresent())
-              || ((recordedChecksum != 0 || file.isReused())
-                  && hasChecksum(file.path, chunk, checksum));
-      contents.storedChunks.set(i, isIntact);
       contents.checksums[i] = checksum;
+      try {
+        // Without a digest, only a read shows that the recorded checksum is intact.
+        contents.storedChunks.set(
+            i,
+            (isTrusted && chunk.expectedChecksum().isPresent())
+                || ((recordedChecksum != 0 || file.isReused())
+                    && SnapshotChunks.readChecksum(disk, file.path, chunk) == checksum));
+      } catch (UncheckedIOException e) {
+        return e.getCause() instanceof EOFException;
+      }
     }
+    return true;
   }
 
   private boolean isComplete(int fileIndex, Contents contents) {
@@ -343,14 +376,6 @@ public final class PartialSnapshot {
 
   private List<CheckpointFile> listFiles(IntPredicate filter) {
     return IntStream.range(0, files.size()).filter(filter).mapToObj(manifest.files()::get).toList();
-  }
-
-  private boolean hasChecksum(Path path, SnapshotChunks.Chunk chunk, int expectedChecksum) {
-    try {
-      return SnapshotChunks.readChecksum(disk, path, chunk) == expectedChecksum;
-    } catch (UncheckedIOException e) {
-      return false;
-    }
   }
 
   private void runSync(int fileIndex, Consumer<DiskFile> sync) {

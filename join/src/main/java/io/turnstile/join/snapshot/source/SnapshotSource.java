@@ -227,11 +227,15 @@ public final class SnapshotSource {
   }
 
   /** A snapshot consists of hard links, so the shard's damage is also in its snapshots. */
-  private void repairShard(int shardIndex, String reason) {
+  public void endLeases(int shardIndex) {
     leases.values().stream()
         .filter(lease -> lease.getShardIndex() == shardIndex)
         .toList()
         .forEach(this::endLease);
+  }
+
+  private void repairShard(int shardIndex, String reason) {
+    endLeases(shardIndex);
     if (context.listOtherServingMembers().findAny().isEmpty()) {
       logger.error(
           "shardIndex={} is damaged, and no other node serves a copy; restore a backup: {}",
