@@ -50,3 +50,4 @@ SET search_path = ''
 SELECT pg_get_expr(adbin, adrelid), adrelid::regclass FROM pg_attrdef
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'
 SELECT format_type('public.state[]'::regtype, -1), pg_table_is_visible('public.seats'::regclass)
+SELECT relname, reltype > 0, typname, typtype, typcategory, typrelid = c.oid FROM pg_class c LEFT JOIN pg_type t ON t.oid = reltype WHERE relnamespace = 'public'::regnamespace

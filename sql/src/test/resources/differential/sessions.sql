@@ -108,3 +108,14 @@ ROLLBACK
 SELECT pg_advisory_unlock(1), pg_advisory_unlock(1), pg_advisory_unlock(1), pg_advisory_unlock(1, 2)
 SELECT pg_advisory_unlock_all()
 SELECT pg_advisory_unlock_shared(1, 2)
+ROLLBACK
+CREATE TABLE divisors (id int PRIMARY KEY)
+INSERT INTO divisors VALUES (1), (2), (3)
+BEGIN
+DECLARE quotients CURSOR FOR SELECT id, 10 / (2 - id) FROM divisors ORDER BY id
+SAVEPOINT s
+INSERT INTO divisors VALUES (9)
+ROLLBACK TO s
+FETCH 1 FROM quotients
+FETCH ALL FROM quotients
+ROLLBACK

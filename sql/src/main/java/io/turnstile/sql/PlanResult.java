@@ -17,6 +17,10 @@ final class PlanResult implements StatementResult {
   private final Parser.Properties properties;
   private final Queue<@Nullable Object[]> bufferedRows = new ArrayDeque<>(2);
   private @Nullable RowCursor cursor;
+
+  /** What ended the rows early. It is thrown again after the buffered rows. */
+  private @Nullable RuntimeException failure;
+
   private boolean isExhausted;
   private long rowCount;
 
@@ -33,10 +37,17 @@ final class PlanResult implements StatementResult {
 
   @Override
   public @Nullable Object @Nullable [] nextRow() {
-    return bufferedRows.isEmpty() ? computeRow() : bufferedRows.poll();
+    try {
+      return bufferedRows.isEmpty() ? computeRow() : bufferedRows.poll();
+    } catch (RuntimeException e) {
+      throw recordFailure(e);
+    }
   }
 
   private @Nullable Object @Nullable [] computeRow() {
+    if (failure != null) {
+      throw failure;
+    }
     if (isExhausted) {
       return null;
     }
@@ -60,12 +71,36 @@ final class PlanResult implements StatementResult {
 
   @Override
   public void materialize() {
-    for (@Nullable Object[] row = computeRow(); row != null; row = computeRow()) {
-      if (properties.returnsRows()) {
-        frame.reserveMemory(MemoryPool.estimateSizeBytes(row));
-        bufferedRows.add(row);
+    try {
+      for (@Nullable Object[] row = computeRow(); row != null; row = computeRow()) {
+        if (properties.returnsRows()) {
+          frame.reserveMemory(MemoryPool.estimateSizeBytes(row));
+          bufferedRows.add(row);
+        }
+      }
+    } catch (RuntimeException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  @Override
+  public void detachFromTransaction() {
+    try {
+      if (failure == null) {
+        materialize();
+      }
+    } catch (SqlException e) {
+      // Cardinality violations and data exceptions; a timeout, for one, belongs to the caller.
+      if (!e.getState().getCode().matches("2[12]...")) {
+        throw e;
       }
     }
+  }
+
+  private RuntimeException recordFailure(RuntimeException exception) {
+    failure = exception;
+    closeCursor();
+    return exception;
   }
 
   @Override

@@ -16,6 +16,14 @@ public interface StatementResult extends AutoCloseable {
   /** Reads the remaining rows into memory, so that later writes cannot change them. */
   void materialize();
 
+  /**
+   * Like {@link #materialize} on behalf of another statement, which an error in these rows does not
+   * fail.
+   */
+  default void detachFromTransaction() {
+    materialize();
+  }
+
   /** Charges what the result retains to the node's query memory, or fails with {@code 53200}. */
   default void endMemoryAllowance() {}
 

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -142,5 +144,36 @@ final class AdvisoryLockTest {
     assertThatThrownBy(() -> holder.execute("INSERT INTO versions VALUES (1)"))
         .isInstanceOf(TransactionException.class);
     assertThat(other.execute("TABLE versions").rows()).isEmpty();
+  }
+
+  @Test
+  void onlineIndexBuildReportsItsTrueOutcomeWheneverTheLeaseIsRevoked() {
+    other.execute(
+        "CREATE TABLE orders (id int PRIMARY KEY, code int); INSERT INTO orders VALUES (1, 1)");
+    var remainingCommitCount = new AtomicInteger();
+    var isPublishedAtRevocation = new AtomicBoolean();
+    String query = "SELECT count(*) FROM pg_index WHERE indisvalid AND NOT indisprimary";
+    transactionManager.setCommitListener(
+        () -> {
+          if (remainingCommitCount.decrementAndGet() == 0) {
+            clockOffset.set(Duration.ofMinutes(1));
+            assertThat(isAvailable("1")).isTrue();
+            isPublishedAtRevocation.set(other.execute(query).formatRows().equals("1"));
+          }
+        });
+    int commitCount = 0;
+    do {
+      try (var builder = new TestSession(database)) {
+        builder.execute("SELECT pg_advisory_lock(1)");
+        isPublishedAtRevocation.set(true);
+        remainingCommitCount.set(++commitCount);
+        String state = builder.execute("CREATE UNIQUE INDEX ON orders (code)").sqlState();
+        remainingCommitCount.set(0);
+        assertThat(List.of(state, other.execute(query).formatRows()))
+            .as("commitCount=%d", commitCount)
+            .isEqualTo(isPublishedAtRevocation.get() ? List.of("", "1") : List.of("08006", "0"));
+      }
+    } while (!isPublishedAtRevocation.get());
+    assertThat(commitCount).isGreaterThan(3);
   }
 }

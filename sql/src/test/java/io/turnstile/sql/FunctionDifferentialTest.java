@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -192,6 +193,33 @@ final class FunctionDifferentialTest {
       }
     }
     assertNoDifference(2500);
+  }
+
+  @Test
+  void randomRegularExpressionsMatch() {
+    List<String> parts =
+        List.of(
+            "a K k s ß ſ ẞ É é ǅ ǆ İ ı i Σ ς 1 ٣ _ - . ^ $ | * + ? {2} ( ) [ [^ ] ] a-z À-Þ \\w \\W \\d \\s \\S \\. \\n [:upper:] [:alpha:] [:punct:]"
+                .split(" ", -1));
+    for (int index = 0; index < 600; index++) {
+      String pattern =
+          random
+              .ints(random.nextInt(1, 6), 0, parts.size())
+              .mapToObj(parts::get)
+              .collect(Collectors.joining());
+      String query =
+          "string_agg(t,  '') FROM unnest(string_to_array('aAkK\u212AsSßſẞéÉǄǅǆİıiIΣσς1٣_-]^ \u2003\n€', NULL) || '{aa,Éé,k1}') t WHERE t %s '%s' COLLATE \"%s\""
+              .formatted(
+                  random.nextBoolean() ? "~" : "~*",
+                  random.nextBoolean() ? pattern : "[" + pattern + "]",
+                  random.nextInt(4) == 0 ? "C" : "default");
+      Outcome expected = postgres.execute("SELECT " + query);
+      // RE2 also accepts a quantified anchor, and a hyphen after a range.
+      if (expected.sqlState().isEmpty()) {
+        compareOutcomes(query, expected, database.tryExecute("SELECT " + query));
+      }
+    }
+    assertNoDifference(400);
   }
 
   @Test

@@ -52,6 +52,7 @@ class PostgresDifferentialTest {
       strings = {
         "expressions",
         "functions",
+        "collations",
         "queries",
         "modifications",
         "schema",

@@ -63,7 +63,7 @@ final class PostgresServer implements AutoCloseable {
         "--pgdata=data",
         "--username=test",
         "--auth=trust",
-        "--locale=C",
+        "--locale=C.UTF-8",
         "--encoding=UTF8",
         "--no-sync");
     String options =

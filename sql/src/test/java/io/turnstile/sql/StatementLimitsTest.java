@@ -159,4 +159,23 @@ class StatementLimitsTest {
   private static List<String> splitWords(String statement) {
     return new ArrayList<>(List.of(statement.split("(?=[ (),])|(?<=[(])")));
   }
+
+  @Test
+  void regularExpressionMatchEndsAtTheStatementTimeout() {
+    try (var session = new TestSession(database)) {
+      session.execute("SET statement_timeout = 200");
+      assertThat(
+              session
+                  .execute("SELECT 1 WHERE repeat('a', 300000) ~ (repeat('a?', 2000) || 'b')")
+                  .sqlState())
+          .isEqualTo("57014");
+    }
+    assertThat(database.getMemoryBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void refusesRegularExpressionWhoseRepetitionsExpandBeyondTheLimit() {
+    assertThat(database.tryExecute("SELECT 'x' ~ repeat('.{1,255}', 400)").sqlState())
+        .isEqualTo("2201B");
+  }
 }

@@ -2,10 +2,14 @@ package io.turnstile.sql;
 
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.activity.ClusterSessions;
+import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -14,7 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** An engine over in-memory storage, with the minimum of a session. */
-final class TestDatabase implements ExecutionContext {
+final class TestDatabase implements ExecutionContext, SessionLocks.Host {
   private final InMemoryTransactionManager transactionManager;
   private final MemoryBudget memoryBudget = new MemoryBudget(16 << 20);
   private final SqlEngine engine;
@@ -144,8 +148,16 @@ final class TestDatabase implements ExecutionContext {
 
   @Override
   public AdvisoryLocks getAdvisoryLocks() {
-    throw new UnsupportedOperationException("advisory locks need a TestSession");
+    return new SessionLocks(transactionManager, InstantSource.system(), this);
   }
+
+  @Override
+  public Optional<Duration> getLockTimeout() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void sendWarning(SqlState state, String message) {}
 
   @Override
   public ClusterSessions getClusterSessions() {
@@ -155,5 +167,10 @@ final class TestDatabase implements ExecutionContext {
   @Override
   public DeferredConstraints getDeferredConstraints() {
     return new DeferredConstraints(engine.getMemoryPool());
+  }
+
+  @Override
+  public MemoryPool getMemoryPool() {
+    return getEngine().getMemoryPool();
   }
 }

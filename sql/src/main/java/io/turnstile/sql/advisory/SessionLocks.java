@@ -182,9 +182,9 @@ public final class SessionLocks implements AdvisoryLocks {
     }
   }
 
-  /** Lets {@code transaction}, whose snapshot is current, commit only while the locks are held. */
+  @Override
   public void addFence(Transaction transaction) {
-    if (lease != null && !lease.addFence(transaction)) {
+    if (lease != null && hasStoredLocks() && !lease.addFence(transaction)) {
       throw createLossError();
     }
   }

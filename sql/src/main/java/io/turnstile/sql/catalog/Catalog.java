@@ -9,6 +9,7 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
   public static final long RELATION_ID = 1;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final Codec<Version1Entry> VERSION_1_CODEC = Codec.derive(Version1Entry.class);
   private static final Codec<CatalogEntry> ENTRY_CODEC = Codec.derive(CatalogEntry.class);
 
@@ -166,13 +167,43 @@ public final class Catalog {
   private static CatalogEntry decodeEntry(byte[] value) {
     var input = new BinaryReader(value);
     int version = input.readUnsignedByte();
-    if (version == 1) {
-      return VERSION_1_CODEC.read(input).upgrade();
+    if (version == 1 || version == 2) {
+      return keepAsciiCaseMapping(
+          version == 1 ? VERSION_1_CODEC.read(input).upgrade() : ENTRY_CODEC.read(input));
     }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);
     }
     return ENTRY_CODEC.read(input);
+  }
+
+  /** Before version 3 only ASCII had a case. Index entries and checked rows depend on that. */
+  private static CatalogEntry keepAsciiCaseMapping(CatalogEntry entry) {
+    if (!(entry instanceof TableDefinition table)) {
+      return entry;
+    }
+    return TableBuilder.modify(
+        table,
+        builder -> {
+          builder
+              .columns()
+              .replaceAll(
+                  column ->
+                      column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
+                          ? column.withExpression(
+                              column.expression().map(StoredText::addCCollation))
+                          : column);
+          builder
+              .indexes()
+              .replaceAll(
+                  index -> index.withPredicate(index.predicate().map(StoredText::addCCollation)));
+          builder
+              .checks()
+              .replaceAll(
+                  check ->
+                      new TableDefinition.Check(
+                          check.name(), StoredText.addCCollation(check.expression())));
+        });
   }
 }

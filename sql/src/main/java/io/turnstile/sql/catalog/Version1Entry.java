@@ -2,6 +2,7 @@ package io.turnstile.sql.catalog;
 
 import io.turnstile.sql.parser.SchemaStatement.Deferral;
 import io.turnstile.sql.parser.SchemaStatement.ReferentialAction;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +99,7 @@ public sealed interface Version1Entry
     ColumnDefinition upgrade() {
       return new ColumnDefinition(
           name,
-          new ColumnType(typeOid, typeModifier, Optional.empty()),
+          new ColumnType(typeOid, typeModifier, Optional.empty(), Collation.DEFAULT),
           isNotNull,
           kind,
           defaultExpression,

@@ -79,7 +79,8 @@ final class ColumnChanges {
     if (kind == SqlType.Kind.OBJECT_REFERENCE || kind == SqlType.Kind.VOID || type.isVector()) {
       throw SqlException.createUnsupported("a column of type " + type);
     }
-    return ColumnType.of(type, name.modifier());
+    ColumnType columnType = ColumnType.of(type, name.modifier());
+    return name.collation() == null ? columnType : columnType.withCollation(name.collation());
   }
 
   private static Kind getKind(Identity identity) {

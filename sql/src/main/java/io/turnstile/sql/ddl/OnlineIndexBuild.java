@@ -79,7 +79,7 @@ public final class OnlineIndexBuild {
           });
     } catch (SqlException | TransactionException e) {
       try {
-        runStep(editor -> removeIndex(editor, index.relationId()));
+        runUnfencedStep(editor -> removeIndex(editor, index.relationId()));
       } catch (SqlException | TransactionException removalFailure) {
         context.sendNotice(
             "the unfinished index \""
@@ -196,7 +196,18 @@ public final class OnlineIndexBuild {
     return true;
   }
 
+  /**
+   * Runs {@code step} in a transaction that commits only while the session has its advisory locks.
+   */
   private <T> T runStep(Function<SchemaEditor, T> step) {
+    return runUnfencedStep(
+        editor -> {
+          context.getAdvisoryLocks().addFence(editor.getTransaction());
+          return step.apply(editor);
+        });
+  }
+
+  private <T> T runUnfencedStep(Function<SchemaEditor, T> step) {
     return InternalTransactions.run(
         services.transactionManager(),
         transaction -> step.apply(new SchemaEditor(transaction, context, services)));

@@ -1,5 +1,7 @@
 package io.turnstile.sql.function;
 
+import io.turnstile.transaction.Transaction;
+
 /** The advisory locks of one session. They exclude the sessions of all nodes. */
 public interface AdvisoryLocks {
   /**
@@ -22,4 +24,7 @@ public interface AdvisoryLocks {
 
   /** Releases the locks with session scope. */
   void unlockAll();
+
+  /** Lets {@code transaction}, whose snapshot is current, commit only while the locks are held. */
+  void addFence(Transaction transaction);
 }

@@ -25,6 +25,8 @@ import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** {@code extract}, {@code date_part} and {@code date_trunc}. */
 final class DateTimeFields {
@@ -44,20 +46,22 @@ final class DateTimeFields {
 
   static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      registry.addZoned(
-          "extract",
-          TEXT,
-          type,
-          NUMERIC,
-          (String field, Object value, ZoneId zone) -> extractField(type, field, value, zone));
+      Volatility volatility = type == TIMESTAMPTZ ? Volatility.STABLE : Volatility.IMMUTABLE;
+      BiFunction<FunctionContext, @Nullable Object[], BigDecimal> extraction =
+          (context, arguments) ->
+              extractField(
+                  type,
+                  FunctionRegistry.getArgument(arguments, 0),
+                  FunctionRegistry.getArgument(arguments, 1),
+                  context.getTimeZone());
+      registry.add("extract", List.of(TEXT, type), NUMERIC, volatility, extraction::apply);
       if (type != DATE) {
-        registry.addZoned(
+        registry.add(
             "date_part",
-            TEXT,
-            type,
+            List.of(TEXT, type),
             FLOAT8,
-            (String field, Object value, ZoneId zone) ->
-                extractField(type, field, value, zone).doubleValue());
+            volatility,
+            (context, arguments) -> extraction.apply(context, arguments).doubleValue());
       }
     }
     registry.add(

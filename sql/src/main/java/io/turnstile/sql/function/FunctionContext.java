@@ -1,6 +1,7 @@
 package io.turnstile.sql.function;
 
 import io.turnstile.sql.activity.ClusterSessions;
+import io.turnstile.sql.expression.MemoryPool;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,8 @@ public interface FunctionContext {
   void changeSetting(String name, Optional<String> value, boolean isLocal);
 
   AdvisoryLocks getAdvisoryLocks();
+
+  MemoryPool getMemoryPool();
 
   ClusterSessions getClusterSessions();
 

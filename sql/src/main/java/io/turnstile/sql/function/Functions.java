@@ -4,15 +4,18 @@ import static io.turnstile.sql.type.SqlType.UNKNOWN;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Resolves calls of operators and scalar functions. */
 public final class Functions {
   private static final FunctionRegistry REGISTRY = new FunctionRegistry();
+  private static final FunctionRegistry C_COLLATION_REGISTRY = new FunctionRegistry();
 
   /** Common PostgreSQL functions and operators that are refused with 0A000 instead of 42883. */
   private static final Pattern UNSUPPORTED_NAMES =
@@ -30,7 +33,10 @@ public final class Functions {
     NumericFunctions.register(REGISTRY);
     StringFunctions.register(REGISTRY);
     ByteFunctions.register(REGISTRY);
-    PatternOperators.register(REGISTRY);
+    StringFunctions.registerCaseMappings(REGISTRY, Collation.DEFAULT);
+    StringFunctions.registerCaseMappings(C_COLLATION_REGISTRY, Collation.C);
+    PatternOperators.register(REGISTRY, Collation.DEFAULT);
+    PatternOperators.register(C_COLLATION_REGISTRY, Collation.C);
     DateTimeOperators.register(REGISTRY);
     DateTimeFields.register(REGISTRY);
     DateTimeFormatting.register(REGISTRY);
@@ -125,6 +131,26 @@ public final class Functions {
           "function " + OverloadResolver.formatCall(name, argumentTypes));
     }
     return checkSupported(OverloadResolver.requireUnique(candidates, name, argumentTypes));
+  }
+
+  /** Returns the variant of {@code function} for arguments with {@code collation}. */
+  public static ScalarFunction applyCollation(
+      ScalarFunction function, Supplier<Collation> collation) {
+    for (ScalarFunction variant : C_COLLATION_REGISTRY.getOverloads(function.name())) {
+      // LIKE is the same in all collations. The planner tells the other variants apart by name.
+      if (variant.parameterTypes().equals(function.parameterTypes())
+          && !function.name().endsWith("~~")
+          && collation.get() == Collation.C) {
+        return new ScalarFunction(
+            variant.name() + "_ascii",
+            variant.parameterTypes(),
+            variant.resultType(),
+            variant.volatility(),
+            variant.isStrict(),
+            variant.body());
+      }
+    }
+    return function;
   }
 
   private static ScalarFunction checkSupported(ScalarFunction function) {

@@ -8,6 +8,7 @@ import static io.turnstile.sql.type.SqlType.TEXT;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
 import java.util.Collections;
@@ -17,7 +18,7 @@ import java.util.List;
 final class PatternOperators {
   private PatternOperators() {}
 
-  static void register(FunctionRegistry registry) {
+  static void register(FunctionRegistry registry, Collation collation) {
     for (SqlType type : List.of(TEXT, CHAR)) {
       for (String suffix : List.of("", "*")) {
         boolean isCaseInsensitive = !suffix.isEmpty();
@@ -34,17 +35,22 @@ final class PatternOperators {
                 return isMatchExpected
                     == (isCaseInsensitive
                         ? matchesLike(
-                            Strings.toLowerCase(text), Strings.toLowerCase(pattern), context)
+                            collation.toLowerCase(text), collation.toLowerCase(pattern), context)
                         : matchesLike(text, pattern, context));
               });
           registry.add(
               prefix + "~" + suffix,
-              type,
-              TEXT,
+              List.of(type, TEXT),
               BOOL,
-              (String text, String expression) ->
+              IMMUTABLE,
+              (context, arguments) ->
                   isMatchExpected
-                      == RegularExpressions.hasMatch(text, expression, isCaseInsensitive));
+                      == RegularExpressions.hasMatch(
+                          FunctionRegistry.getArgument(arguments, 0),
+                          FunctionRegistry.getArgument(arguments, 1),
+                          isCaseInsensitive,
+                          collation,
+                          context));
         }
       }
     }
@@ -62,6 +68,7 @@ final class PatternOperators {
                   FunctionRegistry.getArgument(arguments, 1),
                   FunctionRegistry.getArgument(arguments, 2),
                   arguments.length > 3 ? FunctionRegistry.getArgument(arguments, 3) : "",
+                  collation,
                   context));
     }
     registry.add("like_escape", TEXT, TEXT, TEXT, PatternOperators::convertEscapes);

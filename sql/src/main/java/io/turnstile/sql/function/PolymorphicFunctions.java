@@ -65,6 +65,27 @@ final class PolymorphicFunctions {
     if (JsonConversions.acceptsRecords(name)) {
       return JsonConversions.findFunction(name, types);
     }
+    if ((name.equals("quote_literal") || name.equals("quote_nullable"))
+        && types.size() == 1
+        && !Casts.isImplicit(types.getFirst(), TEXT)) {
+      return Casts.find(types.getFirst(), TEXT, CastContext.EXPLICIT)
+          .map(
+              cast ->
+                  new ScalarFunction(
+                      name,
+                      types,
+                      TEXT,
+                      STABLE,
+                      name.equals("quote_literal"),
+                      (context, arguments) ->
+                          QuotingFunctions.quoteLiteral(
+                              arguments[0] != null
+                                  ? (String)
+                                      cast.apply(
+                                          FunctionRegistry.getArgument(arguments, 0),
+                                          context.getTimeZone())
+                                  : null)));
+    }
     Matcher extraction = PATH_EXTRACTION.matcher(name);
     if (extraction.matches()) {
       SqlType documentType = extraction.group(1).equals("json") ? JSON : JSONB;

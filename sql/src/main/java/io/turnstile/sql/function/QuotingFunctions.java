@@ -31,7 +31,7 @@ final class QuotingFunctions {
         (_, arguments) -> quoteLiteral((String) arguments[0]));
   }
 
-  private static String quoteLiteral(@Nullable String text) {
+  static String quoteLiteral(@Nullable String text) {
     return text == null
         ? "NULL"
         : (text.contains("\\") ? "E" : "") + Identifiers.quoteLiteral(text.replace("\\", "\\\\"));

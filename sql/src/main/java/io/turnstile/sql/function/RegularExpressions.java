@@ -4,18 +4,30 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.turnstile.sql.SqlException;
-import io.turnstile.sql.SqlState;
+import io.turnstile.sql.expression.PoolAccount;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.Limits;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /** Matches PostgreSQL's regular expressions with RE2, and refuses those whose meaning differs. */
-public final class RegularExpressions {
-  private record CacheKey(String expression, boolean isCaseInsensitive, boolean isLongestMatch) {}
+final class RegularExpressions {
+  private record CacheKey(
+      String expression, Collation collation, boolean isCaseInsensitive, boolean isLongestMatch) {}
 
-  private static final int MAX_CACHED_PATTERNS = 256;
-  private static final int MAX_EXPRESSION_LENGTH = 4096;
-  private static final int MAX_EXPANDED_LENGTH = 10_000;
+  private record CompiledPattern(Pattern pattern, long sizeBytes) {}
+
+  private static final long MAX_CACHED_BYTES = 8 << 20;
+
+  /** An instruction, and the state of a matcher for it. */
+  private static final long BYTES_PER_INSTRUCTION = 200;
+
+  /** A smaller pattern is not charged to the query memory. */
+  private static final long ALLOWANCE_BYTES = 32 << 10;
+
+  private static final int STEPS_PER_CANCELLATION_CHECK = 20_000;
 
   /** Syntax whose meaning differs between PostgreSQL and RE2. */
   private static final Pattern DIVERGENT_SYNTAX =
@@ -25,42 +37,55 @@ public final class RegularExpressions {
   /** In PostgreSQL one of these can make the whole expression prefer the shortest match. */
   private static final Pattern NON_GREEDY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
 
-  private static final Pattern COUNTED_REPETITION =
-      Pattern.compile("\\{(?:[0-9]+,)?([0-9]{1,9}),?\\}");
-  private static final Map<CacheKey, Pattern> CACHE = new ConcurrentHashMap<>();
-
-  /** An escape, a named class, the start of a bracket expression, or any other character. */
-  private static final Pattern TOKEN =
-      Pattern.compile("\\\\.|\\[:[a-z]+:\\]|\\[\\^?\\]?|.", Pattern.DOTALL);
-
-  private static final char LONG_S = 0x017F;
-  private static final char KELVIN_SIGN = 0x212A;
-  private static final char CASELESS_CHARACTER = 0xFFFD;
+  private static final Map<CacheKey, CompiledPattern> CACHE = new ConcurrentHashMap<>();
+  private static final AtomicLong cachedBytes = new AtomicLong();
 
   private RegularExpressions() {}
 
-  public static boolean hasMatch(String text, String expression, boolean isCaseInsensitive) {
-    return createMatcher(text, new CacheKey(expression, isCaseInsensitive, false)).find();
+  static boolean hasMatch(
+      String text,
+      String expression,
+      boolean isCaseInsensitive,
+      Collation collation,
+      FunctionContext context) {
+    return runMatcher(
+        text,
+        new CacheKey(expression, collation, isCaseInsensitive, false),
+        context,
+        Matcher::find);
   }
 
   /** Implements {@code regexp_replace} with the flags {@code g} and {@code i}. */
   static String replaceMatches(
-      String text, String expression, String replacement, String flags, FunctionContext context) {
+      String text,
+      String expression,
+      String replacement,
+      String flags,
+      Collation collation,
+      FunctionContext context) {
     // The two engines divide an ambiguous match among its groups differently.
     if (replacement.contains("\\") || !flags.chars().allMatch(flag -> flag == 'g' || flag == 'i')) {
       throw SqlException.createUnsupported(
           "regexp_replace with a backslash in the replacement, or a flag other than g and i,");
     }
-    Matcher matcher = createMatcher(text, new CacheKey(expression, flags.contains("i"), true));
+    return runMatcher(
+        text,
+        new CacheKey(expression, collation, flags.contains("i"), true),
+        context,
+        matcher -> replaceMatches(matcher, text, replacement, flags.contains("g")));
+  }
+
+  private static String replaceMatches(
+      Matcher matcher, String text, String replacement, boolean isGlobal) {
     var result = new StringBuilder();
     int copiedIndex = 0;
     int searchIndex = 0;
     while (searchIndex <= text.length() && matcher.find(searchIndex)) {
-      context.checkCancellation();
+
       Limits.checkValueLength(
           result.append(text, copiedIndex, matcher.start()).append(replacement).length());
       copiedIndex = matcher.end();
-      if (!flags.contains("g")) {
+      if (!isGlobal) {
         break;
       }
       int characterLength =
@@ -71,73 +96,93 @@ public final class RegularExpressions {
     return result.toString();
   }
 
-  private static Matcher createMatcher(String text, CacheKey key) {
-    // RE2 folds these two characters to ASCII letters, and the C collation does not.
-    return getPattern(key)
-        .matcher(
-            key.isCaseInsensitive
-                ? text.replace(LONG_S, CASELESS_CHARACTER).replace(KELVIN_SIGN, CASELESS_CHARACTER)
-                : text);
-  }
-
-  /** RE2's escape for a space lacks the vertical tab, which its named class includes. */
-  private static String expandSpaceClasses(String expression) {
-    var result = new StringBuilder();
-    boolean isInBrackets = false;
-    for (var tokens = TOKEN.matcher(expression); tokens.find(); ) {
-      String token = tokens.group();
-      if (token.equals("\\s") || token.equals("\\S")) {
-        String namedClass = token.equals("\\s") ? "[:space:]" : "[:^space:]";
-        token = isInBrackets ? namedClass : "[" + namedClass + "]";
-      } else if (token.equals("]") || (token.startsWith("[") && !token.startsWith("[:"))) {
-        isInBrackets = isInBrackets ? !token.endsWith("]") : !token.equals("]");
+  private static <T> T runMatcher(
+      String text, CacheKey key, FunctionContext context, Function<Matcher, T> action) {
+    CompiledPattern compiled = getPattern(key);
+    var input = new CancellableText(text, compiled.pattern.programSize(), context);
+    try (var memory = new PoolAccount(context.getMemoryPool(), ALLOWANCE_BYTES)) {
+      memory.reserve(compiled.sizeBytes);
+      context.checkCancellation();
+      return action.apply(compiled.pattern.matcher(input));
+    } finally {
+      if (input.hasCheckedCancellation) {
+        // A pattern pools the state of its concurrent matches, and any number can pause in a check.
+        compiled.pattern.reset();
       }
-      result.append(token);
     }
-    return result.toString();
   }
 
-  private static Pattern getPattern(CacheKey key) {
-    if (CACHE.size() > MAX_CACHED_PATTERNS) {
-      CACHE.clear();
+  private static CompiledPattern getPattern(CacheKey key) {
+    CompiledPattern compiled = CACHE.get(key);
+    if (compiled == null) {
+      compiled = compilePattern(key);
+      if (cachedBytes.addAndGet(compiled.sizeBytes) > MAX_CACHED_BYTES) {
+        cachedBytes.set(compiled.sizeBytes);
+        CACHE.clear();
+      }
+      CACHE.put(key, compiled);
     }
-    return CACHE.computeIfAbsent(key, RegularExpressions::compilePattern);
+    return compiled;
   }
 
-  private static Pattern compilePattern(CacheKey key) {
-    checkComplexity(key.expression);
-    boolean hasNonAscii = key.expression.chars().anyMatch(character -> character > 127);
+  private static CompiledPattern compilePattern(CacheKey key) {
+    var translator = new RegexTranslator(key.expression, key.collation, key.isCaseInsensitive);
     if (DIVERGENT_SYNTAX.matcher(key.expression.replace("\\\\", "")).find()
-        || (key.isLongestMatch && NON_GREEDY_QUANTIFIER.matcher(key.expression).find())
-        || (key.isCaseInsensitive && hasNonAscii)) {
+        || (key.isLongestMatch && NON_GREEDY_QUANTIFIER.matcher(key.expression).find())) {
       throw SqlException.createUnsupported("the regular expression \"" + key.expression + "\"");
     }
+    String translation = translator.translateExpression();
     try {
-      return Pattern.compile(
-          expandSpaceClasses(key.expression),
-          Pattern.DOTALL
-              | (key.isCaseInsensitive ? Pattern.CASE_INSENSITIVE : 0)
-              | (key.isLongestMatch ? Pattern.LONGEST_MATCH : 0));
+      var pattern =
+          Pattern.compile(
+              translation, Pattern.DOTALL | (key.isLongestMatch ? Pattern.LONGEST_MATCH : 0));
+      return new CompiledPattern(
+          pattern,
+          BYTES_PER_INSTRUCTION * pattern.programSize()
+              + 2L * (translation.length() + key.expression.length()));
     } catch (PatternSyntaxException exception) {
-      throw new SqlException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "invalid regular expression: " + exception.getDescription());
+      throw RegexTranslator.createSyntaxError(exception.getDescription());
     }
   }
 
-  /** RE2 expands counted repetitions, so nested ones multiply the size of its program. */
-  private static void checkComplexity(String expression) {
-    double expansion = 1;
-    var matcher = COUNTED_REPETITION.matcher(expression);
-    while (matcher.find()) {
-      if (matcher.start() > 0 && expression.charAt(matcher.start() - 1) == ')') {
-        expansion *= Math.max(1, Integer.parseInt(matcher.group(1)));
-      }
+  /** The input of a match. RE2 has no other way to interrupt one. */
+  private static final class CancellableText implements CharSequence {
+    private final String text;
+    private final int stepsPerCharacter;
+    private final FunctionContext context;
+    private int stepCount;
+    private boolean hasCheckedCancellation;
+
+    CancellableText(String text, int stepsPerCharacter, FunctionContext context) {
+      this.text = text;
+      this.stepsPerCharacter = stepsPerCharacter;
+      this.context = context;
     }
-    if (expression.length() > MAX_EXPRESSION_LENGTH
-        || expansion * expression.length() > MAX_EXPANDED_LENGTH) {
-      throw new SqlException(
-          SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
+
+    @Override
+    public char charAt(int index) {
+      stepCount += stepsPerCharacter;
+      if (stepCount >= STEPS_PER_CANCELLATION_CHECK) {
+        stepCount = 0;
+        hasCheckedCancellation = true;
+        context.checkCancellation();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
     }
   }
 }

@@ -9,6 +9,7 @@ import static io.turnstile.sql.type.SqlType.TEXT_ARRAY;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
@@ -35,9 +36,7 @@ final class StringFunctions {
           INT4,
           (String text) -> (long) text.getBytes(StandardCharsets.UTF_8).length);
     }
-    registry.add("lower", TEXT, TEXT, Strings::toLowerCase);
-    registry.add("upper", TEXT, TEXT, Strings::toUpperCase);
-    registry.add("initcap", TEXT, TEXT, StringFunctions::capitalizeWords);
+
     registry.add(
         "reverse", TEXT, TEXT, (String text) -> new StringBuilder(text).reverse().toString());
     registry.add(
@@ -112,6 +111,12 @@ final class StringFunctions {
           TEXT,
           (String text, Long length, String fill) -> pad(text, length, fill, isLeft));
     }
+  }
+
+  static void registerCaseMappings(FunctionRegistry registry, Collation collation) {
+    registry.add("lower", TEXT, TEXT, (String text) -> collation.toLowerCase(text));
+    registry.add("upper", TEXT, TEXT, (String text) -> collation.toUpperCase(text));
+    registry.add("initcap", TEXT, TEXT, (String text) -> capitalizeWords(text, collation));
   }
 
   static String concatenate(String left, String right) {
@@ -225,18 +230,16 @@ final class StringFunctions {
     return isLeft ? padding + text : text + padding;
   }
 
-  private static String capitalizeWords(String text) {
-    char[] characters = Strings.toLowerCase(text).toCharArray();
+  private static String capitalizeWords(String text, Collation collation) {
+    var result = new StringBuilder(text.length());
     boolean isInWord = false;
-    for (int index = 0; index < characters.length; index++) {
-      char character = characters[index];
-      boolean isAlphanumeric = character < 128 && Character.isLetterOrDigit(character);
-      if (isAlphanumeric && !isInWord) {
-        characters[index] = Character.toUpperCase(character);
-      }
-      isInWord = isAlphanumeric;
+    for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+      int codePoint = text.codePointAt(index);
+      result.appendCodePoint(
+          isInWord ? collation.toLowerCase(codePoint) : collation.toUpperCase(codePoint));
+      isInWord = collation.isAlphanumeric(codePoint);
     }
-    return new String(characters);
+    return result.toString();
   }
 
   private static String convertCodePoint(Long codePoint) {

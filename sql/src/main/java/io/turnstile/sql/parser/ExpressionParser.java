@@ -26,10 +26,10 @@ import io.turnstile.sql.parser.ExpressionSyntax.Subquery;
 import io.turnstile.sql.parser.ExpressionSyntax.TypeCast;
 import io.turnstile.sql.parser.ExpressionSyntax.TypeName;
 import io.turnstile.sql.parser.Token.Kind;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Parses expressions by precedence climbing, with PostgreSQL's precedence table. */
@@ -85,10 +85,18 @@ final class ExpressionParser {
   private ExpressionSyntax parseExpression(int minPrecedence) {
     int previousDepth = tokens.getDepth();
     tokens.increaseDepth(3);
+    int start = tokens.peek().start();
     ExpressionSyntax left = parsePrefix();
     for (int precedence = peekPrecedence(); precedence >= minPrecedence; ) {
       tokens.increaseDepth(2);
+      int end = tokens.peek(-1).end();
       left = parseSuffix(left, precedence);
+      tokens.recordFirstOperand(
+          left instanceof Operator operator
+              ? operator.name()
+              : left instanceof Quantified quantified ? quantified.operator() : "",
+          start,
+          end);
       precedence = peekPrecedence();
     }
     tokens.restoreDepth(previousDepth);
@@ -149,10 +157,7 @@ final class ExpressionParser {
         tokens.expect("at", "time", "zone");
         yield FunctionCall.of("timezone", List.of(parseExpression(COLLATION), left));
       }
-      case COLLATION -> {
-        skipCollation(tokens);
-        yield new ExpressionSyntax.Collation(left);
-      }
+      case COLLATION -> new ExpressionSyntax.Collate(left, parseCollation(tokens));
       case CAST -> {
         Token operandToken = tokens.peek(-1);
         tokens.expect("::");
@@ -166,15 +171,15 @@ final class ExpressionParser {
     };
   }
 
-  /** Accepts {@code COLLATE} with a name of the only collation. */
-  static void skipCollation(TokenStream tokens) {
-    if (tokens.accept("collate")) {
-      tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA);
-      String name = tokens.parseLabel();
-      if (!Set.of("C", "POSIX", "default", "ucs_basic").contains(name)) {
-        throw SqlException.createUnsupported("collation \"" + name + "\"");
-      }
-    }
+  static Collation parseCollation(TokenStream tokens) {
+    tokens.expect("collate");
+    tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA);
+    String name = tokens.parseLabel();
+    return switch (name) {
+      case "C", "POSIX", "ucs_basic" -> Collation.C;
+      case "default", "C.utf8", "C.UTF-8" -> Collation.DEFAULT;
+      default -> throw SqlException.createUnsupported("collation \"" + name + "\"");
+    };
   }
 
   /** Records {@code operand} as a relation's name, if it is the string constant {@code token}. */

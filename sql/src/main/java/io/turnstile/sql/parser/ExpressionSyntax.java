@@ -1,5 +1,6 @@
 package io.turnstile.sql.parser;
 
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +96,8 @@ public sealed interface ExpressionSyntax {
   /** {@code (operand).fieldName}. */
   record FieldSelection(ExpressionSyntax operand, String fieldName) implements ExpressionSyntax {}
 
-  /** {@code COLLATE} with one of the names of the only collation. */
-  record Collation(ExpressionSyntax operand) implements ExpressionSyntax {}
+  /** {@code COLLATE}. */
+  record Collate(ExpressionSyntax operand, Collation collation) implements ExpressionSyntax {}
 
   /**
    * A type and its modifier in PostgreSQL's encoding.
@@ -110,5 +111,19 @@ public sealed interface ExpressionSyntax {
       @Nullable SqlType builtInType,
       boolean isArray,
       int modifier,
-      boolean isSerial) {}
+      boolean isSerial,
+      @Nullable Collation collation) {
+    TypeName(
+        String name,
+        @Nullable SqlType builtInType,
+        boolean isArray,
+        int modifier,
+        boolean isSerial) {
+      this(name, builtInType, isArray, modifier, isSerial, null);
+    }
+
+    TypeName withCollation(Collation newCollation) {
+      return new TypeName(name, builtInType, isArray, modifier, isSerial, newCollation);
+    }
+  }
 }

@@ -96,8 +96,12 @@ final class FunctionCallParser {
     if (isAtNamedArgument()) {
       throw SqlException.createUnsupported("a named argument");
     }
+    boolean isFirstArgument = !tokens.peek(-1).matches(",");
     Token first = tokens.peek();
     ExpressionSyntax argument = expressions.parseExpression();
+    if (isFirstArgument) {
+      tokens.recordFirstOperand(functionName, first.start(), tokens.peek(-1).end());
+    }
     if (Set.of("nextval", "currval").contains(functionName)) {
       expressions.addRelationLiteral(argument, first);
     }

@@ -2,6 +2,7 @@ package io.turnstile.sql.parser;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,25 @@ public final class StoredText {
       case ExpressionSyntax.FunctionCall call -> call.name();
       default -> "expr";
     };
+  }
+
+  /**
+   * Gives the C collation to every call in {@code expression} that maps or classifies characters.
+   */
+  public static String addCCollation(String expression) {
+    var stream = new TokenStream(expression, Lexer.tokenize(expression));
+    List<TokenStream.FirstOperand> operands = stream.recordFirstOperands();
+    new QueryParser(stream).parseExpressionList();
+    var insertions = new TreeMap<Integer, String>(Comparator.reverseOrder());
+    for (TokenStream.FirstOperand operand : operands) {
+      if (operand.functionName().matches("lower|upper|initcap|regexp_replace|!?~(~?\\*)?")) {
+        insertions.merge(operand.start(), "((", String::concat);
+        insertions.merge(operand.end(), ") COLLATE \"C\")", String::concat);
+      }
+    }
+    var result = new StringBuilder(expression);
+    insertions.forEach(result::insert);
+    return result.toString();
   }
 
   /** Returns the default of a serial or identity column. */

@@ -88,7 +88,7 @@ final class TableParser {
       String constraintName = parseConstraintName();
       tokens.refuse("", "compression", "storage");
       if (tokens.isAt("collate")) {
-        ExpressionParser.skipCollation(tokens);
+        type = type.withCollation(ExpressionParser.parseCollation(tokens));
       } else if (tokens.accept("not", "null")) {
         isNotNull = true;
       } else if (tokens.accept("null")) {
@@ -263,7 +263,10 @@ final class TableParser {
     } else {
       text = tokens.captureText(expressions::parseNameOrCall);
     }
-    ExpressionParser.skipCollation(tokens);
+    if (tokens.isAt("collate")) {
+      // All collations order alike.
+      var _ = ExpressionParser.parseCollation(tokens);
+    }
     tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA);
     String operatorClass =
         tokens.isAtIdentifier() && !tokens.isAt("nulls") ? tokens.parseIdentifier() : null;
@@ -320,7 +323,9 @@ final class TableParser {
       return new DropIdentity(name, tokens.accept("if", "exists"));
     } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
       ExpressionSyntax.TypeName type = TypeNameParser.parseTypeName(tokens);
-      ExpressionParser.skipCollation(tokens);
+      if (tokens.isAt("collate")) {
+        type = type.withCollation(ExpressionParser.parseCollation(tokens));
+      }
       return new SetType(
           name,
           type,

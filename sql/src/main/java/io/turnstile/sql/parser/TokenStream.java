@@ -23,6 +23,7 @@ public final class TokenStream {
   private final List<Token> tokens;
   private final Set<Parser.Effect> effects = EnumSet.noneOf(Parser.Effect.class);
   private @Nullable List<NameUse> nameUses;
+  private @Nullable List<FirstOperand> firstOperands;
   private int index;
   private int depth;
 
@@ -48,6 +49,19 @@ public final class TokenStream {
     if (nameUses != null && name != null) {
       nameUses.add(new NameUse(kind, name, start, peek(-1).end()));
     }
+  }
+
+  /** Records the offsets of the first operand of the function or operator {@code name}. */
+  void recordFirstOperand(String name, int start, int end) {
+    if (firstOperands != null) {
+      firstOperands.add(new FirstOperand(name, start, end));
+    }
+  }
+
+  /** Returns the list to which {@link #recordFirstOperand} adds from now on. */
+  List<FirstOperand> recordFirstOperands() {
+    firstOperands = new ArrayList<>();
+    return firstOperands;
   }
 
   public Token peek() {
@@ -254,4 +268,6 @@ public final class TokenStream {
     return new SqlException(SqlState.SYNTAX_ERROR, message)
         .withPosition(text.codePointCount(0, peek().start()) + 1);
   }
+
+  record FirstOperand(String functionName, int start, int end) {}
 }

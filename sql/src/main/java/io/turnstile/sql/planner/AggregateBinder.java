@@ -67,7 +67,11 @@ final class AggregateBinder {
       slot = state.allocateSlots(1);
       aggregates.add(new Aggregate(function, arguments, call.isDistinct(), orderBy, filter, slot));
     }
-    return new Leaves.Column(slot, function.resultType(), TypeModifiers.NONE, call.name());
+    return state
+        .getCollations()
+        .inheritCollation(
+            new Leaves.Column(slot, function.resultType(), TypeModifiers.NONE, call.name()),
+            arguments);
   }
 
   private int findAggregateSlot(

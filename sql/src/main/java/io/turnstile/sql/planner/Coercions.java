@@ -73,18 +73,19 @@ final class Coercions {
           : bindLookup(expression, type);
     }
     if (expression.type() == SqlType.UNKNOWN) {
-      switch (expression) {
-        case Leaves.Parameter parameter -> {
-          return state.inferParameterType(parameter.slot(), type);
-        }
-        case Leaves.BoundLiteral literal -> {
-          return state.bindLiteral(literal.literalIndex(), literal.text(), type);
-        }
-        case Leaves.Constant constant -> {
-          return new Leaves.Constant(
-              constant.value() instanceof String text ? parseConstant(text, type) : null, type);
-        }
-        default -> {}
+      Expression typed =
+          switch (expression) {
+            case Leaves.Parameter parameter -> state.inferParameterType(parameter.slot(), type);
+            case Leaves.BoundLiteral literal ->
+                state.bindLiteral(literal.literalIndex(), literal.text(), type);
+            case Leaves.Constant constant ->
+                new Leaves.Constant(
+                    constant.value() instanceof String text ? parseConstant(text, type) : null,
+                    type);
+            default -> null;
+          };
+      if (typed != null) {
+        return state.getCollations().inheritCollation(typed, List.of(expression));
       }
     }
     Cast cast = Casts.find(expression.type(), type, context).orElse(null);

@@ -73,7 +73,7 @@ final class ComparisonBinder {
     return operator != null
             && KeyCodec.isCompatible(arguments.getFirst().type(), arguments.getLast().type())
         ? new Comparison(operator, List.of(arguments.getFirst()), List.of(arguments.getLast()))
-        : new Operations.Call(function, arguments);
+        : state.getCollations().createCall(function, arguments);
   }
 
   private static boolean isNullConstant(Expression expression) {
@@ -250,7 +250,11 @@ final class ComparisonBinder {
 
   private Expression quantify(
       Quantified syntax, Expression left, SqlType elementType, RowSource source) {
-    var element = new Leaves.Temporary(state.allocateSlots(1), elementType);
+    var element =
+        state
+            .getCollations()
+            .inheritCollation(
+                new Leaves.Temporary(state.allocateSlots(1), elementType), source.getOperands());
     return binder.shareValue(
         left,
         value -> {

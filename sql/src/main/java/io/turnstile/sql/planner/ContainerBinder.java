@@ -109,7 +109,7 @@ final class ContainerBinder {
       throw SqlException.createUnsupported(
           "a whole-row reference in a view, in a constraint or to the nullable side of an outer join");
     }
-    List<Namespace.Field> fields = Namespace.retainVisible(table.fields());
+    List<Namespace.Field> fields = Namespace.retainVisible(table.rowFields());
     fields.forEach(field -> binder.useField(field.expression()));
     return createRecord(fields);
   }

@@ -39,6 +39,7 @@ import io.turnstile.sql.parser.ExpressionSyntax.Subquery;
 import io.turnstile.sql.parser.ExpressionSyntax.TypeCast;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.type.CastContext;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -126,7 +127,7 @@ record ExpressionBinder(
           new ContainerBinder(this).bindSubscript(subscript);
       case ExpressionSyntax.FieldSelection selection ->
           new ContainerBinder(this).bindFieldSelection(selection);
-      case ExpressionSyntax.Collation collation -> bindCollation(collation);
+      case ExpressionSyntax.Collate collate -> bindCollate(collate);
       case Case conditional -> bindCase(conditional);
       case TypeCast cast -> bindCast(cast);
       case FunctionCall call -> new FunctionBinder(this).bindCall(call);
@@ -145,14 +146,17 @@ record ExpressionBinder(
     return useField(field.expression());
   }
 
-  private Expression bindCollation(ExpressionSyntax.Collation collation) {
-    Expression operand = bind(collation.operand());
-    SqlType.Category category = operand.type().getScalarType().getCategory();
-    if (category != SqlType.Category.STRING && category != SqlType.Category.UNKNOWN) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + operand.type());
-    }
-    return operand;
+  private Expression bindCollate(ExpressionSyntax.Collate collate) {
+    Expression operand = bind(collate.operand());
+    Collation.requireCollatable(operand.type());
+    // All references to a column share one instance.
+    return state
+        .getCollations()
+        .setExplicit(
+            operand instanceof Leaves.Column(int slot, SqlType type, int modifier, String name)
+                ? new Leaves.Column(slot, type, modifier, name)
+                : operand,
+            collate.collation());
   }
 
   /** Returns the analyzer of a new view, if the text that is being bound is that view's. */
@@ -223,7 +227,12 @@ record ExpressionBinder(
     }
     int slot = state.allocateSlots(1);
     return new Operations.Let(
-        slot, value, bodyFactory.apply(new Leaves.Temporary(slot, value.type())));
+        slot,
+        value,
+        bodyFactory.apply(
+            state
+                .getCollations()
+                .inheritCollation(new Leaves.Temporary(slot, value.type()), List.of(value))));
   }
 
   private Expression bindCase(Case syntax) {

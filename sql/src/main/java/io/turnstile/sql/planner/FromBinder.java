@@ -119,11 +119,15 @@ final class FromBinder {
         functions.result().stream()
             .map(
                 setFunction ->
-                    new Column(
-                        state.allocateSlots(1),
-                        setFunction.getResultType(),
-                        TypeModifiers.NONE,
-                        SetFunctions.findColumnName(function.call().name()).orElse(name)))
+                    state
+                        .getCollations()
+                        .setImplicit(
+                            new Column(
+                                state.allocateSlots(1),
+                                setFunction.getResultType(),
+                                TypeModifiers.NONE,
+                                SetFunctions.findColumnName(function.call().name()).orElse(name)),
+                            state.getCollations().findCollation(setFunction.arguments())))
             .toList();
     int ordinalitySlot = function.hasOrdinality() ? state.allocateSlots(1) : -1;
     PlanNode scan = new FunctionScan(functions.result(), getSlots(results), ordinalitySlot);

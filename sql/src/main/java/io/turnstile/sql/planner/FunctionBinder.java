@@ -125,8 +125,9 @@ final class FunctionBinder {
       return cast;
     }
     ScalarFunction function = Functions.resolveFunction(name, types);
-    return new Operations.Call(
-        function, coercions.coerceArguments(arguments, function.parameterTypes()));
+    return state
+        .getCollations()
+        .createCall(function, coercions.coerceArguments(arguments, function.parameterTypes()));
   }
 
   static void requireScalarSyntax(FunctionCall call) {

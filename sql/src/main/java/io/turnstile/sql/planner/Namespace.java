@@ -26,8 +26,12 @@ record Namespace(List<Table> tables, List<Field> fields) {
     }
   }
 
-  /** A relation, which {@code isNullable} on the inner side of an outer join. */
-  record Table(String name, List<Field> fields, boolean isNullable) {}
+  /**
+   * A relation, which {@code isNullable} on the inner side of an outer join.
+   *
+   * @param rowFields the fields under the names that a whole-row reference gives them
+   */
+  record Table(String name, List<Field> fields, List<Field> rowFields, boolean isNullable) {}
 
   static List<Field> retainVisible(List<Field> fields) {
     return fields.stream().filter(field -> !field.isHidden).toList();
@@ -35,7 +39,10 @@ record Namespace(List<Table> tables, List<Field> fields) {
 
   Namespace toNullable() {
     return new Namespace(
-        tables.stream().map(table -> new Table(table.name, table.fields, true)).toList(), fields);
+        tables.stream()
+            .map(table -> new Table(table.name, table.fields, table.rowFields, true))
+            .toList(),
+        fields);
   }
 
   /** Returns the namespace of one table, whose leading columns {@code alias} can rename. */
@@ -50,7 +57,15 @@ record Namespace(List<Table> tables, List<Field> fields) {
     for (int i = 0; i < alias.columnNames().size(); i++) {
       renamedFields.set(i, new Field(alias.columnNames().get(i), fields.get(i).expression));
     }
-    return new Namespace(List.of(new Table(alias.name(), renamedFields, false)), renamedFields);
+    return new Namespace(
+        List.of(new Table(alias.name(), renamedFields, renamedFields, false)), renamedFields);
+  }
+
+  /** Like {@link #of} for a table or view, whose row type keeps its own field names. */
+  static Namespace ofNamedRowType(Statement.Alias alias, List<Field> fields) {
+    List<Field> renamedFields = of(alias, fields).fields;
+    return new Namespace(
+        List.of(new Table(alias.name(), renamedFields, fields, false)), renamedFields);
   }
 
   Namespace concatenate(Namespace other) {

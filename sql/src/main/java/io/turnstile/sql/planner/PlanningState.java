@@ -52,6 +52,7 @@ final class PlanningState {
   private final int nodeLimit;
   private final List<Leaves.BoundLiteral> literals = new ArrayList<>();
   private final BitSet pinnedLiteralIndexes = new BitSet();
+  private final Collations collations = new Collations();
   private final BitSet usedSlots = new BitSet();
   private final Map<String, CatalogEntry> relations = new HashMap<>();
   private final Set<String> tableNames = new HashSet<>();
@@ -154,7 +155,8 @@ final class PlanningState {
     }
     int slot = allocateSlots(1);
     foldedConstants.put(slot, expression);
-    return new Leaves.Temporary(slot, expression.type());
+    return collations.inheritCollation(
+        new Leaves.Temporary(slot, expression.type()), List.of(expression));
   }
 
   SequencedMap<Integer, Expression> getFoldedConstants() {
@@ -182,13 +184,19 @@ final class PlanningState {
   }
 
   Leaves.Column allocateColumn(Expression expression, String name) {
-    return new Leaves.Column(allocateSlots(1), expression.type(), expression.typeModifier(), name);
+    return collations.setImplicit(
+        new Leaves.Column(allocateSlots(1), expression.type(), expression.typeModifier(), name),
+        collations.findCollation(List.of(expression)));
   }
 
   List<Leaves.Column> allocateColumns(QueryPlan query) {
     return IntStream.range(0, query.outputs().size())
         .mapToObj(i -> allocateColumn(query.outputs().get(i), query.columnNames().get(i)))
         .toList();
+  }
+
+  Collations getCollations() {
+    return collations;
   }
 
   ResultCache allocateCache(BitSet dependencySlots) {

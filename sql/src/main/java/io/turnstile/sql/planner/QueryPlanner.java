@@ -155,11 +155,15 @@ final class QueryPlanner {
         rows.get(i).set(index, values.get(i));
       }
       columns.add(
-          new Column(
-              state.allocateSlots(1),
-              values.getFirst().type(),
-              Coercions.findCommonModifier(values),
-              name));
+          state
+              .getCollations()
+              .setImplicit(
+                  new Column(
+                      state.allocateSlots(1),
+                      values.getFirst().type(),
+                      Coercions.findCommonModifier(values),
+                      name),
+                  state.getCollations().findCollation(values)));
     }
     return columns;
   }

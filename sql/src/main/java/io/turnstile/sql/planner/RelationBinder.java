@@ -70,7 +70,8 @@ final class RelationBinder {
       default -> {
         var source = new TableSource(state, state.referenceTable(name.name(), false), alias.name());
         state.getViewAnalyzer().ifPresent(analyzer -> analyzer.recordTable(source));
-        yield new From(Relation.JoinTree.of(source), Namespace.of(alias, source.getFields()));
+        yield new From(
+            Relation.JoinTree.of(source), Namespace.ofNamedRowType(alias, source.getFields()));
       }
     };
   }
@@ -122,7 +123,7 @@ final class RelationBinder {
             () ->
                 new FromBinder(state, Scope.EMPTY)
                     .bindSubquery(query, Scope.EMPTY, new Alias(alias.name(), columnNames)));
-    return new From(from.tree(), Namespace.of(alias, from.namespace().fields()));
+    return new From(from.tree(), Namespace.ofNamedRowType(alias, from.namespace().fields()));
   }
 
   private From bindSystemTable(SystemRelation.Table table, Alias alias) {

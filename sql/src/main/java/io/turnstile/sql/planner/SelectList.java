@@ -92,7 +92,7 @@ record SelectList(List<Expression> expressions, List<String> names) {
           findOwnName(
               subscript.operand(),
               expression instanceof Containers.Element element ? element.array() : expression);
-      case ExpressionSyntax.Collation collation -> findOwnName(collation.operand(), expression);
+      case ExpressionSyntax.Collate collate -> findOwnName(collate.operand(), expression);
       case ExpressionSyntax.FieldSelection selection -> selection.fieldName();
       case Subquery _ -> {
         Expression inner = expression;

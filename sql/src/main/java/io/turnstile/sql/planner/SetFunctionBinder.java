@@ -50,8 +50,12 @@ final class SetFunctionBinder {
     }
     int slot = state.allocateSlots(1);
     setFunctions.put(slot, functions.getFirst());
-    return new Leaves.Column(
-        slot, functions.getFirst().getResultType(), TypeModifiers.NONE, call.name());
+    return state
+        .getCollations()
+        .inheritCollation(
+            new Leaves.Column(
+                slot, functions.getFirst().getResultType(), TypeModifiers.NONE, call.name()),
+            functions.getFirst().arguments());
   }
 
   /**

@@ -40,11 +40,15 @@ final class TableSource implements Relation {
 
   Leaves.Column getColumn(int columnIndex) {
     ColumnDefinition column = table.columns().get(columnIndex);
-    return new Leaves.Column(
-        firstSlot + columnIndex,
-        column.getType(),
-        column.typeModifier(),
-        alias + "." + column.name());
+    return state
+        .getCollations()
+        .setImplicit(
+            new Leaves.Column(
+                firstSlot + columnIndex,
+                column.getType(),
+                column.typeModifier(),
+                alias + "." + column.name()),
+            column.type().collation());
   }
 
   List<Namespace.Field> getFields() {

@@ -73,7 +73,11 @@ final class WindowPlanner {
             bindBound(frame.end(), binder),
             slot);
     getGroup(window, binder).calls.add(boundCall);
-    return new Leaves.Column(slot, function.resultType(), TypeModifiers.NONE, call.name());
+    return state
+        .getCollations()
+        .inheritCollation(
+            new Leaves.Column(slot, function.resultType(), TypeModifiers.NONE, call.name()),
+            arguments);
   }
 
   private WindowScan.Bound bindBound(Statement.FrameBound bound, ExpressionBinder binder) {

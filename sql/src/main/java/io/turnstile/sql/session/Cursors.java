@@ -24,6 +24,9 @@ final class Cursors {
 
   private final Map<String, Cursor> cursorsByName = new HashMap<>();
 
+  /** The result of the cursor whose {@code FETCH} has begun and not ended. */
+  private @Nullable StatementResult fetchedResult;
+
   boolean isEmpty() {
     return cursorsByName.isEmpty();
   }
@@ -52,6 +55,7 @@ final class Cursors {
    */
   StatementResult fetchRows(String name, long maxRowCount, String commandName) {
     StatementResult source = getCursor(name).result;
+    fetchedResult = source;
     return new StatementResult() {
       private long rowCount;
 
@@ -62,15 +66,13 @@ final class Cursors {
 
       @Override
       public @Nullable Object @Nullable [] nextRow() {
-        try {
-          @Nullable Object[] row = rowCount < maxRowCount ? source.nextRow() : null;
-          rowCount += row == null ? 0 : 1;
-          return row;
-        } catch (RuntimeException e) {
-          // After a rollback to a savepoint, the cursor would continue without the failed row.
-          Cursors.this.close(name);
-          throw e;
+        @Nullable Object[] row = rowCount < maxRowCount ? source.nextRow() : null;
+        if (row == null) {
+          fetchedResult = null;
+        } else {
+          rowCount++;
         }
+        return row;
       }
 
       @Override
@@ -84,6 +86,11 @@ final class Cursors {
       }
 
       @Override
+      public void detachFromTransaction() {
+        source.detachFromTransaction();
+      }
+
+      @Override
       public void close() {}
     };
   }
@@ -91,6 +98,12 @@ final class Cursors {
   void close(String name) {
     getCursor(name).result.close();
     cursorsByName.remove(name);
+  }
+
+  /** After an error, closes the cursor that would continue without the rows of its failed fetch. */
+  void closeInterruptedCursor() {
+    closeMatching(cursor -> cursor.result.equals(fetchedResult));
+    fetchedResult = null;
   }
 
   void closeAll() {
@@ -105,14 +118,14 @@ final class Cursors {
   }
 
   /** Detaches the cursors from the transaction, before its writes or snapshot change. */
-  void materializeAll() {
-    cursorsByName.values().forEach(cursor -> cursor.result.materialize());
+  void detachAll() {
+    cursorsByName.values().forEach(cursor -> cursor.result.detachFromTransaction());
   }
 
   /** Reads the holdable cursors into memory and closes the others, before a commit. */
   void prepareCommit() {
     closeMatching(cursor -> !cursor.isHoldable);
-    materializeAll();
+    cursorsByName.values().forEach(cursor -> cursor.result.materialize());
   }
 
   void finishCommit() {

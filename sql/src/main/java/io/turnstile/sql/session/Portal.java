@@ -35,7 +35,13 @@ public final class Portal implements AutoCloseable {
     }
     @Nullable Object[] row = result.nextRow();
     if (row != null) {
-      context.checkCancellation();
+      try {
+        context.checkCancellation();
+      } catch (SqlException exception) {
+        // After a rollback to a savepoint, the portal would continue without this row.
+        close();
+        throw exception;
+      }
     }
     return row;
   }
@@ -56,8 +62,8 @@ public final class Portal implements AutoCloseable {
     }
   }
 
-  void materialize() {
-    result.materialize();
+  void detachFromTransaction() {
+    result.detachFromTransaction();
   }
 
   @Override

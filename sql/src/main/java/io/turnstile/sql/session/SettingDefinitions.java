@@ -59,8 +59,8 @@ final class SettingDefinitions {
     add("session_authorization", "", true, value -> value);
     add("role", "none", false, value -> value);
     addConstant("max_index_keys", "32", false);
-    addConstant("lc_collate", "C", false);
-    addConstant("lc_ctype", "C", false);
+    addConstant("lc_collate", "C.UTF-8", false);
+    addConstant("lc_ctype", "C.UTF-8", false);
     addConstant("max_identifier_length", "63", false);
     addSingleValued("DateStyle", "ISO, MDY", true, "iso|mdy|iso\\s*,\\s*(mdy|us)");
     addSingleValued("IntervalStyle", "postgres", true, "postgres");

@@ -37,6 +37,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private final DeferredConstraints deferredConstraints;
   private final SessionLocks advisoryLocks;
   private final SessionMonitor monitor;
+  private final MemoryPool pool;
   private long statementTimestamp;
   private long transactionTimestamp;
   private boolean hasDeadline;
@@ -61,6 +62,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     advisoryLocks = new SessionLocks(manager, clock, this);
     monitor = new SessionMonitor(registry, this, role);
     this.userName = userName;
+    this.pool = pool;
     this.settings = settings;
     this.client = client;
   }
@@ -265,5 +267,10 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   @Override
   public DeferredConstraints getDeferredConstraints() {
     return deferredConstraints;
+  }
+
+  @Override
+  public MemoryPool getMemoryPool() {
+    return pool;
   }
 }

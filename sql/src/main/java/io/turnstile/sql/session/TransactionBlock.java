@@ -89,8 +89,8 @@ final class TransactionBlock {
 
   /** Detaches the suspended portals from the transaction, before its writes or snapshot change. */
   void materializePortals() {
-    openPortals.forEach(Portal::materialize);
-    cursors.materializeAll();
+    openPortals.forEach(Portal::detachFromTransaction);
+    cursors.detachAll();
   }
 
   Cursors getCursors() {
@@ -195,7 +195,8 @@ final class TransactionBlock {
       checkDueConstraints();
     }
     SessionLocks advisoryLocks = context.getAdvisoryLocks();
-    if (advisoryLocks.hasStoredLocks() && storage.hasWritten()) {
+    // An online index build has committed in its own transactions, and must not fail here.
+    if (advisoryLocks.hasStoredLocks() && storage.hasWritten() && storage.hasStarted()) {
       Transaction transaction = getWriteTransaction(false);
       context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
       advisoryLocks.addFence(transaction);
@@ -224,6 +225,7 @@ final class TransactionBlock {
 
   void fail() {
     storage.cancelLockWait();
+    cursors.closeInterruptedCursor();
     if (status == TransactionStatus.IDLE || status == TransactionStatus.IMPLICIT) {
       rollback();
       return;

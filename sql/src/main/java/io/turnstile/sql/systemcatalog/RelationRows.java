@@ -5,6 +5,7 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ final class RelationRows {
               .set("oid", relation.oid())
               .set("relname", relation.name().name())
               .set("relnamespace", ServerRows.getSchemaOid(relation.getSchemaName()))
+              .set("reltype", catalog.getRowTypeOid(relation))
               .set("relowner", ServerRows.OWNER_OID)
               .set(
                   "relam",
@@ -82,7 +84,11 @@ final class RelationRows {
                     : column.kind() == ColumnDefinition.Kind.IDENTITY_ALWAYS ? "a" : "d")
             .set("attisdropped", isDropped)
             .set("attislocal", true)
-            .set("attcollation", TypeRows.getCollationOid(type));
+            .set(
+                "attcollation",
+                column.type().collation() == Collation.C
+                    ? ServerRows.C_COLLATION_OID
+                    : TypeRows.getCollationOid(type));
       }
     }
   }

@@ -93,8 +93,8 @@ final class ServerRows {
         .set("datallowconn", true)
         .set("datconnlimit", -1)
         .set("dattablespace", TABLESPACE_OID)
-        .set("datcollate", "C")
-        .set("datctype", "C");
+        .set("datcollate", "C.UTF-8")
+        .set("datctype", "C.UTF-8");
   }
 
   static void addTablespace(Rows rows) {

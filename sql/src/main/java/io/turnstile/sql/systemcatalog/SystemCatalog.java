@@ -91,6 +91,8 @@ public final class SystemCatalog {
   private void addRelation(RelationEntry relation) {
     relationsByOid.put(relation.oid(), relation);
     relationsByName.put(relation.name(), relation);
+    // Assigned here so that a collision is resolved alike in every statement.
+    getRowTypeOid(relation);
   }
 
   private void addType(SqlType type) {
@@ -128,6 +130,13 @@ public final class SystemCatalog {
         .forEach(
             columnIndex ->
                 getDefaultOid(table, RelationEntry.getAttributeNumber(table, columnIndex)));
+  }
+
+  /** Returns the OID of the composite type of a user's table or view, and otherwise 0. */
+  long getRowTypeOid(RelationEntry relation) {
+    boolean hasRowType =
+        relation.kind() == RelationEntry.Kind.TABLE || relation.kind() == RelationEntry.Kind.VIEW;
+    return hasRowType && relation.owner() != null ? deriveOid(relation.owner(), "type", "") : 0;
   }
 
   long getDefaultOid(SchemaObject table, int attributeNumber) {

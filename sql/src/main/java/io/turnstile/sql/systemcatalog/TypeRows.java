@@ -23,7 +23,7 @@ final class TypeRows {
   /** The only functions that the catalogs name. */
   static final List<String> INPUT_FUNCTIONS =
       Stream.concat(
-              Stream.of("enum_in"),
+              Stream.of("enum_in", "record_in"),
               SqlType.getBuiltInTypes().stream().map(TypeRows::getInputFunction))
           .distinct()
           .toList();
@@ -54,18 +54,12 @@ final class TypeRows {
           type.getKind() == SqlType.Kind.ENUM
               ? "e"
               : type == SqlType.VOID || type == SqlType.UNKNOWN ? "p" : "b";
-      rows.addRow()
-          .set("oid", type.getOid())
-          .set("typname", type.getCatalogName())
-          .set("typnamespace", ServerRows.getSchemaOid(getSchemaName(type)))
-          .set("typowner", ServerRows.OWNER_OID)
+      addType(rows, type.getOid(), type.getCatalogName(), getSchemaName(type))
           .set("typlen", type.getSizeBytes())
           .set("typbyval", isPassedByValue(type))
           .set("typtype", kind)
           .set("typcategory", type.getCategory().getCode())
           .set("typispreferred", type.isPreferred())
-          .set("typisdefined", true)
-          .set("typdelim", ",")
           .set(
               "typelem",
               type.isArray()
@@ -75,9 +69,35 @@ final class TypeRows {
           .set("typinput", getInputFunction(type))
           .set("typalign", getAlignment(type))
           .set("typstorage", getStorage(type))
-          .set("typtypmod", TypeModifiers.NONE)
           .set("typcollation", getCollationOid(type));
     }
+    for (RelationEntry relation : catalog.getRelations()) {
+      if (catalog.getRowTypeOid(relation) != 0) {
+        addType(
+                rows,
+                catalog.getRowTypeOid(relation),
+                relation.name().name(),
+                relation.getSchemaName())
+            .set("typlen", -1)
+            .set("typtype", "c")
+            .set("typcategory", "C")
+            .set("typrelid", relation.oid())
+            .set("typinput", "record_in")
+            .set("typalign", "d")
+            .set("typstorage", "x");
+      }
+    }
+  }
+
+  private static Rows.Row addType(Rows rows, long oid, String name, String schemaName) {
+    return rows.addRow()
+        .set("oid", oid)
+        .set("typname", name)
+        .set("typnamespace", ServerRows.getSchemaOid(schemaName))
+        .set("typowner", ServerRows.OWNER_OID)
+        .set("typisdefined", true)
+        .set("typdelim", ",")
+        .set("typtypmod", TypeModifiers.NONE);
   }
 
   static boolean isPassedByValue(SqlType type) {

@@ -98,21 +98,11 @@ public final class Strings {
 
   /** Converts only ASCII letters, as the C collation does. */
   public static String toLowerCase(String text) {
-    return flipCase(text, 'A', 'Z');
+    return Collation.C.toLowerCase(text);
   }
 
   /** Converts only ASCII letters, as the C collation does. */
   public static String toUpperCase(String text) {
-    return flipCase(text, 'a', 'z');
-  }
-
-  private static String flipCase(String text, char first, char last) {
-    char[] characters = text.toCharArray();
-    for (int index = 0; index < characters.length; index++) {
-      if (characters[index] >= first && characters[index] <= last) {
-        characters[index] = (char) (characters[index] ^ 0x20);
-      }
-    }
-    return new String(characters);
+    return Collation.C.toUpperCase(text);
   }
 }

@@ -1,0 +1,70 @@
+package io.turnstile.sql.type;
+
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * PostgreSQL's collations that order by code point. They differ only in which characters have a
+ * case and a class. Each character maps to one character, so the upper case of U+00DF is itself.
+ */
+public enum Collation {
+  /** {@code C.UTF-8}: all of Unicode. */
+  DEFAULT(Character.MAX_CODE_POINT),
+  /** ASCII only. */
+  C(0x7F);
+
+  private final int maxCodePoint;
+
+  Collation(int maxCodePoint) {
+    this.maxCodePoint = maxCodePoint;
+  }
+
+  public static boolean isCollatable(SqlType type) {
+    SqlType.Category category = type.getScalarType().getCategory();
+    return category == SqlType.Category.STRING || category == SqlType.Category.UNKNOWN;
+  }
+
+  public static void requireCollatable(SqlType type) {
+    if (!isCollatable(type)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
+    }
+  }
+
+  /** Returns the last character that can have a case or a class. */
+  public int getMaxCodePoint() {
+    return maxCodePoint;
+  }
+
+  public int toLowerCase(int codePoint) {
+    return codePoint <= maxCodePoint ? Character.toLowerCase(codePoint) : codePoint;
+  }
+
+  public String toLowerCase(String text) {
+    return mapCodePoints(text, this::toLowerCase);
+  }
+
+  public int toUpperCase(int codePoint) {
+    return codePoint <= maxCodePoint ? Character.toUpperCase(codePoint) : codePoint;
+  }
+
+  public String toUpperCase(String text) {
+    return mapCodePoints(text, this::toUpperCase);
+  }
+
+  public boolean isAlphanumeric(int codePoint) {
+    return codePoint <= maxCodePoint
+        && (Character.isAlphabetic(codePoint) || Character.isDigit(codePoint));
+  }
+
+  private static String mapCodePoints(String text, IntUnaryOperator mapping) {
+    var result = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      result.appendCodePoint(mapping.applyAsInt(codePoint));
+      index += Character.charCount(codePoint);
+    }
+    return result.toString();
+  }
+}
