@@ -11,6 +11,11 @@ public record KeyRange(byte[] start, byte[] end) {
     return new KeyRange(prefix, end);
   }
 
+  /** Returns the part that a scan still has to read after it has returned {@code key}. */
+  public KeyRange getRemainder(byte[] key, boolean isReverse) {
+    return isReverse ? new KeyRange(start, key) : new KeyRange(KeyLayout.getSuccessor(key), end);
+  }
+
   public boolean contains(byte[] key) {
     return Arrays.compareUnsigned(start, key) <= 0 && Arrays.compareUnsigned(key, end) < 0;
   }

@@ -1,5 +1,7 @@
 package io.turnstile.storage.buffer;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
@@ -12,7 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * journal/write-buffer.md.
  *
  * <p>A full active buffer is frozen and then drained. The drain stops at each open snapshot and
- * moves it onto a RocksDB snapshot, so only running reads can keep a drained buffer on the heap.
+ * moves it onto a RocksDB snapshot, and then suspends the open scans, so only running reads can keep a drained buffer on the heap.
  * The writer waits if both buffers are full.
  *
  * <p>The monitor guards the buffers, the empty ranges and the open snapshots. {@code drainLock}
@@ -55,6 +57,7 @@ final class BufferedEngine implements ShardEngine {
   private final Executor drainExecutor;
   private final Object drainLock = new Object();
   private final EmptyRanges emptyRanges = new EmptyRanges();
+  private final Set<SuspendableIterator> openIterators = ConcurrentHashMap.newKeySet();
 
   /** The end of the linked list of open snapshots, which is in the order of their writes. */
   private @Nullable LayeredSnapshot newestSnapshot;
@@ -211,6 +214,7 @@ final class BufferedEngine implements ShardEngine {
         drainedWriteNumber = ++writeNumber;
         replaceBase(base);
       }
+      openIterators.forEach(SuspendableIterator::suspend);
     }
   }
 
@@ -234,6 +238,11 @@ final class BufferedEngine implements ShardEngine {
   private void drainFrozenBuffer() {
     synchronized (drainLock) {
       BufferVersion frozen = getFrozenBuffer();
+      if (frozen.isEmpty()) {
+        return;
+      }
+      // A snapshot from before the buffer's first write shares the base that retains the buffer.
+      moveSnapshots(createBase(new KeyGaps()), drainedWriteNumber, /* isBufferDrained= */ false);
       while (drainedWriteNumber < frozen.writeNumber()) {
         BufferVersion version = findNextVersion(frozen);
         var records = new SortedRecords(version, drainedOffset, pool);
@@ -247,9 +256,10 @@ final class BufferedEngine implements ShardEngine {
         drainedWriteNumber = version.writeNumber();
         drainedOffset = isFinished ? 0 : version.endOffset();
         moveSnapshots(base, version.writeNumber(), isFinished);
-        if (isFinished && shouldFlushAfter(frozen)) {
-          database.startFlush();
-        }
+      }
+      openIterators.forEach(SuspendableIterator::suspend);
+      if (shouldFlushAfter(frozen)) {
+        database.startFlush();
       }
     }
   }
@@ -374,16 +384,16 @@ final class BufferedEngine implements ShardEngine {
               scanLayers(
                   part,
                   isReverse,
-                  base ->
+(base, remaining) ->
                       isQueueOnAllShards
-                          ? base.getScanPrefixes().scan(part)
-                          : base.getSnapshot().scan(part, isReverse)),
+                          ? base.getScanPrefixes().scan(remaining)
+                          : base.getSnapshot().scan(remaining, isReverse)),
           keys -> addEmptyRange(keys, isReverse, isQueueOnAllShards ? KEPT_QUEUE_RANGE_COUNT : 1));
     }
 
     @Override
     public KeyValueIterator scanWithoutCaching(KeyRange range) {
-      return scanLayers(range, false, base -> base.getSnapshot().scanWithoutCaching(range));
+      return scanLayers(range, false, (base, remaining) -> base.getSnapshot().scanWithoutCaching(remaining));
     }
 
     @Override
@@ -427,13 +437,19 @@ final class BufferedEngine implements ShardEngine {
     }
 
     private KeyValueIterator scanLayers(
-        KeyRange range, boolean isReverse, Function<BaseSnapshot, KeyValueIterator> scanBase) {
+        KeyRange range, boolean isReverse, BiFunction<BaseSnapshot, KeyRange, KeyValueIterator> scanBase) {
+      return new SuspendableIterator(
+          this, range, isReverse, remaining -> openLayers(remaining, isReverse, scanBase), openIterators);
+    }
+
+    private KeyValueIterator openLayers(
+        KeyRange range, boolean isReverse, BiFunction<BaseSnapshot, KeyRange, KeyValueIterator> scanBase) {
       Layers retained = retainLayers();
       ReferenceCount references = retained.base().getReferences();
       try {
         return new BufferedIterator(
             List.of(retained.active(), retained.frozen()),
-            scanBase.apply(retained.base()),
+            scanBase.apply(retained.base(), range),
             range,
             isReverse,
             references::release);

@@ -63,7 +63,7 @@ final class KeyGaps {
     try (KeyValueIterator entries = snapshot.scan(range, true)) {
       gapsByPrefix.put(
           ByteBuffer.wrap(range.start()),
-          new Gap(entries.advance() ? getRangeAfter(entries.getKey(), range) : range));
+          new Gap(entries.advance() ? range.getRemainder(entries.getKey(), false) : range));
     }
   }
 
@@ -90,11 +90,7 @@ final class KeyGaps {
       return range;
     }
     byte[] lastKey = BufferRecords.copyKey(writes.getRecords(), writes.getRecordOffset(lastIndex));
-    return range.contains(lastKey) ? getRangeAfter(lastKey, range) : range;
-  }
-
-  private static KeyRange getRangeAfter(byte[] key, KeyRange range) {
-    return new KeyRange(KeyLayout.getSuccessor(key), range.end());
+    return range.contains(lastKey) ? range.getRemainder(lastKey, false) : range;
   }
 
   /** Returns {@code key} without its last component. */

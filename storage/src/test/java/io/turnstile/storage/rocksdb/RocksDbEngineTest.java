@@ -1,5 +1,7 @@
 package io.turnstile.storage.rocksdb;
 
+import java.lang.management.MemoryMXBean;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,6 +117,55 @@ final class RocksDbEngineTest {
       checkAndClose(new Version(engine.createSnapshot(), history.getLast()), random);
     }
     assertThat(history).hasSizeGreaterThan(100);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void continuesScansThatArePausedDuringDrains(long seed) {
+    var random = new Random(seed);
+    boolean isReverse = seed % 2 == 0;
+    var contents = new TreeMap<String, String>();
+    for (int i = 0; i < 100; i++) {
+      engine.write(createMutations(random, contents), encodeState(i));
+    }
+    var expected = new TreeMap<>(isReverse ? contents.descendingMap() : contents);
+    try (ShardEngine.Snapshot snapshot = engine.createSnapshot();
+        KeyValueIterator rows = snapshot.scan(ALL_KEYS, isReverse)) {
+      for (Map.Entry<String, String> row : expected.entrySet()) {
+        assertThat(rows.advance()).isTrue();
+        engine.write(createMutations(random, contents), encodeState(0));
+        if (random.nextInt(40) == 0 || row.getKey().equals(expected.lastKey())) {
+          engine.flush();
+        }
+        assertThat(Map.entry(HEX.formatHex(rows.getKey()), HEX.formatHex(rows.getValue())))
+            .isEqualTo(row);
+      }
+      assertThat(rows.advance()).isFalse();
+    }
+  }
+
+  @ParameterizedTest(name = "shouldScan={0}")
+  @ValueSource(booleans = {false, true})
+  void retainsNoWriteBuffersForPausedReaders(boolean shouldScan) {
+    int bufferBytes = 8 << 20;
+    try (var largeFactory =
+        new RocksDbEngineFactory(Path.of("target", "native"), 100 << 20, 32L * bufferBytes)) {
+      engine.close();
+      engine = largeFactory.openEngine(directory.resolve("shard"));
+      var random = new Random(1);
+      List<KeyValueIterator> scans = new ArrayList<>();
+      long initialHeapBytes = measureLiveHeapBytes();
+      for (int i = 0; i < 12; i++) {
+        writeRandomRow(random, 10);
+        ShardEngine.Snapshot snapshot = engine.createSnapshot();
+        if (shouldScan) {
+          scans.add(snapshot.scan(ALL_KEYS, false));
+          assertThat(scans.getLast().advance()).isTrue();
+        }
+      }
+      assertThat(measureLiveHeapBytes() - initialHeapBytes).isLessThan(5L * bufferBytes);
+      scans.forEach(KeyValueIterator::close);
+    }
   }
 
   @Test
@@ -432,6 +483,12 @@ final class RocksDbEngineTest {
             ShardException.class,
             failure -> assertThat(failure.getKind()).isEqualTo(ShardException.Kind.DAMAGED));
     assertThatThrownBy(engine::runMaintenance).hasMessageContaining("checksum");
+  }
+
+  private static long measureLiveHeapBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 
   private void writeRandomRow(Random random, int sizeBytes) {

@@ -1,6 +1,5 @@
 package io.turnstile.transaction.attempt;
 
-import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.snapshot.Snapshot;
@@ -80,11 +79,6 @@ final class SnapshotIterator implements KeyValueIterator {
   }
 
   private KeyRange getRemainingRange() {
-    if (key == null) {
-      return range;
-    }
-    return isReverse
-        ? new KeyRange(range.start(), key)
-        : new KeyRange(KeyLayout.getSuccessor(key), range.end());
+    return key == null ? range : range.getRemainder(key, isReverse);
   }
 }
