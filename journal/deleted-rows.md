@@ -65,3 +65,8 @@ Both apply only to forward scans of all shards that already skip a range, so no 
 
 The scan now adds 0.3 ms to a read instead of 0.8. On a follower, a read by key alone takes 1.0 ms, so no faster scan reaches three times PostgreSQL there.
 The benchmark's queue fits the write buffer; a longer one is tested for correctness, but not timed.
+
+## The remembered keys were removed
+
+They served only a forward scan of all shards behind a known empty range. No benchmark with a target has such a scan, so they could not gain the 5% that a
+mechanism needs to stay, and their 138 lines were deleted without a new measurement. By the profile above, reading the head of such a queue costs up to 0.5 ms more.

@@ -124,3 +124,16 @@ Not built:
 
 - **Applying on the thread that appends** would save the wake-up, about 0.012 cores, but on the sequencer that thread is the commit loop.
 - **Flushing every 40 s with 16 MiB buffers** would save an estimated 0.05 cores, and double the replay after a crash, past the 10 s in which a node should serve.
+
+## Paused scans
+
+The drain moved snapshots off their buffers, but not iterators. Six to twelve cursors that were opened at different times retained 135 to 215 MiB each, and ended a
+node with `--memory 4GiB`.
+
+| Option | Verdict |
+|---|---|
+| Charge the buffers to the query's budget | Refuses the third cursor instead of crashing at the sixth. |
+| Copy a scan's buffered rows in portions | Frees the heap, but RocksDB's iterator still retains its memtables and every file that compaction replaces. |
+| **Each drain closes the inputs of all open scans, which reopen after their last key** | Frees all three, and the read-ahead budget. It costs an uncontended lock for each row, and one seek for each drain. |
+
+The test for it found a second case without any scan: a snapshot taken between a drain and the next write shared the base to which the next two buffers were then added.

@@ -30,7 +30,6 @@ final class BaseSnapshot {
 
   private final List<ReferenceCount> bufferReferences = new CopyOnWriteArrayList<>();
   private final ReferenceCount references;
-  private final ScanPrefixes scanPrefixes = new ScanPrefixes(this);
 
   /** {@code executor} closes the snapshot, because that waits for a mutex that compactions take. */
   BaseSnapshot(ShardEngine.Snapshot snapshot, KeyGaps gaps, Executor executor) {
@@ -65,10 +64,6 @@ final class BaseSnapshot {
 
   ShardEngine.Snapshot getSnapshot() {
     return snapshot;
-  }
-
-  ScanPrefixes getScanPrefixes() {
-    return scanPrefixes;
   }
 
   KeyGaps getGaps() {

@@ -385,15 +385,13 @@ final class BufferedEngine implements ShardEngine {
                   part,
                   isReverse,
 (base, remaining) ->
-                      isQueueOnAllShards
-                          ? base.getScanPrefixes().scan(remaining)
-                          : base.getSnapshot().scan(remaining, isReverse)),
+base.scan(remaining, isReverse)),
           keys -> addEmptyRange(keys, isReverse, isQueueOnAllShards ? KEPT_QUEUE_RANGE_COUNT : 1));
     }
 
     @Override
     public KeyValueIterator scanWithoutCaching(KeyRange range) {
-      return scanLayers(range, false, (base, remaining) -> base.getSnapshot().scanWithoutCaching(remaining));
+      return scanLayers(range, false, Snapshot::scanWithoutCaching);
     }
 
     @Override
@@ -437,19 +435,19 @@ final class BufferedEngine implements ShardEngine {
     }
 
     private KeyValueIterator scanLayers(
-        KeyRange range, boolean isReverse, BiFunction<BaseSnapshot, KeyRange, KeyValueIterator> scanBase) {
+        KeyRange range, boolean isReverse, BiFunction<Snapshot, KeyRange, KeyValueIterator> scanBase) {
       return new SuspendableIterator(
           this, range, isReverse, remaining -> openLayers(remaining, isReverse, scanBase), openIterators);
     }
 
     private KeyValueIterator openLayers(
-        KeyRange range, boolean isReverse, BiFunction<BaseSnapshot, KeyRange, KeyValueIterator> scanBase) {
+        KeyRange range, boolean isReverse, BiFunction<Snapshot, KeyRange, KeyValueIterator> scanBase) {
       Layers retained = retainLayers();
       ReferenceCount references = retained.base().getReferences();
       try {
         return new BufferedIterator(
             List.of(retained.active(), retained.frozen()),
-            scanBase.apply(retained.base(), range),
+            scanBase.apply(retained.base().getSnapshot(), range),
             range,
             isReverse,
             references::release);

@@ -363,7 +363,6 @@ final class RocksDbEngineTest {
     assertThat(skippedCount).isBetween((long) rowCount, 2L * rowCount * 8);
   }
 
-  /** Scans stop early and end anywhere, so they meet each other's recorded prefixes. */
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})
   void readsTheHeadOfAQueueWhoseRowsAreInRocksDb(long seed) {
