@@ -13,6 +13,19 @@ attributes and treats only `ENOENT` as absence, and `FileAccessTest` forbids the
 follow the last link, because a link to an unmounted volume must not look like a new node. `FileStore` reports errors but parses the mount
 table at each call, so it only confirms a zero.
 
+## Which errno
+
+The JDK and RocksDB give errno only as the text of `strerror`, and the JVM calls `setlocale`, so under `LANG=de_DE.UTF-8` no text matched. The two callers also had
+opposite defaults for an unknown text. RocksDB's was "damaged", so a descriptor shortage lost an intact shard. The JDK's was "transient", so `EUCLEAN` was retried forever.
+
+| Option | Verdict |
+|---|---|
+| Compare with `strerror` through the foreign function interface | Must be linked at every start, since linking fails without descriptors. RocksDB's JNI layer also decodes the text as UTF-8 in every locale. |
+| Call `setlocale` in the node | Not safe once other threads run. |
+| **The launcher sets `LC_MESSAGES=C`** | Free, and also covers the text comparisons in libraries. |
+
+One function now lists the errors of resources and permissions. Every other one makes the node reopen the shard and verify its files, and only a repetition counts as damage.
+
 ## Failed fsyncs
 
 After a failed fsync Linux marks the pages clean, and a second fsync succeeds without writing them. Each writer was checked:

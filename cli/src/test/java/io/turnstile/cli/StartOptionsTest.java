@@ -111,6 +111,24 @@ final class StartOptionsTest {
         .contains(JvmOptions.MEMORY_PROPERTY + "=" + MemoryPlan.MIN_TOTAL_BYTES);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LANG", "LC_ALL"})
+  void disablesTranslationOfSystemErrorsAndKeepsTheEncoding(String variable) throws Exception {
+    Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"25\"\n");
+    Path java = Files.createDirectory(directory.resolve("bin")).resolve("java");
+    assertThat(
+            Files.writeString(java, "#!/bin/sh\nlocale | tr -d '\"'\n")
+                .toFile()
+                .setExecutable(true))
+        .isTrue();
+    var builder = new ProcessBuilder(LAUNCHER, "--version");
+    builder.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+    builder.environment().put("JAVA_HOME", directory.toString());
+    builder.environment().put(variable, "C.UTF-8");
+    assertThat(TestCluster.runProcess(builder).output().lines())
+        .contains("LC_MESSAGES=C", "LC_CTYPE=C.UTF-8");
+  }
+
   private static long readHeapMebibytes(ProcessBuilder builder) throws Exception {
     builder.environment().put("TURNSTILE_JAVA_OPTS", "-XX:+PrintFlagsFinal");
     String output = TestCluster.runProcess(builder).output();

@@ -4,16 +4,15 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.Serial;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An operation on a shard failed and had no effect. */
 public final class ShardException extends IllegalStateException {
   @Serial private static final long serialVersionUID = 1;
-
-  /** The text of {@code EIO}. Neither the JDK nor RocksDB exposes errno as a number. */
-  public static final String DEVICE_ERROR_MESSAGE = "Input/output error";
 
   /** What the caller can do about the failure. */
   public enum Kind {
@@ -46,12 +45,14 @@ public final class ShardException extends IllegalStateException {
 
   /** Classifies the failure of an operation on {@code path}, which should exist. */
   public static ShardException translate(Path path, UncheckedIOException failure) {
-    IOException cause = failure.getCause();
+    IOException cause = Objects.requireNonNull(failure.getCause());
     Kind kind = Kind.TRANSIENT;
     if (cause instanceof NoSuchFileException || cause instanceof EOFException) {
       kind = Kind.DAMAGED;
-    } else if (String.valueOf(cause).contains(DEVICE_ERROR_MESSAGE)) {
-      kind = Kind.DEVICE_ERROR;
+    } else if (cause.getClass() == IOException.class
+        || cause.getClass() == FileSystemException.class) {
+      // The subclasses stand for a closed channel, a denied access or a name that is in use.
+      kind = SystemErrors.classifyError(String.valueOf(cause.getMessage()));
     }
     return new ShardException(kind, "cannot access path=" + path + ": " + cause, failure);
   }

@@ -271,8 +271,7 @@ final class FileReuseTest {
           } else if (path.endsWith("shard-0")
               && method.equals("write")
               && remainingErrorCount.getAndSet(0) > 0) {
-            throw new ShardException(
-                ShardException.Kind.DEVICE_ERROR, ShardException.DEVICE_ERROR_MESSAGE);
+            throw new ShardException(ShardException.Kind.DEVICE_ERROR, "Input/output error");
           }
         });
     addRows();
@@ -304,8 +303,7 @@ final class FileReuseTest {
       node.faults.setHook(
           (_, method) -> {
             if (method.equals("write") && !hasFailed.getAndSet(true)) {
-              throw new ShardException(
-                  ShardException.Kind.DEVICE_ERROR, ShardException.DEVICE_ERROR_MESSAGE);
+              throw new ShardException(ShardException.Kind.DEVICE_ERROR, "Input/output error");
             }
             if (method.equals("write") && node.store.waitUntilApplied(LogPosition.ZERO).isDone()) {
               try (ReadView view = node.store.acquireView()) {
@@ -330,8 +328,7 @@ final class FileReuseTest {
             blocked.complete(null);
             getResult(released);
           } else if (path.endsWith("shard-0") && method.equals("write") && !released.isDone()) {
-            throw new ShardException(
-                ShardException.Kind.DEVICE_ERROR, ShardException.DEVICE_ERROR_MESSAGE);
+            throw new ShardException(ShardException.Kind.DEVICE_ERROR, "Input/output error");
           }
         });
     joiner.checkContents(history);

@@ -1,7 +1,5 @@
 package io.turnstile.storage.buffer;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
@@ -13,6 +11,8 @@ import io.turnstile.storage.ShardException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * journal/write-buffer.md.
  *
  * <p>A full active buffer is frozen and then drained. The drain stops at each open snapshot and
- * moves it onto a RocksDB snapshot, and then suspends the open scans, so only running reads can keep a drained buffer on the heap.
- * The writer waits if both buffers are full.
+ * moves it onto a RocksDB snapshot, and then suspends the open scans, so only running reads can
+ * keep a drained buffer on the heap. The writer waits if both buffers are full.
  *
  * <p>The monitor guards the buffers, the empty ranges and the open snapshots. {@code drainLock}
  * serializes the writes to RocksDB and is taken first.
@@ -380,12 +380,7 @@ final class BufferedEngine implements ShardEngine {
           isReverse,
           isQueueOnAllShards,
           parts,
-          part ->
-              scanLayers(
-                  part,
-                  isReverse,
-(base, remaining) ->
-base.scan(remaining, isReverse)),
+          part -> scanLayers(part, isReverse, (base, remaining) -> base.scan(remaining, isReverse)),
           keys -> addEmptyRange(keys, isReverse, isQueueOnAllShards ? KEPT_QUEUE_RANGE_COUNT : 1));
     }
 
@@ -435,13 +430,21 @@ base.scan(remaining, isReverse)),
     }
 
     private KeyValueIterator scanLayers(
-        KeyRange range, boolean isReverse, BiFunction<Snapshot, KeyRange, KeyValueIterator> scanBase) {
+        KeyRange range,
+        boolean isReverse,
+        BiFunction<Snapshot, KeyRange, KeyValueIterator> scanBase) {
       return new SuspendableIterator(
-          this, range, isReverse, remaining -> openLayers(remaining, isReverse, scanBase), openIterators);
+          this,
+          range,
+          isReverse,
+          remaining -> openLayers(remaining, isReverse, scanBase),
+          openIterators);
     }
 
     private KeyValueIterator openLayers(
-        KeyRange range, boolean isReverse, BiFunction<Snapshot, KeyRange, KeyValueIterator> scanBase) {
+        KeyRange range,
+        boolean isReverse,
+        BiFunction<Snapshot, KeyRange, KeyValueIterator> scanBase) {
       Layers retained = retainLayers();
       ReferenceCount references = retained.base().getReferences();
       try {

@@ -1,23 +1,16 @@
 package io.turnstile.storage.rocksdb;
 
 import io.turnstile.storage.ShardException;
+import io.turnstile.storage.SystemErrors;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Objects;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Classifies RocksDB's errors. */
 final class RocksDbFailures {
-  /** I/O errors that say nothing about the files. RocksDB exposes errno only as text. */
-  private static final List<String> TRANSIENT_MESSAGES =
-      List.of(
-          "No space left on device",
-          "Disk quota exceeded",
-          "Too many open files",
-          "Cannot allocate memory",
-          "Permission denied",
-          "Read-only file system",
-          "/LOCK");
+  private static final Status UNKNOWN_STATUS =
+      new Status(Status.Code.Undefined, Status.SubCode.None, "");
 
   private RocksDbFailures() {}
 
@@ -42,21 +35,21 @@ final class RocksDbFailures {
 
   static ShardException translate(Path directory, RocksDBException failure) {
     String message = String.valueOf(failure.getMessage());
-    Status status = failure.getStatus();
-    boolean isTransient =
-        status != null
-            && (status.getSubCode() == Status.SubCode.NoSpace
-                || switch (status.getCode()) {
-                  case Busy, Incomplete, TimedOut, TryAgain, Aborted, ShutdownInProgress -> true;
-                  case IOError -> TRANSIENT_MESSAGES.stream().anyMatch(message::contains);
-                  default -> false;
-                });
-    ShardException.Kind kind = ShardException.Kind.DAMAGED;
-    if (isTransient) {
-      kind = ShardException.Kind.TRANSIENT;
-    } else if (message.contains(ShardException.DEVICE_ERROR_MESSAGE)) {
-      kind = ShardException.Kind.DEVICE_ERROR;
-    }
+    Status status = Objects.requireNonNullElse(failure.getStatus(), UNKNOWN_STATUS);
+    ShardException.Kind kind =
+        switch (status.getCode()) {
+          case Busy, Incomplete, TimedOut, TryAgain, Aborted, ShutdownInProgress ->
+              ShardException.Kind.TRANSIENT;
+          case IOError ->
+              status.getSubCode() == Status.SubCode.NoSpace
+                  ? ShardException.Kind.TRANSIENT
+                  : SystemErrors.classifyError(message);
+          // RocksDB reports a table file that it cannot open as a corrupt manifest.
+          default ->
+              SystemErrors.isEnvironmentError(message)
+                  ? ShardException.Kind.TRANSIENT
+                  : ShardException.Kind.DAMAGED;
+        };
     return new ShardException(
         kind, "RocksDB failed in path=" + directory + ": " + message, failure);
   }

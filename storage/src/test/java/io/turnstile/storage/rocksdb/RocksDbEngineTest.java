@@ -1,7 +1,5 @@
 package io.turnstile.storage.rocksdb;
 
-import java.lang.management.MemoryMXBean;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,8 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
