@@ -44,3 +44,6 @@ SELECT first_value(NULL) OVER ()
 SELECT last_value('x') OVER ()
 SELECT nth_value(NULL, 1) OVER ()
 SELECT lag(NULL, 1, NULL) OVER (), lead(NULL, 1, 5) OVER (), lag('x', 1, 'y') OVER (), lag(NULL::int) OVER (), ntile('2') OVER (), lag(1, '0') OVER ()
+WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT g FROM generate_series(1, 2) g LEFT JOIN r ON n = g) TABLE r
+WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT g FROM (SELECT n FROM r) q RIGHT JOIN generate_series(1, 2) g ON n = g) TABLE r
+WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT g FROM r LEFT JOIN generate_series(1, 2) g ON n < g) TABLE r

@@ -70,7 +70,7 @@ final class ClientsTest {
   void psqlDescribesTheSchema() throws Exception {
     clients.runPsql(
         "CREATE TABLE venues (id int PRIMARY KEY)",
-        "CREATE TABLE \"Shows\" (id int PRIMARY KEY, venue_id int REFERENCES venues, title varchar(20) NOT NULL UNIQUE CHECK (title <> ''))");
+        "CREATE TABLE \"Shows\" (id int PRIMARY KEY, venue_id int REFERENCES venues, title varchar(20) NOT NULL UNIQUE CHECK ((title)::text <> ''::text))");
     assertThat(clients.runPsql("\\dt ven*")).isEqualTo("public|venues|table|turnstile\n");
     assertThat(clients.runPsql("\\di+", "\\l", "\\dn"))
         .contains("public|venues_pkey|index|turnstile|venues", "turnstile|turnstile|UTF8");
@@ -81,7 +81,7 @@ final class ClientsTest {
             "title    | character varying(20) |           | not null",
             "\"Shows_pkey\" PRIMARY KEY, btree (id)",
             "\"Shows_title_key\" UNIQUE CONSTRAINT, btree (title)",
-            "CHECK (title <> '')",
+            "CHECK ((title)::text <> ''::text)",
             "TABLE \"\"Shows\"\" CONSTRAINT \"Shows_venue_id_fkey\" FOREIGN KEY (venue_id) REFERENCES venues(id)");
   }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PostgresDifferentialTest {
   private static final int STATEMENTS_PER_SEED = 300;
 
+  private static final int TYPE_CHANGES_PER_SEED = 15;
   private static PostgresServer postgres;
 
   private final TestDatabase database = new TestDatabase();
@@ -63,6 +64,7 @@ class PostgresDifferentialTest {
         "types",
         "windows-and-recursion",
         "migrations",
+        "stored-expressions",
         "catalogs",
         "sessions",
         "activity",
@@ -105,6 +107,25 @@ class PostgresDifferentialTest {
     }
     assertThat(String.join("\n", differences)).as("seed=%d", seed).isEmpty();
     assertThat(nonEmptyResultCount).isGreaterThan(STATEMENTS_PER_SEED / 4);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void generatedTypeChangesMatchPostgres(long seed) {
+    var generator = new TypeChangeGenerator(seed);
+    long successCount = 0;
+    for (int i = 0; i < TYPE_CHANGES_PER_SEED; i++) {
+      List<String> statements = generator.generateScenario();
+      successCount +=
+          statements.stream()
+              .filter(
+                  statement ->
+                      compareOutcomes(statement).sqlState().isEmpty()
+                          && statement.contains(" TYPE "))
+              .count();
+      assertThat(String.join("\n", differences)).as("seed=%d %s", seed, statements).isEmpty();
+    }
+    assertThat(successCount).isPositive();
   }
 
   private Outcome compareOutcomes(String statement) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ public final class CounterAllocator {
     private long blockSize;
     private long lastRequestNanos;
     private @Nullable CompletableFuture<Block> nextBlock;
+
+    /** The numbers that {@link #releaseBlocks} last gave up. */
+    private Block releasedBlock = new Block(0, 0);
 
     Counter(long recoveryCount) {
       this.recoveryCount = recoveryCount;
@@ -102,6 +106,36 @@ public final class CounterAllocator {
       }
       // The copy keeps one session's cancellation from reaching the others.
       context.await(awaitedBlock.copy());
+    }
+  }
+
+  /**
+   * Gives up this node's unused numbers at the end of the {@code reservedCount} that all nodes have
+   * reserved, and returns the count without them.
+   */
+  public long releaseBlocks(long counterId, long reservedCount) {
+    Counter counter = getCounter(counterId);
+    counter.lock.lock();
+    try {
+      long usedCount =
+          counter.releasedBlock.end() == reservedCount
+              ? counter.releasedBlock.start()
+              : reservedCount;
+      CompletableFuture<Block> nextBlock = counter.nextBlock;
+      if (nextBlock != null
+          && nextBlock.state() == Future.State.SUCCESS
+          && nextBlock.resultNow().end() == usedCount) {
+        usedCount = nextBlock.resultNow().start();
+        counter.nextBlock = null;
+      }
+      if (counter.end == usedCount) {
+        usedCount = counter.next;
+        counter.end = counter.next;
+      }
+      counter.releasedBlock = new Block(usedCount, reservedCount);
+      return usedCount;
+    } finally {
+      counter.lock.unlock();
     }
   }
 

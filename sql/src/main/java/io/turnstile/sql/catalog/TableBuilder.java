@@ -69,8 +69,7 @@ public record TableBuilder(
   /** Changes the text of every default, index expression, check and index predicate. */
   public void replaceExpressions(UnaryOperator<String> change) {
     columns.replaceAll(column -> column.withExpression(column.expression().map(change)));
-    checks.replaceAll(
-        check -> new TableDefinition.Check(check.name(), change.apply(check.expression())));
+    checks.replaceAll(check -> check.withExpression(change.apply(check.expression())));
     indexes.replaceAll(index -> index.withPredicate(index.predicate().map(change)));
   }
 }

@@ -28,7 +28,11 @@ public record TableDefinition(
     List<Comment> comments)
     implements CatalogEntry, SchemaObject {
   /** A {@code CHECK} constraint; {@code expression} is SQL text. */
-  public record Check(String name, String expression) {}
+  public record Check(String name, String expression) {
+    public Check withExpression(String newExpression) {
+      return new Check(name, newExpression);
+    }
+  }
 
   /** A foreign key, whose referenced columns are those of a unique index. */
   public record ForeignKey(

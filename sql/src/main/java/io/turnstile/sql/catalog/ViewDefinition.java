@@ -35,6 +35,10 @@ public record ViewDefinition(
     return new ViewDefinition(newName, id, queryText, columns, dependencies, comments);
   }
 
+  public ViewDefinition withQueryText(String newText) {
+    return new ViewDefinition(name, id, newText, columns, dependencies, comments);
+  }
+
   @Override
   public ViewDefinition withComments(List<Comment> newComments) {
     return new ViewDefinition(name, id, queryText, columns, dependencies, newComments);

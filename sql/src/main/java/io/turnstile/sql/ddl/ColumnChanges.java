@@ -69,8 +69,7 @@ final class ColumnChanges {
     } else if (add.type().isSerial()) {
       column = addSequence(table, column, SequenceOptions.DEFAULTS);
     }
-    editor.validateDefault(column);
-    return column;
+    return editor.getResolver().resolveDefault(column);
   }
 
   ColumnType resolveColumnType(ExpressionSyntax.TypeName name) {
@@ -215,7 +214,7 @@ final class ColumnChanges {
             .anyMatch(text -> isColumnUsed(table, text, columnIndex));
   }
 
-  private static boolean isColumnUsed(TableDefinition table, String expression, int columnIndex) {
+  static boolean isColumnUsed(TableDefinition table, String expression, int columnIndex) {
     return StoredText.ofExpression(expression)
         .listNames(NameUse.Kind.COLUMN)
         .contains(table.columns().get(columnIndex).name());
@@ -224,8 +223,11 @@ final class ColumnChanges {
   void setDefault(TableDefinition table, SetDefault set) {
     int columnIndex = table.getColumnIndex(set.columnName());
     ColumnDefinition column =
-        requireNoIdentity(table, columnIndex).withExpression(Optional.ofNullable(set.expression()));
-    editor.validateDefault(column);
+        editor
+            .getResolver()
+            .resolveDefault(
+                requireNoIdentity(table, columnIndex)
+                    .withExpression(Optional.ofNullable(set.expression())));
     editor.modifyTable(table.name(), builder -> builder.columns().set(columnIndex, column));
   }
 

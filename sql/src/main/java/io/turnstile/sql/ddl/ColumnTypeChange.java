@@ -2,9 +2,7 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
-import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.Expression;
@@ -13,102 +11,126 @@ import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.expression.RowExpression;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.SchemaStatement.SetType;
+import io.turnstile.sql.planner.ExpressionResolver;
+import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.sql.type.Cast;
-import io.turnstile.sql.type.CastContext;
-import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.TypeModifiers;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 
-/** {@code ALTER COLUMN TYPE}. It rewrites the table unless every stored value stays as it is. */
+/**
+ * The {@code ALTER COLUMN TYPE} actions of one statement, which all read the old rows. The table is
+ * rewritten once, unless every stored value stays as it is.
+ */
 final class ColumnTypeChange {
   private final SchemaEditor editor;
-  private final Catalog catalog;
+  private final TableDefinition oldTable;
+  private final TablePlanner planner;
+  private final Map<Integer, ColumnDefinition> newColumns = new TreeMap<>();
+  private final Map<Integer, RowExpression> conversions = new TreeMap<>();
 
-  ColumnTypeChange(SchemaEditor editor) {
+  ColumnTypeChange(SchemaEditor editor, TableDefinition table) {
     this.editor = editor;
-    this.catalog = editor.getCatalog();
+    oldTable =
+        new ExpressionResolver(editor.getCatalog(), LiteralContext.STORED).resolveTable(table);
+    planner = new TablePlanner(editor.getCatalog());
   }
 
-  void changeType(TableDefinition table, SetType change) {
-    int columnIndex = table.getColumnIndex(change.columnName());
+  void changeTypes(List<SetType> changes) {
+    changes.forEach(this::bindChange);
+    boolean isRewritten =
+        conversions.entrySet().stream()
+            .anyMatch(entry -> requiresRewrite(entry.getKey(), entry.getValue()));
+    TableDefinition table = redefineTable(isRewritten);
+    editor.getCatalog().putEntry(table);
+    var constraints = new ConstraintChanges(editor);
+    constraints.requireCompatibleForeignKeys(table);
+    if (isRewritten) {
+      editor.rewriteTable(oldTable, table, planner, conversions);
+      newColumns
+          .keySet()
+          .forEach(columnIndex -> constraints.recheckReferencesTo(table, columnIndex));
+    } else if (newColumns.keySet().stream()
+        .anyMatch(columnIndex -> isCheckAffected(table, columnIndex))) {
+      editor.visitRows(table, (writer, frame, _, row) -> writer.checkRow(frame, row));
+    }
+    for (ColumnDefinition column : newColumns.values()) {
+      if (column.isIdentity()) {
+        new SequenceChanges(editor)
+            .changeType(column.ownedSequenceName().orElseThrow(), column.getType());
+      }
+    }
+  }
+
+  private void bindChange(SetType change) {
+    int columnIndex = oldTable.getColumnIndex(change.columnName());
     if (change.type().isSerial()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "a serial type exists only in a column definition");
     }
-    ColumnDefinition oldColumn = table.columns().get(columnIndex);
     ColumnDefinition column =
-        oldColumn.withType(new ColumnChanges(editor).resolveColumnType(change.type()));
-    var planner = new TablePlanner(catalog);
-    RowExpression conversion =
+        oldTable
+            .columns()
+            .get(columnIndex)
+            .withType(new ColumnChanges(editor).resolveColumnType(change.type()));
+    if (newColumns.put(columnIndex, column) != null) {
+      throw SqlException.createUnsupported(
+          "changing the type of column \"" + column.name() + "\" twice");
+    }
+    String text =
+        Objects.requireNonNullElse(change.usingExpression(), Identifiers.quote(column.name()));
+    conversions.put(
+        columnIndex,
         planner.bindConversion(
-            table,
-            Objects.requireNonNullElse(change.usingExpression(), Identifiers.quote(column.name())),
-            column);
-    planner.validateForStorage(editor.getTimeZone());
-    new ViewChanges(editor).requireNoReadersOfColumn(table, columnIndex, "changing the type of");
-    requireConvertibleDefault(oldColumn, column);
-    boolean isIndexedByExpression = false;
-    for (IndexDefinition index : table.indexes()) {
-      if (index.columnIndexes().contains(columnIndex)) {
-        IndexChanges.requireIndexable(column.getType());
-      }
-      isIndexedByExpression |=
-          ColumnChanges.isColumnUsed(table, index, columnIndex)
-              && IndexChanges.listExpressions(table, index).findAny().isPresent();
-    }
-    boolean isRewritten =
-        isIndexedByExpression
-            || !preservesValues(conversion.expression(), conversion.firstSlot() + columnIndex);
-    TableDefinition changedTable =
-        retypeIndexExpressions(
-            TableBuilder.modify(
-                table,
-                builder ->
-                    builder
-                        .columns()
-                        .set(
-                            columnIndex,
-                            isRewritten ? column.withMissingValue(Optional.empty()) : column)));
-    catalog.putEntry(changedTable);
-    editor.validateExpressions(changedTable);
-    var constraints = new ConstraintChanges(editor);
-    constraints.requireCompatibleForeignKeys(changedTable);
-    if (isRewritten) {
-      editor.rewriteTable(table, changedTable, planner, Map.of(columnIndex, conversion));
-      constraints.recheckReferencesTo(changedTable, columnIndex);
-    }
-    if (column.isIdentity()) {
-      new SequenceChanges(editor)
-          .changeType(column.ownedSequenceName().orElseThrow(), column.getType());
-    }
+            oldTable, editor.getResolver().resolveConversion(oldTable, text, column), column));
+    new ViewChanges(editor).requireNoReadersOfColumn(oldTable, columnIndex, "changing the type of");
   }
 
-  private static void requireConvertibleDefault(
-      ColumnDefinition oldColumn, ColumnDefinition column) {
-    if (column.expression().isPresent()
-        && Casts.find(oldColumn.getType(), column.getType(), CastContext.ASSIGNMENT).isEmpty()) {
-      throw new SqlException(
-          SqlState.DATATYPE_MISMATCH,
-          "default for column \"%s\" cannot be cast automatically to type %s"
-              .formatted(column.name(), column.getType()));
-    }
+  private boolean requiresRewrite(int columnIndex, RowExpression conversion) {
+    return !preservesValues(conversion.expression(), conversion.firstSlot() + columnIndex)
+        || oldTable.indexes().stream()
+            .anyMatch(
+                index ->
+                    ColumnChanges.isColumnUsed(oldTable, index, columnIndex)
+                        && IndexChanges.listExpressions(oldTable, index).findAny().isPresent());
   }
 
-  private TableDefinition retypeIndexExpressions(TableDefinition table) {
-    var indexes = new IndexChanges(editor);
+  private boolean isCheckAffected(TableDefinition table, int columnIndex) {
+    return table.columns().get(columnIndex).getType()
+            != oldTable.columns().get(columnIndex).getType()
+        && table.checks().stream()
+            .anyMatch(check -> ColumnChanges.isColumnUsed(table, check.expression(), columnIndex));
+  }
+
+  /** Returns the table with the new columns, and its expressions resolved for them. */
+  private TableDefinition redefineTable(boolean isRewritten) {
+    ExpressionResolver resolver = editor.getResolver();
+    TableDefinition table =
+        TableBuilder.modify(
+            oldTable,
+            builder ->
+                newColumns.forEach(
+                    (columnIndex, column) ->
+                        builder
+                            .columns()
+                            .set(
+                                columnIndex,
+                                resolver.resolveDefault(
+                                    isRewritten
+                                        ? column.withMissingValue(Optional.empty())
+                                        : column))));
     return TableBuilder.modify(
-        table,
+        new IndexChanges(editor).redefineExpressions(table),
         builder ->
             builder
-                .columns()
+                .checks()
                 .replaceAll(
-                    column ->
-                        column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
-                            ? indexes.defineExpression(table, column.expression().orElseThrow())
-                            : column));
+                    check ->
+                        check.withExpression(resolver.resolveCheck(table, check.expression()))));
   }
 
   /**

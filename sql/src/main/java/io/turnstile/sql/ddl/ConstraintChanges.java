@@ -10,10 +10,12 @@ import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableDefinition.ForeignKey;
 import io.turnstile.sql.encoding.KeyCodec;
+import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
 import io.turnstile.sql.parser.SchemaStatement.AddUnique;
 import io.turnstile.sql.parser.SchemaStatement.DropConstraint;
+import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
@@ -104,17 +106,13 @@ final class ConstraintChanges {
   }
 
   void addCheck(TableDefinition table, AddCheck add) {
-    List<Integer> columnIndexes = editor.validateCondition(table, add.expression(), false);
+    String text = editor.getResolver().resolveCheck(table, add.expression());
+    List<String> columnNames = StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN);
     String name =
-        resolveName(
-            table,
-            add.name(),
-            columnIndexes.size() == 1 ? table.getColumnNames(columnIndexes) : List.of(),
-            "check");
+        resolveName(table, add.name(), columnNames.size() == 1 ? columnNames : List.of(), "check");
     editor.visitRows(
         editor.modifyTable(
-            table.name(),
-            builder -> builder.checks().add(new TableDefinition.Check(name, add.expression()))),
+            table.name(), builder -> builder.checks().add(new TableDefinition.Check(name, text))),
         (writer, frame, _, row) -> writer.checkRow(frame, row));
   }
 

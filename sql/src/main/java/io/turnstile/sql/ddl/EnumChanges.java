@@ -3,6 +3,7 @@ package io.turnstile.sql.ddl;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -13,11 +14,11 @@ import io.turnstile.sql.parser.SchemaStatement.AddEnumLabel;
 import io.turnstile.sql.parser.SchemaStatement.CreateEnum;
 import io.turnstile.sql.parser.SchemaStatement.DropColumn;
 import io.turnstile.sql.parser.SchemaStatement.RenameEnumLabel;
-import io.turnstile.sql.planner.ViewAnalyzer;
+import io.turnstile.sql.planner.ExpressionResolver;
+import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.type.EnumType;
 import io.turnstile.sql.type.EnumType.Label;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -98,17 +99,40 @@ final class EnumChanges {
     }
     List<Label> labels = new ArrayList<>(definition.labels());
     labels.set(index, new Label(rename.newLabel(), labels.get(index).rank()));
-    putEnum(new EnumDefinition(definition.name(), definition.id(), labels, definition.comments()));
-    try {
-      catalog.listTables().forEach(editor::validateExpressions);
-      catalog
-          .listEntries(ViewDefinition.class)
-          .forEach(view -> ViewAnalyzer.analyzeQuery(catalog, view.queryText(), ZoneOffset.UTC));
-    } catch (SqlException e) {
-      throw e.getState() == SqlState.INVALID_TEXT_REPRESENTATION
-          ? SqlException.createUnsupported(
-              "renaming an enum label that a default, check, index or view names")
-          : e;
+    var renamed =
+        new EnumDefinition(definition.name(), definition.id(), labels, definition.comments());
+    var resolver =
+        new ExpressionResolver(catalog, LiteralContext.ofRelabeledEnum(renamed.toEnumType()));
+    List<CatalogEntry> changedEntries = new ArrayList<>();
+    for (CatalogEntry entry : catalog.listEntries()) {
+      CatalogEntry resolved =
+          switch (entry) {
+            case TableDefinition table -> {
+              requireNoLabelsInIndexes(table, definition.toEnumType());
+              yield resolver.resolveTable(table);
+            }
+            case ViewDefinition view -> resolver.resolveView(view);
+            default -> entry;
+          };
+      if (!resolved.equals(entry)) {
+        changedEntries.add(resolved);
+      }
+    }
+    changedEntries.forEach(catalog::putEntry);
+    putEnum(renamed);
+  }
+
+  /**
+   * Releases before 0.3.0 accepted an index on {@code text || enum}, whose entries contain labels.
+   */
+  private void requireNoLabelsInIndexes(TableDefinition table, EnumType type) {
+    if (table.columns().stream().anyMatch(column -> column.type().usesEnum(type))) {
+      try {
+        new IndexChanges(editor).redefineExpressions(table);
+      } catch (SqlException e) {
+        throw e.withHint(
+            "Drop the index of table \"" + table.name() + "\" that converts an enum to text.");
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexDefinition.Kind;
+import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.KeyCodec;
@@ -86,17 +87,49 @@ final class IndexChanges {
         index.predicate().stream());
   }
 
+  /** Validates the predicate of an index, and returns the text to store. */
+  private String definePredicate(TableDefinition table, String writtenText) {
+    String text = editor.getResolver().resolvePredicate(table, writtenText);
+    new TablePlanner(catalog).requireImmutablePredicate(table, text);
+    return text;
+  }
+
   /** Returns the hidden column for an expression of an index. */
-  ColumnDefinition defineExpression(TableDefinition table, String text) {
+  private ColumnDefinition defineExpression(TableDefinition table, String writtenText) {
+    String text = editor.getResolver().resolveIndexExpression(table, writtenText);
     var planner = new TablePlanner(catalog);
     Expression expression = planner.bindIndexExpression(table, text);
-    planner.validateForStorage(editor.getTimeZone());
+
     requireIndexable(expression.type());
     return ColumnDefinition.create(
             "",
             ColumnType.of(expression.type(), expression.typeModifier()),
             ColumnDefinition.Kind.INDEX_EXPRESSION)
         .withExpression(Optional.of(text));
+  }
+
+  /**
+   * Returns {@code table} with its index expressions and predicates validated for its present
+   * columns.
+   */
+  TableDefinition redefineExpressions(TableDefinition table) {
+    return TableBuilder.modify(
+        table,
+        builder -> {
+          builder
+              .columns()
+              .replaceAll(
+                  column ->
+                      column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
+                          ? defineExpression(table, column.expression().orElseThrow())
+                          : column);
+          builder
+              .indexes()
+              .replaceAll(
+                  index ->
+                      index.withPredicate(
+                          index.predicate().map(text -> definePredicate(table, text))));
+        });
   }
 
   /** Returns the index of the column that {@code key} names, or of one added for its expression. */
@@ -133,8 +166,8 @@ final class IndexChanges {
   @Nullable IndexDefinition declareIndex(SchemaStatement.CreateIndex create) {
     TableDefinition table = catalog.getTable(create.tableName());
 
-    Optional<String> predicate = Optional.ofNullable(create.predicate());
-    predicate.ifPresent(text -> editor.validateCondition(table, text, true));
+    Optional<String> predicate =
+        Optional.ofNullable(create.predicate()).map(text -> definePredicate(table, text));
     String name =
         create.name() != null
             ? create.name()

@@ -7,7 +7,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
-import io.turnstile.sql.catalog.ColumnDefinition;
+import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition;
@@ -22,10 +22,11 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.RowExpression;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.SchemaStatement.ObjectType;
+import io.turnstile.sql.planner.ExpressionResolver;
+import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -65,13 +66,25 @@ public final class SchemaEditor {
     return services.counters().allocateObjectId(context);
   }
 
+  /** Returns how many numbers of a counter any node can have used. */
+  long countUsedNumbers(long counterId) {
+    return services
+        .counters()
+        .releaseBlocks(counterId, CounterAllocator.readReservedCount(counterId, transaction::get));
+  }
+
   Frame createFrame(TablePlanner planner) {
     return planner.createFrame(
         transaction, context, services, DeferredActions.createForSchemaChange());
   }
 
-  ZoneId getTimeZone() {
-    return context.getTimeZone();
+  LiteralContext getLiteralContext() {
+    return LiteralContext.ofTimeZone(context.getTimeZone());
+  }
+
+  /** Returns the resolver of the expressions in this session's statement. */
+  ExpressionResolver getResolver() {
+    return new ExpressionResolver(catalog, getLiteralContext());
   }
 
   void sendNotice(String message) {
@@ -184,27 +197,6 @@ public final class SchemaEditor {
         return name;
       }
     }
-  }
-
-  /** Validates a check or an index predicate, and returns the columns that it reads. */
-  List<Integer> validateCondition(TableDefinition table, String text, boolean isIndexPredicate) {
-    var planner = new TablePlanner(catalog);
-    List<Integer> columnIndexes = planner.findConditionColumns(table, text, isIndexPredicate);
-    planner.validateForStorage(context.getTimeZone());
-    return columnIndexes;
-  }
-
-  /** Checks that every stored expression of {@code table} is valid for its present columns. */
-  void validateExpressions(TableDefinition table) {
-    var planner = new TablePlanner(catalog);
-    table.columns().forEach(planner::bindDefault);
-    planner.createWriter(table, false);
-  }
-
-  void validateDefault(ColumnDefinition column) {
-    var planner = new TablePlanner(catalog);
-    planner.bindDefault(column);
-    planner.validateForStorage(context.getTimeZone());
   }
 
   /** Visits the rows of {@code table} and then runs the deferred checks. */

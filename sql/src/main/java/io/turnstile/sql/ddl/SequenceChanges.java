@@ -4,7 +4,6 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
-import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition.Origin;
 import io.turnstile.sql.catalog.SequenceDefinition.Parameters;
@@ -81,7 +80,10 @@ final class SequenceChanges {
             sequence.parameters()));
   }
 
-  /** Continues with a new counter after the last value that any node has reserved. */
+  /**
+   * Continues with a new counter after the last value that this node has used or another has
+   * reserved.
+   */
   private void changeParameters(
       SequenceDefinition sequence, SequenceOptions options, SqlType type) {
     Parameters parameters = resolveParameters(options, type, sequence.parameters());
@@ -93,14 +95,13 @@ final class SequenceChanges {
               getOption(options, SequenceOption.RESTART, null, parameters.startValue()),
               false);
     } else {
-      long reservedCount =
-          CounterAllocator.readReservedCount(
-              sequence.origin().counterId(), editor.getTransaction()::get);
+      long reservedCount = editor.countUsedNumbers(sequence.origin().counterId());
       origin =
           new Origin(
               editor.allocateId(),
               sequence.getLastValue(reservedCount),
               sequence.origin().isUsed() || reservedCount > 0);
+      requireWithinLimits("the last used or reserved", origin.firstValue(), parameters);
     }
     putSequence(sequence.withValues(origin, parameters));
   }

@@ -32,6 +32,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Creates, alters, truncates and drops tables. */
 final class TableChanges {
@@ -117,9 +119,33 @@ final class TableChanges {
       throw SqlException.createUnsupported("this ALTER TABLE action on a view");
     }
     editor.requireNoPendingChecks(alter.name());
-    alter.actions().stream()
-        .sorted(Comparator.comparingInt(TableChanges::getPhase))
-        .forEach(action -> applyAction(alter.name(), action));
+    Runnable change =
+        () ->
+            alter.actions().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        TableChanges::getPhase, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(actions -> applyPhase(alter.name(), actions));
+    if (alter.actions().stream()
+        .anyMatch(
+            action ->
+                action instanceof AddColumn
+                    || action instanceof DropColumn
+                    || action instanceof RenameColumn)) {
+      new ViewChanges(editor).preserveReaders(alter.name(), change);
+    } else {
+      change.run();
+    }
+  }
+
+  private void applyPhase(String tableName, List<TableAction> actions) {
+    if (actions.getFirst() instanceof SetType) {
+      new ColumnTypeChange(editor, catalog.getTable(tableName))
+          .changeTypes(actions.stream().map(SetType.class::cast).toList());
+    } else {
+      actions.forEach(action -> applyAction(tableName, action));
+    }
   }
 
   /** PostgreSQL runs drops, then type changes, then adds columns, whatever the written order. */
@@ -145,7 +171,7 @@ final class TableChanges {
       case DropColumn drop -> columns.dropColumn(table, drop);
       case SetDefault set -> columns.setDefault(table, set);
       case SetNotNull set -> columns.setNotNull(table, set);
-      case SetType set -> new ColumnTypeChange(editor).changeType(table, set);
+
       case AddIdentity add -> columns.addIdentity(table, add);
       case DropIdentity drop -> columns.dropIdentity(table, drop);
       case RenameColumn rename -> new Renaming(editor).renameColumn(table, rename);
@@ -154,8 +180,8 @@ final class TableChanges {
       case AddCheck add -> constraints.addCheck(table, add);
       case AddForeignKey add -> constraints.addForeignKey(table, add);
       case DropConstraint drop -> constraints.dropConstraint(table, drop);
-      case CopyColumns _ ->
-          throw new IllegalArgumentException("LIKE is an element of CREATE TABLE only");
+      case CopyColumns _, SetType _ ->
+          throw new IllegalArgumentException("action=" + action + " cannot be applied on its own");
     }
   }
 

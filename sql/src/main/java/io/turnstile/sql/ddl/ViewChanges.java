@@ -9,14 +9,16 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.SchemaStatement.CreateView;
 import io.turnstile.sql.parser.SchemaStatement.ObjectType;
+import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.ViewAnalyzer;
 import io.turnstile.sql.type.SqlType;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Creates and drops views, and keeps other changes from invalidating them. */
@@ -31,8 +33,10 @@ final class ViewChanges {
 
   void createView(CreateView create) {
     ViewAnalyzer.Result query =
-        ViewAnalyzer.analyzeQuery(catalog, create.queryText(), editor.getTimeZone());
-    List<ViewDefinition.Column> columns = nameColumns(query.columns(), create.columnNames());
+        ViewAnalyzer.analyzeQuery(
+            catalog, create.queryText(), create.columnNames(), editor.getLiteralContext());
+    List<ViewDefinition.Column> columns =
+        query.columns().stream().map(ViewChanges::defineColumn).toList();
     ViewDefinition old = null;
     if (create.isReplacing() && catalog.findEntry(create.name()) != null) {
       old =
@@ -46,39 +50,68 @@ final class ViewChanges {
     } else {
       editor.checkNameIsFree(create.name(), false);
     }
-    catalog.putEntry(
+    var view =
         new ViewDefinition(
             create.name(),
             old == null ? editor.allocateId() : old.id(),
             query.text(),
             columns,
             query.dependencies(),
-            old == null ? List.of() : old.comments()));
+            old == null ? List.of() : old.comments());
+    if (old == null) {
+      catalog.putEntry(view);
+    } else {
+      preserveReaders(view.name(), () -> catalog.putEntry(view));
+    }
   }
 
-  private static List<ViewDefinition.Column> nameColumns(
-      List<ResultColumn> results, List<String> names) {
-    if (names.size() > results.size()) {
+  private static ViewDefinition.Column defineColumn(ResultColumn result) {
+    if (result.type().getScalarType().getCategory() == SqlType.Category.PSEUDO) {
       throw new SqlException(
-          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+          SqlState.INVALID_TABLE_DEFINITION,
+          "column \"" + result.name() + "\" has pseudo-type " + result.type());
     }
-    Map<String, ViewDefinition.Column> columns = new LinkedHashMap<>();
-    for (ResultColumn result : results) {
-      String name = columns.size() < names.size() ? names.get(columns.size()) : result.name();
-      if (result.type().getScalarType().getCategory() == SqlType.Category.PSEUDO) {
-        throw new SqlException(
-            SqlState.INVALID_TABLE_DEFINITION,
-            "column \"" + name + "\" has pseudo-type " + result.type());
-      }
-      if (columns.put(
-              name,
-              new ViewDefinition.Column(name, ColumnType.of(result.type(), result.typeModifier())))
-          != null) {
-        throw new SqlException(
-            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
-      }
+    return new ViewDefinition.Column(
+        result.name(), ColumnType.of(result.type(), result.typeModifier()));
+  }
+
+  /**
+   * Runs {@code change}, which adds or drops columns of the relation {@code name}, and fails if a
+   * view then reads other columns. SQL cannot qualify the names in {@code USING} or in a column
+   * alias list.
+   */
+  void preserveReaders(String name, Runnable change) {
+    Map<String, ViewAnalyzer.Result> oldQueries = new TreeMap<>();
+    for (String viewName : findReaders(name, _ -> true)) {
+      var view = (ViewDefinition) catalog.getRelation(viewName);
+      analyzeView(view)
+          .ifPresent(
+              query -> {
+                oldQueries.put(viewName, query);
+                if (!query.text().equals(view.queryText())) {
+                  catalog.putEntry(view.withQueryText(query.text()));
+                }
+              });
     }
-    return List.copyOf(columns.values());
+    change.run();
+    oldQueries.forEach(
+        (viewName, oldQuery) -> {
+          if (catalog.findEntry(viewName) instanceof ViewDefinition view
+              && !analyzeView(view).equals(Optional.of(oldQuery))) {
+            requireNone(List.of(viewName), "this change to the columns of \"" + name + "\"");
+          }
+        });
+  }
+
+  /** Returns nothing if the query of {@code view} does not bind. */
+  private Optional<ViewAnalyzer.Result> analyzeView(ViewDefinition view) {
+    try {
+      return Optional.of(
+          ViewAnalyzer.analyzeQuery(
+              catalog, view.queryText(), view.getColumnNames(), LiteralContext.STORED));
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
   }
 
   private static void requireSameLeadingColumns(

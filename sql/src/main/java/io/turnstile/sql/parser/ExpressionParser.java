@@ -86,17 +86,10 @@ final class ExpressionParser {
     int previousDepth = tokens.getDepth();
     tokens.increaseDepth(3);
     int start = tokens.peek().start();
-    ExpressionSyntax left = parsePrefix();
+    ExpressionSyntax left = tokens.addSpan(start, parsePrefix());
     for (int precedence = peekPrecedence(); precedence >= minPrecedence; ) {
       tokens.increaseDepth(2);
-      int end = tokens.peek(-1).end();
-      left = parseSuffix(left, precedence);
-      tokens.recordFirstOperand(
-          left instanceof Operator operator
-              ? operator.name()
-              : left instanceof Quantified quantified ? quantified.operator() : "",
-          start,
-          end);
+      left = tokens.addSpan(start, parseSuffix(left, start, precedence));
       precedence = peekPrecedence();
     }
     tokens.restoreDepth(previousDepth);
@@ -142,7 +135,7 @@ final class ExpressionParser {
     };
   }
 
-  private ExpressionSyntax parseSuffix(ExpressionSyntax left, int precedence) {
+  private ExpressionSyntax parseSuffix(ExpressionSyntax left, int start, int precedence) {
     return switch (precedence) {
       case OR, AND -> {
         List<ExpressionSyntax> operands = new ArrayList<>(List.of(left));
@@ -159,13 +152,8 @@ final class ExpressionParser {
       }
       case COLLATION -> new ExpressionSyntax.Collate(left, parseCollation(tokens));
       case CAST -> {
-        Token operandToken = tokens.peek(-1);
         tokens.expect("::");
-        TypeName type = TypeNameParser.parseTypeName(tokens);
-        if (type.builtInType() == SqlType.REGCLASS && !type.isArray()) {
-          addRelationLiteral(left, operandToken);
-        }
-        yield new TypeCast(left, type);
+        yield finishCast(left, TypeNameParser.parseTypeName(tokens), start);
       }
       default -> parseInfix(parseOperatorName(), left, precedence);
     };
@@ -182,17 +170,27 @@ final class ExpressionParser {
     };
   }
 
-  /** Records {@code operand} as a relation's name, if it is the string constant {@code token}. */
-  void addRelationLiteral(ExpressionSyntax operand, Token token) {
-    if (operand instanceof Literal && token.kind() == Kind.STRING) {
+  private TypeCast finishCast(ExpressionSyntax operand, TypeName type, int start) {
+    if (type.builtInType() == SqlType.REGCLASS && !type.isArray()) {
+      addRelationLiteral(operand, start);
+    }
+    return new TypeCast(operand, type);
+  }
+
+  /**
+   * Records the text since {@code start} as a relation's name, if {@code operand} is a string
+   * constant.
+   */
+  void addRelationLiteral(ExpressionSyntax operand, int start) {
+    if (operand instanceof Literal literal && literal.kind() == Kind.STRING) {
       tokens.addNameUse(
           NameUse.Kind.RELATION_LITERAL,
           () -> {
-            QualifiedName name = Parser.parseQualifiedName(token.text());
+            QualifiedName name = Parser.parseQualifiedName(literal.text());
             boolean isSystemName = name.schemaName() == null && name.name().startsWith("pg_");
             return name.canBeIn(QualifiedName.PUBLIC_SCHEMA) && !isSystemName ? name.name() : null;
           },
-          token.start());
+          start);
     }
   }
 
@@ -326,7 +324,8 @@ final class ExpressionParser {
 
   private Literal parseLiteral() {
     Token token = tokens.next();
-    return new Literal(token.kind(), token.text(), token.literalIndex());
+    return tokens.addSpan(
+        token.start(), new Literal(token.kind(), token.text(), token.literalIndex()));
   }
 
   private ExpressionSyntax parsePrefixOperator() {
@@ -355,6 +354,7 @@ final class ExpressionParser {
   }
 
   private ExpressionSyntax parseWord() {
+    int start = tokens.peek().start();
     if (!isRestricted && tokens.accept("not")) {
       return new Not(parseExpression(NOT));
     } else if (tokens.accept("null")) {
@@ -372,7 +372,7 @@ final class ExpressionParser {
       tokens.expect("as");
       TypeName type = TypeNameParser.parseTypeName(tokens);
       tokens.expect(")");
-      return new TypeCast(operand, type);
+      return finishCast(operand, type, start);
     } else if (tokens.peek(1).matches("(") && tokens.accept("exists")) {
       return new Exists(queries.parseParenthesizedQuery());
     } else if (tokens.peek(1).matches("(") && tokens.accept("row")) {
@@ -384,12 +384,17 @@ final class ExpressionParser {
       }
       Literal literal = parseLiteral();
       TypeNameParser.refuseIntervalFields(tokens, type.builtInType());
-      return new TypeCast(literal, type);
+      return finishCast(literal, type, start);
     }
     return parseNameOrCall();
   }
 
-  ExpressionSyntax parseNameOrCall() {
+  /** Parses what an index key can be without parentheses: a column, a call or a {@code CAST}. */
+  ExpressionSyntax parseIndexElement() {
+    return tokens.isAt("cast", "(") ? parseWord() : parseNameOrCall();
+  }
+
+  private ExpressionSyntax parseNameOrCall() {
     if (functions.isAtCall()) {
       return functions.parseCall();
     }
@@ -401,14 +406,14 @@ final class ExpressionParser {
     }
     String first = tokens.parseIdentifier();
     if (tokens.accept(".", "*")) {
-      return new Star(first, start, tokens.peek(-1).end());
+      return new Star(first);
     }
     var column =
         tokens.accept(".")
-            ? new ColumnReference(first, tokens.parseLabel(), start)
-            : new ColumnReference(null, first, start);
+            ? new ColumnReference(first, tokens.parseLabel())
+            : new ColumnReference(null, first);
     tokens.addNameUse(NameUse.Kind.COLUMN, column::columnName, start);
-    return parseIndirection(column);
+    return parseIndirection(tokens.addSpan(start, column));
   }
 
   private ExpressionSyntax parseCase() {

@@ -7,14 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression as written, before names and types are resolved. */
 public sealed interface ExpressionSyntax {
-  /** A column, whose text begins at {@code offset}. */
-  record ColumnReference(@Nullable String tableName, String columnName, int offset)
+  record ColumnReference(@Nullable String tableName, String columnName)
       implements ExpressionSyntax {}
 
-  /** All columns. Its text is from {@code start} to {@code end}, exclusive; empty if implied. */
-  record Star(@Nullable String tableName, int start, int end) implements ExpressionSyntax {
-    public static final Star IMPLIED = new Star(null, 0, 0);
-  }
+  /** All columns. */
+  record Star(@Nullable String tableName) implements ExpressionSyntax {}
 
   /** A number or string; {@code literalIndex} is {@link Token#literalIndex}. */
   record Literal(Token.Kind kind, String text, int literalIndex) implements ExpressionSyntax {}

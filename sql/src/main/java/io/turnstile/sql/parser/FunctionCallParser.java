@@ -96,14 +96,11 @@ final class FunctionCallParser {
     if (isAtNamedArgument()) {
       throw SqlException.createUnsupported("a named argument");
     }
-    boolean isFirstArgument = !tokens.peek(-1).matches(",");
-    Token first = tokens.peek();
+    int start = tokens.peek().start();
+    boolean isFirst = tokens.peek(-1).matches("(");
     ExpressionSyntax argument = expressions.parseExpression();
-    if (isFirstArgument) {
-      tokens.recordFirstOperand(functionName, first.start(), tokens.peek(-1).end());
-    }
-    if (Set.of("nextval", "currval").contains(functionName)) {
-      expressions.addRelationLiteral(argument, first);
+    if (isFirst && Set.of("nextval", "currval", "setval").contains(functionName)) {
+      expressions.addRelationLiteral(argument, start);
     }
     return argument;
   }

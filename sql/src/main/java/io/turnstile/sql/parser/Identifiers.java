@@ -4,6 +4,7 @@ import io.turnstile.sql.type.Strings;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** PostgreSQL's rules for names. */
@@ -91,5 +92,12 @@ public final class Identifiers {
 
   public static boolean isWithinLimit(String name) {
     return Strings.truncateName(name).equals(name);
+  }
+
+  /** Returns {@code names} in parentheses. */
+  public static String formatList(List<String> names) {
+    return names.stream()
+        .map(Identifiers::quoteIfNeeded)
+        .collect(Collectors.joining(", ", "(", ")"));
   }
 }

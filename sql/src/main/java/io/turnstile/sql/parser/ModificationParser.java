@@ -85,13 +85,13 @@ final class ModificationParser {
 
   private TableReference parseTarget(boolean isBareAliasAllowed) {
     tokens.accept("only");
-    int offset = tokens.peek().start();
+
     QualifiedName name = tokens.parseQualifiedName();
     boolean hasAlias =
         tokens.accept("as")
             || (isBareAliasAllowed && tokens.isAtIdentifier() && !tokens.isAt("set"));
     return new TableReference(
-        name, new Alias(hasAlias ? tokens.parseIdentifier() : name.name(), List.of()), offset);
+        name, new Alias(hasAlias ? tokens.parseIdentifier() : name.name(), List.of()));
   }
 
   private List<Assignment> parseAssignments() {

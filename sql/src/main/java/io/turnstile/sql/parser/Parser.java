@@ -99,7 +99,11 @@ public final class Parser {
 
   /** Parses an expression that the catalog stores. */
   public static ExpressionSyntax parseExpression(String text) {
-    var stream = new TokenStream(text, Lexer.tokenize(text));
+    return parseExpression(new TextRewriter(text));
+  }
+
+  public static ExpressionSyntax parseExpression(TextRewriter source) {
+    TokenStream stream = openStoredText(source);
     ExpressionSyntax expression = new QueryParser(stream).getExpressionParser().parseExpression();
     expectEnd(stream);
     return expression;
@@ -110,13 +114,20 @@ public final class Parser {
     return stream.captureText(new QueryParser(stream).getExpressionParser()::parseExpression);
   }
 
-  /** Parses the query of a view. Its literals are constants, not parameters of a cached plan. */
-  public static Statement.Query parseStoredQuery(String text) {
+  /** The literals of stored text are constants, not parameters of a cached plan. */
+  private static TokenStream openStoredText(TextRewriter source) {
     List<Token> tokens =
-        Lexer.tokenize(text).stream()
+        Lexer.tokenize(source.getText()).stream()
             .map(token -> new Token(token.kind(), token.text(), token.start(), token.end(), -1))
             .toList();
-    var stream = new TokenStream(text, tokens);
+    var stream = new TokenStream(source.getText(), tokens);
+    stream.recordSpans(source);
+    return stream;
+  }
+
+  /** Parses the query of a view. */
+  public static Statement.Query parseStoredQuery(TextRewriter source) {
+    TokenStream stream = openStoredText(source);
     Statement.Query query = new QueryParser(stream).parseQuery();
     expectEnd(stream);
     if (!stream.getEffects().isEmpty()) {

@@ -254,7 +254,7 @@ final class QueryParser {
   SelectItem parseSelectItem() {
     if (tokens.accept("*")) {
       return new SelectItem(
-          new ExpressionSyntax.Star(null, tokens.peek(-1).start(), tokens.peek(-1).end()), null);
+          tokens.addSpan(tokens.peek(-1).start(), new ExpressionSyntax.Star(null)), null);
     }
     ExpressionSyntax expression = expressions.parseExpression();
     boolean hasAlias = tokens.accept("as") || tokens.isAtIdentifier();
@@ -392,9 +392,8 @@ final class QueryParser {
 
   private TableReference parseTable() {
     tokens.accept("only");
-    int offset = tokens.peek().start();
-    QualifiedName name = tokens.parseQualifiedName();
-    return new TableReference(name, parseAlias(name.name()), offset);
+    QualifiedName name = tokens.addSpan(tokens.peek().start(), tokens.parseQualifiedName());
+    return new TableReference(name, parseAlias(name.name()));
   }
 
   /** Refuses an alias whose columns have types, as in {@code AS r (k int)}. */
@@ -409,8 +408,11 @@ final class QueryParser {
   }
 
   private Alias parseAlias(String defaultName) {
-    return tokens.accept("as") || tokens.isAtIdentifier()
-        ? new Alias(tokens.parseIdentifier(), tokens.parseOptionalNames())
-        : new Alias(defaultName, List.of());
+    int start = tokens.peek(-1).end();
+    return tokens.addSpan(
+        start,
+        tokens.accept("as") || tokens.isAtIdentifier()
+            ? new Alias(tokens.parseIdentifier(), tokens.parseOptionalNames())
+            : new Alias(defaultName, List.of()));
   }
 }

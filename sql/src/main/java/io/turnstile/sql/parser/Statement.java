@@ -152,7 +152,7 @@ public sealed interface Statement
       implements QueryBody {
     /** Returns {@code SELECT *}. */
     public static Select ofAllColumns(List<FromItem> from) {
-      List<SelectItem> items = List.of(new SelectItem(ExpressionSyntax.Star.IMPLIED, null));
+      List<SelectItem> items = List.of(new SelectItem(new ExpressionSyntax.Star(null), null));
       return new Select(false, List.of(), items, from, null, List.of(), null, Map.of());
     }
   }
@@ -174,8 +174,8 @@ public sealed interface Statement
 
   record Alias(String name, List<String> columnNames) {}
 
-  /** A relation or common table expression, whose text begins at {@code offset}. */
-  record TableReference(QualifiedName name, Alias alias, int offset) implements FromItem {}
+  /** A relation or common table expression. */
+  record TableReference(QualifiedName name, Alias alias) implements FromItem {}
 
   record DerivedTable(Query query, boolean isLateral, Alias alias) implements FromItem {}
 

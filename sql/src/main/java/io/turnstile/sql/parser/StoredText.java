@@ -2,7 +2,6 @@ package io.turnstile.sql.parser;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +58,17 @@ public final class StoredText {
 
   /** Returns the name that PostgreSQL gives the column or expression {@code text} in an index. */
   public static String deriveIndexColumnName(String text) {
-    return switch (Parser.parseExpression(text)) {
+    ExpressionSyntax syntax = Parser.parseExpression(text);
+    return deriveName(
+        syntax, syntax instanceof ExpressionSyntax.TypeCast cast ? cast.type().name() : "expr");
+  }
+
+  private static String deriveName(ExpressionSyntax syntax, String defaultName) {
+    return switch (syntax) {
+      case ExpressionSyntax.TypeCast cast -> deriveName(cast.operand(), defaultName);
       case ExpressionSyntax.ColumnReference column -> column.columnName();
       case ExpressionSyntax.FunctionCall call -> call.name();
-      default -> "expr";
+      default -> defaultName;
     };
   }
 
@@ -70,19 +76,30 @@ public final class StoredText {
    * Gives the C collation to every call in {@code expression} that maps or classifies characters.
    */
   public static String addCCollation(String expression) {
-    var stream = new TokenStream(expression, Lexer.tokenize(expression));
-    List<TokenStream.FirstOperand> operands = stream.recordFirstOperands();
-    new QueryParser(stream).parseExpressionList();
-    var insertions = new TreeMap<Integer, String>(Comparator.reverseOrder());
-    for (TokenStream.FirstOperand operand : operands) {
-      if (operand.functionName().matches("lower|upper|initcap|regexp_replace|!?~(~?\\*)?")) {
-        insertions.merge(operand.start(), "((", String::concat);
-        insertions.merge(operand.end(), ") COLLATE \"C\")", String::concat);
+    var rewriter = new TextRewriter(expression);
+    Parser.parseExpression(rewriter);
+    for (Object node : rewriter.getNodes()) {
+      ExpressionSyntax operand =
+          switch (node) {
+            case ExpressionSyntax.FunctionCall call when dependsOnCollation(call.name()) ->
+                call.arguments().getFirst();
+            case ExpressionSyntax.Operator operator
+                when operator.operands().size() == 2 && dependsOnCollation(operator.name()) ->
+                operator.operands().getFirst();
+            case ExpressionSyntax.Quantified quantified
+                when dependsOnCollation(quantified.operator()) ->
+                quantified.left();
+            default -> null;
+          };
+      if (operand != null) {
+        rewriter.encloseNode(operand, "((", ") COLLATE \"C\")");
       }
     }
-    var result = new StringBuilder(expression);
-    insertions.forEach(result::insert);
-    return result.toString();
+    return rewriter.applyEdits();
+  }
+
+  private static boolean dependsOnCollation(String functionName) {
+    return functionName.matches("lower|upper|initcap|regexp_replace|!?~(~?\\*)?");
   }
 
   /** Returns the default of a serial or identity column. */
@@ -98,15 +115,13 @@ public final class StoredText {
   }
 
   private String replaceUses(Function<NameUse, @Nullable String> replacer) {
-    var result = new StringBuilder();
-    int offset = 0;
+    var rewriter = new TextRewriter(text);
     for (NameUse use : uses) {
       String replacement = replacer.apply(use);
-      if (replacement != null && use.start() >= offset) {
-        result.append(text, offset, use.start()).append(replacement);
-        offset = use.end();
+      if (replacement != null) {
+        rewriter.replaceSpan(new TextRewriter.Span(use.start(), use.end()), replacement);
       }
     }
-    return result.append(text, offset, text.length()).toString();
+    return rewriter.applyEdits();
   }
 }

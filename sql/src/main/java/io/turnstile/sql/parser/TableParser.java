@@ -261,7 +261,7 @@ final class TableParser {
       text = tokens.captureText(expressions::parseExpression);
       tokens.expect(")");
     } else {
-      text = tokens.captureText(expressions::parseNameOrCall);
+      text = tokens.captureText(expressions::parseIndexElement);
     }
     if (tokens.isAt("collate")) {
       // All collations order alike.

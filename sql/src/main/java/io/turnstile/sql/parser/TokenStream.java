@@ -23,7 +23,7 @@ public final class TokenStream {
   private final List<Token> tokens;
   private final Set<Parser.Effect> effects = EnumSet.noneOf(Parser.Effect.class);
   private @Nullable List<NameUse> nameUses;
-  private @Nullable List<FirstOperand> firstOperands;
+  private @Nullable TextRewriter rewriter;
   private int index;
   private int depth;
 
@@ -51,17 +51,20 @@ public final class TokenStream {
     }
   }
 
-  /** Records the offsets of the first operand of the function or operator {@code name}. */
-  void recordFirstOperand(String name, int start, int end) {
-    if (firstOperands != null) {
-      firstOperands.add(new FirstOperand(name, start, end));
-    }
+  /** Makes the following productions report their nodes to {@code newRewriter}. */
+  void recordSpans(TextRewriter newRewriter) {
+    rewriter = newRewriter;
   }
 
-  /** Returns the list to which {@link #recordFirstOperand} adds from now on. */
-  List<FirstOperand> recordFirstOperands() {
-    firstOperands = new ArrayList<>();
-    return firstOperands;
+  /**
+   * Returns {@code node}, whose text begins at offset {@code start} and ends with the last token
+   * read.
+   */
+  <T> T addSpan(int start, T node) {
+    if (rewriter != null) {
+      rewriter.addSpan(node, new TextRewriter.Span(start, peek(-1).end()));
+    }
+    return node;
   }
 
   public Token peek() {
@@ -268,6 +271,4 @@ public final class TokenStream {
     return new SqlException(SqlState.SYNTAX_ERROR, message)
         .withPosition(text.codePointCount(0, peek().start()) + 1);
   }
-
-  record FirstOperand(String functionName, int start, int end) {}
 }

@@ -18,6 +18,7 @@ import io.turnstile.sql.type.TypeModifiers;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,15 @@ final class Coercions {
   }
 
   @Nullable Expression tryCoerce(Expression expression, SqlType type, CastContext context) {
+    TypeAnnotator annotator = state.getTypeAnnotator();
+    if (annotator != null) {
+      annotator.recordCoercion(expression, type, context);
+    }
+    return createConversion(expression, type, context);
+  }
+
+  private @Nullable Expression createConversion(
+      Expression expression, SqlType type, CastContext context) {
     if (expression.type() == type) {
       return expression;
     }
@@ -80,7 +90,9 @@ final class Coercions {
                 state.bindLiteral(literal.literalIndex(), literal.text(), type);
             case Leaves.Constant constant ->
                 new Leaves.Constant(
-                    constant.value() instanceof String text ? parseConstant(text, type) : null,
+                    constant.value() instanceof String text
+                        ? type.parseText(text, ZoneOffset.UTC)
+                        : null,
                     type);
             default -> null;
           };
@@ -103,26 +115,9 @@ final class Coercions {
         expression.type().getCategory() == SqlType.Category.NUMERIC ? SqlType.OID : SqlType.TEXT;
     return new CatalogCall(
         CatalogFunctions.getLookup(type, keyType),
-        List.of(coerce(expression, keyType, CastContext.EXPLICIT)),
+        List.of(
+            Objects.requireNonNull(createConversion(expression, keyType, CastContext.EXPLICIT))),
         state.getSystemCatalogSlot());
-  }
-
-  /** Parses in UTC, because a stored expression must mean the same in every session. */
-  private Object parseConstant(String text, SqlType type) {
-    Object value = type.parseText(text, ZoneOffset.UTC);
-    if (!dependsOnTimeZone(type)) {
-      return value;
-    }
-    state
-        .getTimeZoneChecks()
-        .add(
-            timeZone -> {
-              if (type.compare(value, type.parseText(text, timeZone)) != 0) {
-                throw SqlException.createUnsupported(
-                    "a stored timestamptz literal without a UTC offset, outside time zone UTC,");
-              }
-            });
-    return value;
   }
 
   Expression coerce(Expression expression, SqlType type, CastContext context) {

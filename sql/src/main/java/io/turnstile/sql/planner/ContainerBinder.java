@@ -93,9 +93,9 @@ final class ContainerBinder {
                               "f" + (i + 1),
                               coercions.resolveUnknown(binder.bind(row.fields().get(i)))))
                   .toList());
-      case ExpressionSyntax.Star(String tableName, int _, int _) when tableName != null ->
+      case ExpressionSyntax.Star(String tableName) when tableName != null ->
           bindWholeRow(scope.resolveTable(tableName));
-      case ExpressionSyntax.ColumnReference(String tableName, String name, int _)
+      case ExpressionSyntax.ColumnReference(String tableName, String name)
           when tableName == null
               && scope.findField(name) == null
               && scope.findTable(name) != null ->

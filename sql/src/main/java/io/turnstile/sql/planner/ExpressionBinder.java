@@ -99,6 +99,12 @@ record ExpressionBinder(
 
   Expression bind(ExpressionSyntax syntax) {
     state.countNodes(1);
+    Expression expression = bindNode(syntax);
+    TypeAnnotator annotator = state.getTypeAnnotator();
+    return annotator == null ? expression : annotator.recordBinding(syntax, expression);
+  }
+
+  private Expression bindNode(ExpressionSyntax syntax) {
     return switch (syntax) {
       case ColumnReference column -> bindColumn(column);
       case Literal literal -> bindLiteral(literal);

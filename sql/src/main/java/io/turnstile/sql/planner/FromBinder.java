@@ -61,23 +61,38 @@ final class FromBinder {
   From bindList(List<FromItem> items) {
     From result = From.EMPTY;
     for (FromItem item : items) {
-      result = result.crossJoin(bindItem(item, result.namespace));
+      result = result.crossJoin(bindItem(item, outerScope, result.namespace));
     }
     return result;
   }
 
-  private From bindItem(FromItem item, Namespace lateralNamespace) {
+  private From bindItem(FromItem item, Scope scope, Namespace lateralNamespace) {
+    Scope lateralScope = scope.enter(lateralNamespace);
     return switch (item) {
       case TableReference reference ->
-          new RelationBinder(state, outerScope, subqueryAliases::add).bindReference(reference);
+          recordAlias(
+              reference.alias(),
+              new RelationBinder(state, scope, subqueryAliases::add).bindReference(reference));
       case DerivedTable derived -> {
         subqueryAliases.add(derived.alias().name());
-        Scope scope = derived.isLateral() ? outerScope.enter(lateralNamespace) : outerScope;
-        yield bindSubquery(derived.query(), scope, derived.alias());
+        yield recordAlias(
+            derived.alias(),
+            bindSubquery(
+                derived.query(), derived.isLateral() ? lateralScope : scope, derived.alias()));
       }
-      case TableFunction function -> bindFunction(function, outerScope.enter(lateralNamespace));
-      case Join join -> bindJoin(join, lateralNamespace);
+      case TableFunction function ->
+          recordAlias(function.alias(), bindFunction(function, lateralScope));
+      case Join join -> bindJoin(join, scope, lateralNamespace);
     };
+  }
+
+  /** In a view's text, replaces an alias that is absent or that hides an enclosing query's. */
+  private From recordAlias(Alias alias, From from) {
+    state
+        .getViewAnalyzer()
+        .filter(_ -> alias.name().isEmpty() || outerScope.findTable(alias.name()) != null)
+        .ifPresent(analyzer -> analyzer.replaceAlias(alias, from.namespace.fields()));
+    return from;
   }
 
   From bindSubquery(Statement.Query query, Scope scope, Alias alias) {
@@ -149,11 +164,16 @@ final class FromBinder {
     return From.ofDerived(scan, columns, functions.outerSlots(), function.alias());
   }
 
-  private From bindJoin(Join join, Namespace lateralNamespace) {
-    From left = bindItem(join.left(), lateralNamespace);
+  private From bindJoin(Join join, Scope scope, Namespace lateralNamespace) {
+    From left =
+        bindItem(
+            join.left(),
+            join.type() == JoinType.RIGHT ? scope.enterNullableSide() : scope,
+            lateralNamespace);
     From right =
         bindItem(
             join.right(),
+            join.type() == JoinType.LEFT ? scope.enterNullableSide() : scope,
             join.type() == JoinType.RIGHT
                 ? lateralNamespace
                 : lateralNamespace.concatenate(left.namespace));

@@ -82,11 +82,15 @@ final class FunctionBinder {
     if (JsonConversions.acceptsRecords(call.name())) {
       return call.arguments().stream().map(new ContainerBinder(binder)::bindValueOrRecord).toList();
     }
-    boolean isSequenceCall = Set.of("nextval", "currval", "setval").contains(call.name());
+    boolean isSequenceCall = isRelationArgumentFirst(call.name());
     return binder.bindAll(
         call.arguments().stream()
             .map(argument -> isSequenceCall ? stripRelationCast(argument) : argument)
             .toList());
+  }
+
+  private static boolean isRelationArgumentFirst(String functionName) {
+    return Set.of("nextval", "currval", "setval").contains(functionName);
   }
 
   /**
@@ -199,10 +203,12 @@ final class FunctionBinder {
           default -> List.of(SqlType.TEXT);
         };
     requireSignature(name, arguments, types);
-    if (name.equals("nextval")
+    if (isRelationArgumentFirst(name)
         && arguments.getFirst() instanceof Leaves.Constant(String text, SqlType type)
         && type == SqlType.UNKNOWN) {
-      state.getSequenceNames().add(Parser.parseRelationName(text));
+      state.addSequenceName(Parser.parseRelationName(text));
+      // The literal is a regclass, so no cast to text may be written into the stored text.
+      arguments.set(0, new Leaves.Constant(text, SqlType.TEXT));
     }
     return new Operations.SequenceCall(
         name,

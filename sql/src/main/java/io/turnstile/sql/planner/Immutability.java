@@ -14,7 +14,8 @@ final class Immutability {
   static boolean isImmutable(Expression expression) {
     boolean isOwnOperationImmutable =
         switch (expression) {
-          case Operations.Call call -> call.function().volatility() == Volatility.IMMUTABLE;
+          case Operations.Call call ->
+              call.function().volatility() == Volatility.IMMUTABLE && !printsEnumLabels(call);
           case Operations.Conversion conversion ->
               !Coercions.dependsOnTimeZone(conversion.type())
                   && !Coercions.dependsOnTimeZone(conversion.operand().type())
@@ -32,5 +33,11 @@ final class Immutability {
     SqlType.Kind target = conversion.type().getScalarType().getKind();
     return source == SqlType.Kind.ENUM
         || (target == SqlType.Kind.ENUM && source != SqlType.Kind.ENUM_LABEL);
+  }
+
+  private static boolean printsEnumLabels(Operations.Call call) {
+    return call.type().getCategory() == SqlType.Category.STRING
+        && call.operands().stream()
+            .anyMatch(operand -> operand.type().getScalarType().getKind() == SqlType.Kind.ENUM);
   }
 }

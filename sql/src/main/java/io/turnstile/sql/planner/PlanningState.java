@@ -12,7 +12,6 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,12 +57,13 @@ final class PlanningState {
   private final Set<String> repeatedTableNames = new HashSet<>();
   private final Set<String> writtenTableNames = new HashSet<>();
   private final List<CommonTableScan> modifications = new ArrayList<>();
-  private final List<Consumer<ZoneId>> timeZoneChecks = new ArrayList<>();
+
   private final Set<String> sequenceNames = new HashSet<>();
   private final SequencedMap<Integer, Expression> foldedConstants = new LinkedHashMap<>();
   private boolean canRemoveReferencedKeys;
   private BitSet capturedSlots = new BitSet();
   private @Nullable ViewAnalyzer viewAnalyzer;
+  private @Nullable TypeAnnotator typeAnnotator;
   private int viewDepth;
   private int systemCatalogSlot = -1;
   private int slotCount;
@@ -80,6 +79,15 @@ final class PlanningState {
 
   Catalog getCatalog() {
     return catalog;
+  }
+
+  void setTypeAnnotator(TypeAnnotator annotator) {
+    typeAnnotator = annotator;
+  }
+
+  /** Returns null unless the text that is being bound will be stored. */
+  @Nullable TypeAnnotator getTypeAnnotator() {
+    return typeAnnotator;
   }
 
   void setViewAnalyzer(ViewAnalyzer analyzer) {
@@ -163,9 +171,13 @@ final class PlanningState {
     return foldedConstants;
   }
 
-  /** Returns the sequences that stored expressions pass to {@code nextval}. */
-  Set<String> getSequenceNames() {
-    return sequenceNames;
+  /** Records a sequence that stored text passes to a sequence function. */
+  void addSequenceName(String name) {
+    sequenceNames.add(name);
+  }
+
+  void requireNamedSequences() {
+    sequenceNames.forEach(catalog::getSequence);
   }
 
   List<CommonTableScan> getModifications() {
@@ -303,11 +315,6 @@ final class PlanningState {
     literals.forEach(literal -> indexes.set(literal.literalIndex()));
     indexes.andNot(pinnedLiteralIndexes);
     return indexes;
-  }
-
-  /** Returns checks that each stored constant means the same in a time zone as it does in UTC. */
-  List<Consumer<ZoneId>> getTimeZoneChecks() {
-    return timeZoneChecks;
   }
 
   /** Returns whether two expressions compute the same value, and pins the literals compared. */

@@ -16,6 +16,7 @@ import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.Statement.Alias;
 import io.turnstile.sql.parser.Statement.TableReference;
+import io.turnstile.sql.parser.TextRewriter;
 import io.turnstile.sql.planner.FromBinder.From;
 import io.turnstile.sql.systemcatalog.SystemRelation;
 import io.turnstile.sql.systemcatalog.SystemRelations;
@@ -63,7 +64,7 @@ final class RelationBinder {
       throw SystemRelations.createUnsupported(name);
     }
     CatalogEntry entry = state.getRelation(name.requirePublic());
-    state.getViewAnalyzer().ifPresent(analyzer -> analyzer.recordRelation(reference));
+    state.getViewAnalyzer().ifPresent(analyzer -> analyzer.recordRelation(name));
     return switch (entry) {
       case ViewDefinition view -> bindView(view.queryText(), view.getColumnNames(), alias);
       case SequenceDefinition sequence -> bindSequence(sequence, alias);
@@ -117,7 +118,7 @@ final class RelationBinder {
 
   private From bindView(String queryText, List<String> columnNames, Alias alias) {
     viewAliasListener.accept(alias.name());
-    Statement.Query query = Parser.parseStoredQuery(queryText);
+    Statement.Query query = Parser.parseStoredQuery(new TextRewriter(queryText));
     From from =
         state.enterView(
             () ->

@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.Identifiers;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,17 +50,36 @@ record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTabl
     return table;
   }
 
-  /** Returns the name by which {@code field} can be qualified here, if there is one. */
-  Optional<String> findQualifier(Namespace.Field field) {
-    return Stream.iterate(this, Objects::nonNull, Scope::parent)
+  Optional<Namespace.Table> findOwner(Namespace.Field field) {
+    return listScopes()
         .flatMap(scope -> scope.namespace.tables().stream())
-        .filter(
-            table ->
-                !table.name().isEmpty()
-                    && table.fields().contains(field)
-                    && table.equals(findTable(table.name())))
-        .map(Namespace.Table::name)
+        .filter(table -> table.fields().contains(field))
         .findFirst();
+  }
+
+  /**
+   * Returns the scope of the nullable side of an outer join, which cannot read a recursive query's
+   * working table.
+   */
+  Scope enterNullableSide() {
+    Map<String, CommonTable> hiddenTables = new HashMap<>();
+    listScopes()
+        .flatMap(scope -> scope.commonTables.keySet().stream())
+        .filter(name -> findCommonTable(name) instanceof CommonTable.WorkingTable)
+        .forEach(
+            name ->
+                hiddenTables.put(
+                    name,
+                    new CommonTable.Unavailable(
+                        SqlState.INVALID_RECURSION,
+                        "recursive reference to query \""
+                            + name
+                            + "\" must not appear within an outer join")));
+    return new Scope(this, Namespace.EMPTY, hiddenTables);
+  }
+
+  private Stream<Scope> listScopes() {
+    return Stream.iterate(this, Objects::nonNull, Scope::parent);
   }
 
   Namespace.@Nullable Field findField(String name) {

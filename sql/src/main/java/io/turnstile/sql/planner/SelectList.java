@@ -136,6 +136,9 @@ record SelectList(List<Expression> expressions, List<String> names) {
         }
       }
     }
+    if (result >= 0 && state.getViewAnalyzer().isPresent()) {
+      state.getViewAnalyzer().get().recordResultColumn(syntax, result);
+    }
     return result;
   }
 }

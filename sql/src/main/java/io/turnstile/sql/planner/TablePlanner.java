@@ -18,10 +18,10 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.expression.RowExpression;
+import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
-import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -48,12 +48,6 @@ public final class TablePlanner {
     return new Frame(state.getSlotCount(), transaction, context, services, false, deferredActions);
   }
 
-  /** Checks that what was bound names existing sequences and means the same in every session. */
-  public void validateForStorage(ZoneId timeZone) {
-    state.getTimeZoneChecks().forEach(check -> check.accept(timeZone));
-    state.getSequenceNames().forEach(state.getCatalog()::getSequence);
-  }
-
   public Expression bindDefault(ColumnDefinition column) {
     if (column.kind() == ColumnDefinition.Kind.ROW_ID) {
       return new Operations.SequenceCall(
@@ -62,13 +56,15 @@ public final class TablePlanner {
     if (column.getDefaultExpression().isEmpty()) {
       return new Leaves.Constant(null, column.getType());
     }
-    ExpressionBinder binder =
-        ExpressionBinder.createForStoredText(state, Scope.EMPTY, "DEFAULT expressions");
+    return new Coercions(state)
+        .coerceToColumn(
+            bindDefaultValue(Parser.parseExpression(column.getDefaultExpression().get())), column);
+  }
+
+  Expression bindDefaultValue(ExpressionSyntax syntax) {
     try {
-      return binder
-          .getCoercions()
-          .coerceToColumn(
-              binder.bind(Parser.parseExpression(column.getDefaultExpression().get())), column);
+      return ExpressionBinder.createForStoredText(state, Scope.EMPTY, "DEFAULT expressions")
+          .bind(syntax);
     } catch (SqlException e) {
       throw e.getState() == SqlState.UNDEFINED_COLUMN
           ? SqlException.createUnsupported("a column reference in a DEFAULT expression")
@@ -76,17 +72,10 @@ public final class TablePlanner {
     }
   }
 
-  /** Returns the indexes of the columns that a check or an index predicate reads. */
-  public List<Integer> findConditionColumns(
-      TableDefinition table, String text, boolean isIndexPredicate) {
-    var source = new TableSource(state, table, table.name());
-    Expression condition =
-        source.bindStoredCondition(
-            text, isIndexPredicate ? "index predicates" : "check constraints");
-    if (isIndexPredicate) {
-      requireImmutable(condition, "index predicate");
-    }
-    return condition.getSlots().stream().map(slot -> slot - source.getFirstSlot()).boxed().toList();
+  public void requireImmutablePredicate(TableDefinition table, String text) {
+    requireImmutable(
+        new TableSource(state, table, table.name()).bindStoredCondition(text, "index predicates"),
+        "index predicate");
   }
 
   public Expression bindIndexExpression(TableDefinition table, String text) {

@@ -80,7 +80,7 @@ final class TableSource implements Relation {
         : getColumn(columnIndex);
   }
 
-  private ExpressionBinder createStoredTextBinder(String clauseName) {
+  ExpressionBinder createStoredTextBinder(String clauseName) {
     Namespace namespace = Namespace.of(new Statement.Alias(table.name(), List.of()), getFields());
     return ExpressionBinder.createForStoredText(state, Scope.EMPTY.enter(namespace), clauseName);
   }

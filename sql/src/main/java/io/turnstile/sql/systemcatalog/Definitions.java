@@ -1,5 +1,6 @@
 package io.turnstile.sql.systemcatalog;
 
+import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -12,16 +13,17 @@ import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement.ReferentialAction;
 import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.planner.ExpressionResolver;
+import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 
 /**
  * Formats names, types and definitions as SQL that is valid under the session's {@code
- * search_path}. Expressions keep the form in which they were written.
+ * search_path}.
  */
 final class Definitions {
   private final SystemCatalog catalog;
@@ -46,6 +48,15 @@ final class Definitions {
         : TypeModifiers.formatType(type, modifier);
   }
 
+  private ExpressionResolver createResolver() {
+    return new ExpressionResolver(new Catalog(catalog.getTransaction()), LiteralContext.STORED);
+  }
+
+  private TableDefinition resolveTable(TableDefinition table) {
+    return catalog.getCachedValue(
+        "resolved " + table.name(), () -> createResolver().resolveTable(table));
+  }
+
   /** Formats one expression, or a list of them. */
   String formatExpression(String text, boolean isPretty) {
     return StoredText.ofExpression(isPretty ? stripParentheses(text) : text)
@@ -54,16 +65,21 @@ final class Definitions {
 
   String formatView(ViewDefinition view) {
     return " "
-        + StoredText.ofQuery(view.queryText()).qualify(formatQualifier(QualifiedName.PUBLIC_SCHEMA))
+        + StoredText.ofQuery(createResolver().resolveView(view).queryText())
+            .qualify(formatQualifier(QualifiedName.PUBLIC_SCHEMA))
         + ";";
   }
 
   /** Returns a default in a form that can follow {@code DEFAULT} in a column definition. */
-  String formatDefault(ColumnDefinition column) {
+  String formatDefault(TableDefinition table, int columnIndex) {
+    ColumnDefinition column = resolveTable(table).columns().get(columnIndex);
     String text = stripParentheses(column.expression().orElseThrow());
     return switch (Parser.parseExpression(text)) {
-      case ExpressionSyntax.Literal literal when literal.kind() == Token.Kind.STRING ->
-          formatConstant(literal.text(), column.getType());
+      case ExpressionSyntax.TypeCast(
+              ExpressionSyntax.Literal literal,
+              ExpressionSyntax.TypeName type)
+          when type.builtInType() == SqlType.TIMESTAMPTZ && !type.isArray() ->
+          formatTimestamp(literal.text(), type.modifier());
       case ExpressionSyntax.FunctionCall call
           when call.name().equals("timezone") && !text.startsWith("timezone") ->
           addParentheses(text);
@@ -77,13 +93,13 @@ final class Definitions {
     };
   }
 
-  private String formatConstant(String text, SqlType type) {
-    Object value = type.parseText(text, ZoneOffset.UTC);
-    String canonicalText = type.formatText(value, catalog.getContext().getTimeZone());
-    if (type == SqlType.BOOL || (type == SqlType.INT4 && (Long) value >= 0)) {
-      return value.toString();
-    }
-    return Identifiers.quoteLiteral(canonicalText) + "::" + formatType(type, TypeModifiers.NONE);
+  private String formatTimestamp(String text, int modifier) {
+    SqlType type = SqlType.TIMESTAMPTZ;
+    return Identifiers.quoteLiteral(
+            type.formatText(
+                type.parseText(text, ZoneOffset.UTC), catalog.getContext().getTimeZone()))
+        + "::"
+        + formatType(type, modifier);
   }
 
   String formatIndex(TableDefinition table, IndexDefinition index, boolean isPretty) {
@@ -106,14 +122,16 @@ final class Definitions {
             Identifiers.quoteIfNeeded(index.name()),
             qualifier + Identifiers.quoteIfNeeded(table.name()),
             keys,
-            index
-                .predicate()
+            resolveTable(table)
+                .findIndex(index.name())
+                .flatMap(IndexDefinition::predicate)
                 .map(text -> " WHERE " + formatExpression(addParentheses(text), isPretty))
                 .orElse(""));
   }
 
   String formatIndexKey(TableDefinition table, IndexDefinition index, int position) {
-    ColumnDefinition column = table.columns().get(index.columnIndexes().get(position));
+    ColumnDefinition column =
+        resolveTable(table).columns().get(index.columnIndexes().get(position));
     if (column.isVisible()) {
       return Identifiers.quoteIfNeeded(column.name());
     }
@@ -131,7 +149,15 @@ final class Definitions {
           (key.index().isPrimary() ? "PRIMARY KEY " : "UNIQUE ")
               + formatColumns(table, key.index().columnIndexes());
       case ConstraintEntry.Check check ->
-          "CHECK (" + formatExpression(addParentheses(check.check().expression()), isPretty) + ")";
+          "CHECK ("
+              + formatExpression(
+                  addParentheses(
+                      resolveTable(table)
+                          .checks()
+                          .get(table.checks().indexOf(check.check()))
+                          .expression()),
+                  isPretty)
+              + ")";
       case ConstraintEntry.Reference(
               long _,
               TableDefinition _,
@@ -159,9 +185,7 @@ final class Definitions {
   }
 
   private static String formatColumns(TableDefinition table, List<Integer> columnIndexes) {
-    return table.getColumnNames(columnIndexes).stream()
-        .map(Identifiers::quoteIfNeeded)
-        .collect(Collectors.joining(", ", "(", ")"));
+    return Identifiers.formatList(table.getColumnNames(columnIndexes));
   }
 
   static String addParentheses(String text) {

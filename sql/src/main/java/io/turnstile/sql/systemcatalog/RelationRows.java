@@ -107,7 +107,7 @@ final class RelationRows {
               .set("oid", catalog.getDefaultOid(table, number))
               .set("adrelid", table.getOid())
               .set("adnum", number)
-              .set("adbin", new Definitions(catalog).formatDefault(column));
+              .set("adbin", new Definitions(catalog).formatDefault(table, columnIndex));
         }
       }
     }
