@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import org.slf4j.LoggerFactory;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -37,9 +38,15 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
           }
         });
     appender.start();
+    boolean isNode = System.getProperty(JvmOptions.MEMORY_PROPERTY) != null;
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
-    root.addAppender(appender);
+    root.addAppender(isNode ? new NonBlockingAppender(loggerContext, appender) : appender);
     root.setLevel(Level.toLevel(System.getProperty("turnstile.log.level"), Level.INFO));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Writes the queued events, for at most a second. The process ends next. */
+  static void flushAndStop() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
   }
 }

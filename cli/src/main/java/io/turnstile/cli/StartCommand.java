@@ -37,6 +37,7 @@ final class StartCommand implements Callable<Integer> {
   private static final int DEFAULT_SQL_PORT = 5432;
   private static final int DEFAULT_HTTP_PORT = 8432;
   private static final int MAX_SHARD_COUNT = 256;
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(3);
   private static final long MIB = 1 << 20;
   private static final Duration SHUTDOWN_TIMEOUT = PgServer.RETIREMENT_TIMEOUT.plusSeconds(25);
 
@@ -149,12 +150,26 @@ final class StartCommand implements Callable<Integer> {
   public Integer call() throws UnknownHostException {
     NodeConfiguration configuration = createConfiguration();
     Libraries.waitUntilLoaded();
-    Node node = Node.start(configuration);
+    Node node = startNode(configuration);
     var shutdownHook = new Thread(() -> shutDown(node), "shutdown");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     String failure = node.getFailure().join();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
-    throw new CommandException(node.isRemoved() ? ExitCode.REMOVED : ExitCode.FAILURE, failure);
+    int exitCode = node.isRemoved() ? ExitCode.REMOVED : ExitCode.FAILURE;
+    LoggingConfigurator.flushAndStop();
+    // Printing the failure blocks if standard error is stalled.
+    CompletableFuture.delayedExecutor(EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(() -> Runtime.getRuntime().halt(exitCode));
+    throw new CommandException(exitCode, failure);
+  }
+
+  private static Node startNode(NodeConfiguration configuration) {
+    try {
+      return Node.start(configuration);
+    } catch (RuntimeException e) {
+      LoggingConfigurator.flushAndStop();
+      throw e;
+    }
   }
 
   /** Halts, because the exit code would otherwise be that of the signal. */
@@ -169,6 +184,7 @@ final class StartCommand implements Callable<Integer> {
           .error("The shutdown did not complete; the next start recovers as after a crash", e);
       exitCode = ExitCode.FAILURE;
     }
+    LoggingConfigurator.flushAndStop();
     Runtime.getRuntime().halt(exitCode);
   }
 

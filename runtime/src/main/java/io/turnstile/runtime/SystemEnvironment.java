@@ -1,5 +1,7 @@
 package io.turnstile.runtime;
 
+import org.slf4j.MarkerFactory;
+import org.slf4j.Marker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class SystemEnvironment implements Environment, Clock, AutoCloseable {
   /** Exit code of a process that {@link #halt} stopped. */
   public static final int HALT_EXIT_CODE = 7;
+
+  /** Marks a log event after which the process ends, so that an appender flushes its queue. */
+  public static final Marker LAST_EVENT_MARKER = MarkerFactory.getMarker("LAST_EVENT");
 
   private static final Logger logger = LoggerFactory.getLogger(SystemEnvironment.class);
 
@@ -93,7 +98,7 @@ public final class SystemEnvironment implements Environment, Clock, AutoCloseabl
   @Override
   public void halt(String reason, @Nullable Throwable cause) {
     if (!isClosed) {
-      logger.error("Halting: {}", reason, cause);
+      logger.error(LAST_EVENT_MARKER, "Halting: {}", reason, cause);
       Runtime.getRuntime().halt(HALT_EXIT_CODE);
     }
   }
