@@ -1,6 +1,5 @@
 package io.turnstile.cli;
 
-import org.slf4j.LoggerFactory;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -12,6 +11,7 @@ import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
 import io.turnstile.server.warmup.CodeWarmer;
+import org.slf4j.LoggerFactory;
 
 /** Logs to standard error. It is code because parsing an XML file would delay every start. */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {

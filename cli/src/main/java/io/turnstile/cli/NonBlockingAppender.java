@@ -1,15 +1,17 @@
 package io.turnstile.cli;
 
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import io.turnstile.runtime.SystemEnvironment;
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
-import java.util.concurrent.atomic.AtomicLong;
-import ch.qos.logback.classic.AsyncAppender;
+import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.Appender;
+import io.turnstile.runtime.SystemEnvironment;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Drops and counts events while its target is stalled, so that logging blocks no thread of a node. */
+/**
+ * Drops and counts events while its target is stalled, so that logging blocks no thread of a node.
+ */
 final class NonBlockingAppender extends AsyncAppender {
   private static final int MAX_QUEUED_EVENT_COUNT = 1024;
 
@@ -35,10 +37,18 @@ final class NonBlockingAppender extends AsyncAppender {
     long droppedCount = droppedEventCount.getAndSet(0);
     if (droppedCount > 0) {
       String message = "Dropped lineCount=" + droppedCount + " because standard error was not read";
-      super.append(new LoggingEvent(getClass().getName(), loggerContext.getLogger(getClass()), Level.WARN, message, null, null));
+      super.append(
+          new LoggingEvent(
+              getClass().getName(),
+              loggerContext.getLogger(getClass()),
+              Level.WARN,
+              message,
+              null,
+              null));
     }
     super.append(event);
-    if (event.getMarkerList() != null && event.getMarkerList().contains(SystemEnvironment.LAST_EVENT_MARKER)) {
+    if (event.getMarkerList() != null
+        && event.getMarkerList().contains(SystemEnvironment.LAST_EVENT_MARKER)) {
       // Waits for the queue for at most a second.
       stop();
     }

@@ -1,16 +1,17 @@
 package io.turnstile.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.charset.StandardCharsets;
-import java.sql.SQLException;
-import java.sql.Connection;
+
 import io.turnstile.workload.Queries;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.io.FileInputStream;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 final class StalledOutputTest {
   @RegisterExtension final TestCluster testCluster = new TestCluster();
@@ -22,7 +23,8 @@ final class StalledOutputTest {
     Files.createDirectories(pipePath.getParent());
     TestCluster.runSuccessfully("mkfifo", pipePath.toString());
     try (var pipe = new RandomAccessFile(pipePath.toString(), "rw")) {
-      cluster.waitUntilServing(cluster.addNodes(1, LocalCluster.NodeOptions.NONE), TestCluster.TIMEOUT);
+      cluster.waitUntilServing(
+          cluster.addNodes(1, LocalCluster.NodeOptions.NONE), TestCluster.TIMEOUT);
       LocalNode node = cluster.getNode(0);
       try (Connection connection = testCluster.connect(node)) {
         connection.setNetworkTimeout(Runnable::run, 30_000);
@@ -35,7 +37,7 @@ final class StalledOutputTest {
             () -> {
               Queries.execute(connection, "SELECT 1");
               byte[] bytes = new byte[input.available()];
-output.append(new String(bytes, 0, input.read(bytes), StandardCharsets.UTF_8));
+              output.append(new String(bytes, 0, input.read(bytes), StandardCharsets.UTF_8));
               return output.indexOf("Dropped lineCount=") >= 0;
             });
 

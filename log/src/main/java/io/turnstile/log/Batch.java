@@ -14,8 +14,9 @@ import net.jpountz.lz4.LZ4Factory;
  * Immutable and thread-safe. The sequencer encodes it once; all other nodes pass the same bytes on.
  *
  * <p>Format: version (1 byte), flags (1), term (8), previous cursor (32), record count (4),
- * uncompressed size (4), the records as one LZ4 block, and the XXH64 of all preceding bytes (8).
- * That hash covers the previous cursor, so it is also the chained hash of the log.
+ * uncompressed size (4), time (8; not in version 1), the records as one LZ4 block, and the XXH64 of
+ * all preceding bytes (8). That hash covers the previous cursor, so it is also the chained hash of
+ * the log.
  */
 public final class Batch {
   /** Receives the records of a batch in order, without a copy of each key and value. */
@@ -36,7 +37,9 @@ public final class Batch {
     void visitControlRecord(LogRecord record);
   }
 
-  public static final int FORMAT_VERSION = 1;
+  record Version1Commit(LogKey logKey, List<Mutation> mutations) {}
+
+  public static final int FORMAT_VERSION = 2;
   public static final int MAX_UNCOMPRESSED_BYTES = 128 << 20;
 
   /** Exceeds the header and the worst-case LZ4 expansion of {@link #MAX_UNCOMPRESSED_BYTES}. */
@@ -46,10 +49,12 @@ public final class Batch {
       Codec.of(
           (batch, writer) -> writer.writeBytes(batch.bytes), reader -> parse(reader.readBytes()));
 
-  static final int HEADER_BYTES = 50;
+  static final int HEADER_BYTES = 58;
   static final int FLAG_CONTROL_RECORDS = 1;
   static final int FLAG_VOTER_CHANGE = 2;
   static final Codec<LogRecord> RECORD_CODEC = Codec.derive(LogRecord.class);
+  private static final Codec<Version1Commit> VERSION_1_COMMIT_CODEC =
+      Codec.derive(Version1Commit.class);
   static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
   private final byte[] bytes;
@@ -59,13 +64,14 @@ public final class Batch {
   private final Cursor endCursor;
   private final int recordCount;
   private final int uncompressedBytes;
+  private final long epochMicros;
 
   Batch(byte[] bytes) {
     var reader = new BinaryReader(bytes);
     int version = reader.readUnsignedByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "batch has formatVersion=" + version + "; expected " + FORMAT_VERSION);
+          "batch has formatVersion=" + version + "; expected 1 to " + FORMAT_VERSION);
     }
     this.bytes = bytes;
     flags = reader.readUnsignedByte();
@@ -73,6 +79,7 @@ public final class Batch {
     previousCursor = Cursor.CODEC.read(reader);
     recordCount = reader.readInt();
     uncompressedBytes = reader.readInt();
+    epochMicros = isVersion1() ? 0 : reader.readLong();
     if (recordCount < 1
         || uncompressedBytes < recordCount
         || uncompressedBytes > MAX_UNCOMPRESSED_BYTES) {
@@ -91,7 +98,7 @@ public final class Batch {
   public static Batch create(long term, Cursor previousCursor, List<? extends LogRecord> records) {
     var builder = new BatchBuilder();
     records.forEach(builder::addRecord);
-    return builder.buildAndClear(term, previousCursor);
+    return builder.buildAndClear(term, previousCursor, 0);
   }
 
   /**
@@ -108,10 +115,16 @@ public final class Batch {
 
   /** Decodes the records anew. Record {@code i} has position {@code previous position + 1 + i}. */
   public List<LogRecord> decodeRecords() {
-    var reader = new BinaryReader(decompressRecords());
+    byte[] body = decompressRecords();
+    var reader = new BinaryReader(body);
     List<LogRecord> records = new ArrayList<>(recordCount);
     for (int i = 0; i < recordCount; i++) {
-      records.add(RECORD_CODEC.read(reader));
+      if (isVersion1() && skipCommitTag(reader, body)) {
+        Version1Commit commit = VERSION_1_COMMIT_CODEC.read(reader);
+        records.add(new LogRecord.Commit(commit.logKey(), commit.mutations()));
+      } else {
+        records.add(RECORD_CODEC.read(reader));
+      }
     }
     return records;
   }
@@ -121,13 +134,13 @@ public final class Batch {
     byte[] body = decompressRecords();
     var reader = new BinaryReader(body);
     for (int i = 0; i < recordCount; i++) {
-      int recordStart = body.length - reader.getRemainingBytes();
-      if (recordStart == body.length || body[recordStart] != BatchBuilder.COMMIT_TAG) {
+      if (!skipCommitTag(reader, body)) {
         visitor.visitControlRecord(RECORD_CODEC.read(reader));
         continue;
       }
-      reader.skipBytes(1);
       visitor.visitCommit(LogKey.CODEC.read(reader));
+      int userNameLength = isVersion1() ? 0 : reader.readLength();
+      reader.skipBytes(userNameLength);
       for (int remainingCount = reader.readLength(); remainingCount > 0; remainingCount--) {
         Mutation.Kind kind = Mutation.readKind(reader);
         int keyLength = reader.readLength();
@@ -181,6 +194,25 @@ public final class Batch {
     return uncompressedBytes;
   }
 
+  /**
+   * Returns the sequencer's clock when it proposed the batch, or 0 for a batch that consensus
+   * created or that has version 1. It can decrease along the log.
+   */
+  public long getEpochMicros() {
+    return epochMicros;
+  }
+
+  private boolean isVersion1() {
+    return bytes[0] == 1;
+  }
+
+  private static boolean skipCommitTag(BinaryReader reader, byte[] body) {
+    int offset = body.length - reader.getRemainingBytes();
+    boolean isCommit = offset < body.length && body[offset] == BatchBuilder.COMMIT_TAG;
+    reader.skipBytes(isCommit ? 1 : 0);
+    return isCommit;
+  }
+
   private <T> Optional<T> findLastRecord(int requiredFlag, Class<T> type) {
     return (flags & requiredFlag) == 0
         ? Optional.empty()
@@ -189,9 +221,10 @@ public final class Batch {
 
   private byte[] decompressRecords() {
     byte[] body = new byte[uncompressedBytes];
+    int headerBytes = isVersion1() ? HEADER_BYTES - Long.BYTES : HEADER_BYTES;
     try {
       LZ4.safeDecompressor()
-          .decompress(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES - Long.BYTES, body, 0);
+          .decompress(bytes, headerBytes, bytes.length - headerBytes - Long.BYTES, body, 0);
     } catch (LZ4Exception e) {
       throw new MalformedDataException(
           "batch at position=" + endCursor.position() + " is not valid LZ4", e);

@@ -31,16 +31,18 @@ public final class BatchBuilder {
   }
 
   /** Adds a {@link LogRecord.Commit} whose mutations {@link Mutation#CODEC} has encoded. */
-  public void addCommit(LogKey logKey, int mutationCount, byte[] encodedMutations) {
+  public void addCommit(
+      LogKey logKey, String userName, int mutationCount, byte[] encodedMutations) {
     body.writeByte(COMMIT_TAG);
     LogKey.CODEC.write(logKey, body);
+    body.writeString(userName);
     body.writeVarLong(mutationCount);
     body.writeRaw(encodedMutations, 0, encodedMutations.length);
     recordCount++;
   }
 
   /** Returns the added records, at least one, as the batch after {@code previousCursor}. */
-  public Batch buildAndClear(long term, Cursor previousCursor) {
+  public Batch buildAndClear(long term, Cursor previousCursor, long epochMicros) {
     int bodyBytes = body.getSizeBytes();
     var header = new BinaryWriter(Batch.HEADER_BYTES);
     header.writeByte(Batch.FORMAT_VERSION);
@@ -49,6 +51,7 @@ public final class BatchBuilder {
     Cursor.CODEC.write(previousCursor, header);
     header.writeInt(recordCount);
     header.writeInt(bodyBytes);
+    header.writeLong(epochMicros);
 
     var compressor = Batch.LZ4.fastCompressor();
     int maxBytes = Batch.HEADER_BYTES + compressor.maxCompressedLength(bodyBytes);

@@ -4,8 +4,16 @@ import java.util.List;
 
 /** One log position. The order of the subtypes is part of the log format. */
 public sealed interface LogRecord {
-  /** A transaction that passed the conflict check, as final row images and index entries. */
-  record Commit(LogKey logKey, List<Mutation> mutations) implements LogRecord {}
+  /**
+   * A transaction that passed the conflict check, as final row images and index entries.
+   *
+   * @param userName empty for an internal transaction, and in a batch of version 1
+   */
+  record Commit(LogKey logKey, String userName, List<Mutation> mutations) implements LogRecord {
+    public Commit(LogKey logKey, List<Mutation> mutations) {
+      this(logKey, "", mutations);
+    }
+  }
 
   /**
    * Makes the end of its batch a barrier, at which every node records its shard digests.

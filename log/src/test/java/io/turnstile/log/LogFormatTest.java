@@ -49,6 +49,8 @@ class LogFormatTest {
           + "00050000009df21a000006651728988000028201030001010202030101040002010501060103010207020303"
           + "8c01090400010012010700a30002b102100702040202100013050800f312020470656572883a0373716cb82a"
           + "0468747470f041047a6f6e65820101c801010328000430001f03300005506582010000b7119ee030eb3433";
+  static final String BATCH_V2 =
+      "0200000000000000000700000000000000010000000000000002000000000000012cfffffffffffffffc000000010000002100000000000004d2f012000006651728988000028201047a6fc3ab03000101020203010104000201050106009ccf636fd31e11";
   static final String MANIFEST_V1 =
       "000000010100000000000000010000000000000002000000000000012cfffffffffffffffc00000000000000"
           + "01000000000000000200000000000001310000000000000006e807d00f010000000000000001000000000000"
@@ -77,6 +79,20 @@ class LogFormatTest {
     assertThat(batch.getEndCursor().position()).isEqualTo(new LogPosition(305));
     assertThat(batch.decodeRecords()).usingRecursiveComparison().isEqualTo(RECORDS);
     assertThat(batch.findLastMembership()).contains(MEMBERSHIP);
+  }
+
+  @Test
+  void writesAndReadsBatchOfVersion2() {
+    var original = (LogRecord.Commit) RECORDS.getFirst();
+    var commit = new LogRecord.Commit(original.logKey(), "zoë", original.mutations());
+    var builder = new BatchBuilder();
+    builder.addRecord(commit);
+    assertThat(HEX.formatHex(builder.buildAndClear(7, CURSOR, 1234).getBytes()))
+        .isEqualTo(BATCH_V2);
+
+    Batch batch = Batch.parse(HEX.parseHex(BATCH_V2));
+    assertThat(batch.getEpochMicros()).isEqualTo(1234);
+    assertThat(batch.decodeRecords()).usingRecursiveComparison().isEqualTo(List.of(commit));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.turnstile.runtime;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /** Reads what {@link BinaryWriter} wrote, or throws {@link MalformedDataException}. */
 public final class BinaryReader {
@@ -48,6 +49,10 @@ public final class BinaryReader {
 
   public byte[] readBytes() {
     return readRaw(readLength());
+  }
+
+  public String readString() {
+    return new String(readBytes(), StandardCharsets.UTF_8);
   }
 
   public byte[] readRaw(int length) {

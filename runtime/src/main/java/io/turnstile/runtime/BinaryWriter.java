@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A growing buffer of big-endian and variable-length values. Not thread-safe. */
@@ -58,6 +59,10 @@ public final class BinaryWriter {
   public void writeBytes(byte[] bytes) {
     writeVarLong(bytes.length);
     writeRaw(bytes, 0, bytes.length);
+  }
+
+  public void writeString(String value) {
+    writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
   public void writeRaw(byte[] bytes, int offset, int length) {

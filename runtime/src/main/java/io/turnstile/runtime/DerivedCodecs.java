@@ -5,7 +5,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -45,8 +44,7 @@ final class DerivedCodecs {
                   (value, writer) -> writer.writeBytes(value), BinaryReader::readBytes),
           String.class,
               Codec.<String>of(
-                  (value, writer) -> writer.writeBytes(value.getBytes(StandardCharsets.UTF_8)),
-                  reader -> new String(reader.readBytes(), StandardCharsets.UTF_8)),
+                  (value, writer) -> writer.writeString(value), BinaryReader::readString),
           UUID.class,
               Codec.<UUID>of(
                   (value, writer) -> {

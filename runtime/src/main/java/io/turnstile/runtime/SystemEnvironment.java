@@ -1,7 +1,5 @@
 package io.turnstile.runtime;
 
-import org.slf4j.MarkerFactory;
-import org.slf4j.Marker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -18,6 +16,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+import org.slf4j.MarkerFactory;
 
 /** The environment of a real process. Closing it stops its threads. */
 public final class SystemEnvironment implements Environment, Clock, AutoCloseable {

@@ -129,7 +129,7 @@ final class CommitProcessor {
             submission.commit().transactionId(),
             session.getId().nodeId(),
             new LogPosition(session.getId().incarnation()));
-    long position = groupCommit.appendCommit(logKey, writes);
+    long position = groupCommit.appendCommit(logKey, submission.commit().userName(), writes);
     checker.addWrites(position, writes);
     TransactionState state = submission.findState();
     for (int i = 0; state != null && i < writes.size(); i++) {

@@ -92,8 +92,8 @@ final class GroupCommit {
   }
 
   /** Like {@link #append} for a commit, whose writes are copied and not encoded again. */
-  long appendCommit(LogKey logKey, EncodedWrites writes) {
-    openBatch.addCommit(logKey, writes.size(), writes.getLogBytes());
+  long appendCommit(LogKey logKey, String userName, EncodedWrites writes) {
+    openBatch.addCommit(logKey, userName, writes.size(), writes.getLogBytes());
     return finishAppend(writes.getSizeBytes());
   }
 
@@ -179,7 +179,7 @@ final class GroupCommit {
       // The commit of a batch that is proposed after a request also confirms leadership.
       unconfirmedCallbacks.forEach(callback -> openCallbacks.add(_ -> callback.run()));
       unconfirmedCallbacks.clear();
-      Batch batch = openBatch.buildAndClear(term, proposedCursor);
+      Batch batch = openBatch.buildAndClear(term, proposedCursor, clock.getEpochMicros());
       proposedCursor = batch.getEndCursor();
       proposals.addLast(new Proposal(getProposedPosition(), nowNanos, openCallbacks));
       openCallbacks = new ArrayList<>();

@@ -36,9 +36,9 @@ final class EncodedWritesTest {
       List<LogRecord> records = new ArrayList<>();
       for (int count = random.nextInt(1, 5); count > 0; count--) {
         List<Mutation> mutations = createMutations();
-        records.add(new LogRecord.Commit(LOG_KEY, mutations));
+        records.add(new LogRecord.Commit(LOG_KEY, "zoë", mutations));
         EncodedWrites writes = decodeWrites(encodeRequest(mutations));
-        builder.addCommit(LOG_KEY, writes.size(), writes.getLogBytes());
+        builder.addCommit(LOG_KEY, "zoë", writes.size(), writes.getLogBytes());
         assertThat(writes).usingRecursiveFieldByFieldElementComparator().isEqualTo(mutations);
         for (int i = 0; i < mutations.size(); i++) {
           byte[] key = mutations.get(i).key();
@@ -48,7 +48,7 @@ final class EncodedWritesTest {
         }
       }
 
-      assertThat(builder.buildAndClear(2, CURSOR).getBytes())
+      assertThat(builder.buildAndClear(2, CURSOR, 0).getBytes())
           .isEqualTo(Batch.create(2, CURSOR, records).getBytes());
     }
   }
@@ -69,9 +69,9 @@ final class EncodedWritesTest {
       if (operation instanceof Operation.Commit commit) {
         var writes = EncodedWrites.of(commit.mutations());
         var builder = new BatchBuilder();
-        builder.addCommit(LOG_KEY, writes.size(), writes.getLogBytes());
+        builder.addCommit(LOG_KEY, "zoë", writes.size(), writes.getLogBytes());
         builder.addRecord(new LogRecord.TermStart(2, 1));
-        assertThat(builder.buildAndClear(2, CURSOR).decodeRecords().getLast())
+        assertThat(builder.buildAndClear(2, CURSOR, 0).decodeRecords().getLast())
             .isEqualTo(new LogRecord.TermStart(2, 1));
       }
     }
@@ -103,6 +103,7 @@ final class EncodedWritesTest {
             1,
             new Operation.Commit(
                 7,
+                "zoë",
                 reads,
                 mutations,
                 Operation.LockPolicy.CONFLICTING_WRITES,

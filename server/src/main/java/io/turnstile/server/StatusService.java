@@ -45,6 +45,7 @@ public final class StatusService {
   private final BooleanSupplier isShuttingDown;
   private final Clock clock;
   private final LagTracker lagTracker;
+  private final CommitPathMonitor commitPathMonitor;
   private final CopyTimeEstimator copyTimeEstimator = new CopyTimeEstimator();
   private final EventLoop eventLoop;
 
@@ -62,6 +63,7 @@ public final class StatusService {
     this.verifyService = verifyService;
     clock = environment.getClock();
     lagTracker = new LagTracker(clock);
+    commitPathMonitor = new CommitPathMonitor(clock, core.getOrigin());
     eventLoop = environment.createEventLoop("status");
   }
 
@@ -101,7 +103,7 @@ public final class StatusService {
                 + " exceeds "
                 + MAX_READY_LAG.toMillis()
                 + "; check this node's disk space and load")
-        : Optional.empty();
+        : commitPathMonitor.findProblem();
   }
 
   public NodeStatus getStatus(boolean includesMembers) {
@@ -193,6 +195,7 @@ public final class StatusService {
   }
 
   private void takeSample() {
+    commitPathMonitor.startProbe();
     writeStatistics.takeSample();
     copyTimeEstimator.takeSample(clock.getMonotonicNanos(), core.getLifecycle().getStatus());
     updateLagMillis();

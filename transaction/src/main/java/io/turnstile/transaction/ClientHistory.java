@@ -7,14 +7,19 @@ import java.util.function.LongPredicate;
 /**
  * What one client's transactions hand to its next one. The client runs them one after another.
  *
+ * @param userName recorded in the log with each commit
  * @param commits the writes that its next transaction reads although the node has not applied them
  * @param conflicts the evidence on which its next transaction takes locks
  */
-public record ClientHistory(OwnCommits commits, ConflictHistory conflicts) {
+public record ClientHistory(String userName, OwnCommits commits, ConflictHistory conflicts) {
   /**
    * {@code isLockable} is false for a relation ID whose writers a transaction itself may wait for.
    */
   public static ClientHistory create(LongPredicate isLockable) {
-    return new ClientHistory(new OwnCommits(), new ConflictHistory(isLockable));
+    return new ClientHistory("", new OwnCommits(), new ConflictHistory(isLockable));
+  }
+
+  public ClientHistory withUserName(String name) {
+    return new ClientHistory(name, commits, conflicts);
   }
 }

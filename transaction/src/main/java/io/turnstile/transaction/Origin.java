@@ -9,6 +9,7 @@ import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerClient;
+import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.storage.Store;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.attempt.OriginServices;
@@ -158,7 +159,7 @@ public final class Origin implements TransactionManager {
           new TransactionException(Reason.NOT_SERVING, reason.get()));
     }
     OriginServices current = getServices();
-    RemoteTransaction remote = createRemoteTransaction(current.snapshots());
+    RemoteTransaction remote = createRemoteTransaction(current.snapshots(), history.userName());
     if (!(freshness instanceof Freshness.Validated(LogPosition minimumPosition))) {
       return startAttempt(current, remote, history, freshness, List.of());
     }
@@ -223,6 +224,17 @@ public final class Origin implements TransactionManager {
             });
   }
 
+  /**
+   * Completes after a round trip through the session, the sequencer and its majority, the tail and
+   * the apply. It writes nothing. Call it only once the node has served.
+   */
+  public CompletableFuture<Void> probeCommitPath() {
+    return getServices()
+        .client()
+        .requestSequencerReadIndex()
+        .thenCompose(outcome -> gate.waitUntilApplied(((Outcome.Success) outcome).position()));
+  }
+
   private OriginServices getServices() {
     return Objects.requireNonNull(services, "the read gate opened before start()");
   }
@@ -244,7 +256,8 @@ public final class Origin implements TransactionManager {
 
   private void startServices(CommitClient client, SnapshotSource snapshots, Stage.Owner owner) {
     var commits =
-        new SystemCommits(snapshots, context.workers(), () -> createRemoteTransaction(snapshots));
+        new SystemCommits(
+            snapshots, context.workers(), () -> createRemoteTransaction(snapshots, ""));
     var stages = new StageService(context, snapshots, commits, environment.getRandom(), owner);
     services = new OriginServices(context, snapshots, client, commits, stages, contendedStatements);
     stages.start();
@@ -278,12 +291,12 @@ public final class Origin implements TransactionManager {
     }
   }
 
-  private RemoteTransaction createRemoteTransaction(SnapshotSource snapshots) {
+  private RemoteTransaction createRemoteTransaction(SnapshotSource snapshots, String userName) {
     long transactionId =
         lastHybridMicros.accumulateAndGet(
             environment.getClock().getEpochMicros(), (last, now) -> Math.max(last + 1, now));
     return new RemoteTransaction(
-        getServices().client(), context, transactionId, snapshots.getRecoveryCount());
+        getServices().client(), context, transactionId, userName, snapshots.getRecoveryCount());
   }
 
   private void checkTimeouts() {

@@ -113,7 +113,7 @@ public final class LogDumpCommand implements Callable<Integer> {
   private String formatRecord(long position, long term, LogRecord record) {
     String type = record.getClass().getSimpleName();
     String logKey =
-        record instanceof LogRecord.Commit(LogKey key, var _)
+        record instanceof LogRecord.Commit(LogKey key, var _, var _)
             ? key.hybridMicros() + "/" + key.nodeId() + "/" + key.incarnation()
             : "";
     if (format == OutputFormat.TABLE) {

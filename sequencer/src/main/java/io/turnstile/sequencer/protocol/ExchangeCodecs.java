@@ -66,6 +66,7 @@ final class ExchangeCodecs {
 
   private static void writeCommit(Operation.Commit commit, BinaryWriter writer) {
     writer.writeLong(commit.transactionId());
+    writer.writeString(commit.userName());
     writeReads(commit.reads(), writer);
     EncodedWrites.write(commit.mutations(), writer);
     LOCK_POLICY_CODEC.write(commit.lockPolicy(), writer);
@@ -78,6 +79,7 @@ final class ExchangeCodecs {
   private static Operation.Commit readCommit(BinaryReader reader) {
     return new Operation.Commit(
         reader.readLong(),
+        reader.readString(),
         readReads(reader),
         EncodedWrites.read(reader),
         LOCK_POLICY_CODEC.read(reader),

@@ -35,6 +35,7 @@ public sealed interface Operation {
    */
   record Commit(
       long transactionId,
+      String userName,
       ReadFootprint reads,
       List<Mutation> mutations,
       LockPolicy lockPolicy,

@@ -45,7 +45,7 @@ final class StorageTransaction {
   private final TransactionManager manager;
   private final StatementContext context;
   private final Settings settings;
-  private final ClientHistory history = ClientHistory.create(Catalog::isUserRelation);
+  private final ClientHistory history;
 
   /** Other threads read it in {@link #findTransactionId}. */
   private volatile @Nullable Transaction transaction;
@@ -65,6 +65,7 @@ final class StorageTransaction {
 
   StorageTransaction(TransactionManager manager, StatementContext context, Settings settings) {
     this.manager = manager;
+    history = ClientHistory.create(Catalog::isUserRelation).withUserName(context.getUserName());
     this.context = context;
     this.settings = settings;
   }

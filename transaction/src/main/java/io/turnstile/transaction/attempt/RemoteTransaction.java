@@ -39,6 +39,7 @@ public final class RemoteTransaction {
   private final CommitClient client;
   private final OriginContext context;
   private final long id;
+  private final String userName;
   private final long recoveryCount;
   private final Set<Long> lockedHashes = new HashSet<>();
   private Set<Long> lockedRelationIds = Set.of();
@@ -52,10 +53,11 @@ public final class RemoteTransaction {
   private volatile @Nullable CompletableFuture<Outcome> lastOutcome;
 
   public RemoteTransaction(
-      CommitClient client, OriginContext context, long id, long recoveryCount) {
+      CommitClient client, OriginContext context, long id, String userName, long recoveryCount) {
     this.client = client;
     this.context = context;
     this.id = id;
+    this.userName = userName;
     this.recoveryCount = recoveryCount;
   }
 
@@ -174,6 +176,7 @@ public final class RemoteTransaction {
     var commit =
         new Operation.Commit(
             id,
+            userName,
             reads,
             mutations,
             mutations.isEmpty() || !lockedRelationIds.isEmpty() ? LockPolicy.BYPASS : policy,

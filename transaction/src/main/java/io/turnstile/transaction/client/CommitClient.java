@@ -85,11 +85,7 @@ public final class CommitClient implements SessionClient.Listener {
     lockChains = new LockChains(context.eventLoop());
     resolver = new CommitResolver(context, this::createLogKey, this::resubmitCommits);
     quorumReads =
-        new QuorumReads(
-            context,
-            gate,
-            nodeStart.nodeId(),
-            () -> submit(new Operation.ReadIndex(), ANY_RECOVERY_COUNT, true));
+        new QuorumReads(context, gate, nodeStart.nodeId(), this::requestSequencerReadIndex);
     quorumCommits = new QuorumCommits(context, nodeStart.nodeId());
     nextSendNanos = context.getNowNanos();
     sessionClient =
@@ -136,6 +132,11 @@ public final class CommitClient implements SessionClient.Listener {
   public CompletableFuture<Long> requestReadIndex() {
     strictReadCount.incrementAndGet();
     return quorumReads.requestReadIndex();
+  }
+
+  /** Like {@link #requestReadIndex}, but through the session, as a commit goes. */
+  public CompletableFuture<Outcome> requestSequencerReadIndex() {
+    return submit(new Operation.ReadIndex(), ANY_RECOVERY_COUNT, true);
   }
 
   @Override
