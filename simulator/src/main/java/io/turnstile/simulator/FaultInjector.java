@@ -30,8 +30,11 @@ final class FaultInjector {
     CRASH_DURING_WRITE,
     PAUSE,
     PAUSE_BEYOND_RETENTION,
-    PARTITION,
-    LINK_RESET,
+    SLOW_MACHINE,
+HUNG_THREAD,
+PARTITION,
+BLOCKED_CONNECTIONS,
+LINK_RESET,
     CLOCK_STEP,
     SLOW_LINK,
     CORRUPTING_RELAY,
@@ -153,7 +156,7 @@ final class FaultInjector {
             || cluster.getScenario().changeLog().retentionBytes() <= SHORT_RETENTION_BYTES)
         && switch (focus) {
           case JOINERS -> JOINER_FAULTS.contains(fault);
-          case CONSENSUS -> CONSENSUS_FAULTS.contains(fault);
+          case CONSENSUS, MINORITY -> CONSENSUS_FAULTS.contains(fault);
           case ALL -> true;
         };
   }
@@ -230,6 +233,22 @@ final class FaultInjector {
       }
       case PAUSE_BEYOND_RETENTION -> pauseBeyondRetention(node);
       case PARTITION -> partitionNode(node);
+      case BLOCKED_CONNECTIONS -> {
+        if (simulation.drawChance(0.5)) {
+          cluster.getLinks().blockConnectionsTo(node.getHost());
+        } else {
+          cluster.getLinks().blockConnectionsFrom(node.getHost());
+        }
+        scheduleHealing(simulation.drawDuration(20, 20_000));
+      }
+      case SLOW_MACHINE -> {
+        process.setMaxStall(simulation.drawDuration(20, 1500));
+        repairs.scheduleRepair(() -> process.setMaxStall(Duration.ZERO));
+      }
+      case HUNG_THREAD -> {
+        logger.info("hungThread={}", process.hangRandomThread());
+        repairs.scheduleRepair(process::resumeThreads);
+      }
       case LINK_RESET -> network.resetConnections();
       case CLOCK_STEP ->
           process.stepClock(Duration.ofMinutes(simulation.drawChance(0.5) ? -10 : 10));

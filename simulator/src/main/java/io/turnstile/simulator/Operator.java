@@ -94,7 +94,7 @@ final class Operator {
                 .formatted(
                     failureDescription.get(),
                     TIMEOUT,
-                    cluster.getNodes().stream().map(SimulatedNode::describeState).toList()),
+                    cluster.describeNodes()),
             null);
       }
       boolean hasIntervened = false;

@@ -33,6 +33,8 @@ record Scenario(
     JOINERS,
     /** Many elections and voter changes, under a light load and with quick copies. */
     CONSENSUS,
+    /** Faults that persist on a minority, with quick copies. See {@link MinorityFaults}. */
+    MINORITY,
     ALL
   }
 
@@ -44,11 +46,11 @@ record Scenario(
    * Draws sizes so small that purges, refreshes and copies of many chunks happen within seconds.
    */
   static Scenario draw(Simulation simulation) {
+    boolean isConsensus = simulation.drawChance(0.8);
     Focus focus =
-        simulation.drawChance(0.75)
-            ? Focus.CONSENSUS
+        isConsensus
+            ? simulation.drawChance(0.25) ? Focus.MINORITY : Focus.CONSENSUS
             : simulation.drawChance(0.25) ? Focus.JOINERS : Focus.ALL;
-    boolean isConsensus = focus == Focus.CONSENSUS;
     long retentionBytes = simulation.drawElement(List.of(16L << 10, 64L << 10, 16L << 20));
     var changeLog =
         new ChangeLogConfiguration(

@@ -26,7 +26,13 @@ final class SeedRunner {
   static Map<String, Long> runWithFaults(long seed) {
     var simulation = new Simulation(seed);
     var runner = new SeedRunner(simulation, Scenario.draw(simulation));
-    runner.runFaultPhase();
+    Scenario.Focus focus = runner.cluster.getScenario().focus();
+    simulation.countEvent("focus." + focus);
+    if (focus == Scenario.Focus.MINORITY) {
+      runner.runMinorityFaultPhase();
+    } else {
+      runner.runFaultPhase();
+    }
     runner.runLivenessPhase();
     runner.cluster.getNodes().forEach(SimulatedNode::killProcess);
     simulation.getCounts().put("events", simulation.getEventCount());
@@ -51,19 +57,21 @@ final class SeedRunner {
     return new SeedRunner(new Simulation(seed), scenario).joinNodes(joinerCount, secondWaveDelay);
   }
 
+  private void runMinorityFaultPhase() {
+    startCluster(simulation.drawElement(List.of(3, 4, 5, 5, 5, 6, 7)), 1, Duration.ZERO);
+    waitForPromotions();
+    simulation.runFor(simulation.drawDuration(1000, 3000));
+    new MinorityFaults(cluster, operator).runScenario();
+  }
+
   private void runFaultPhase() {
     RandomGenerator random = simulation.getRandom();
     boolean isConsensus = cluster.getScenario().focus() == Scenario.Focus.CONSENSUS;
-    simulation.countEvent("focus." + cluster.getScenario().focus());
+    
     if (isConsensus) {
       startCluster(random.nextInt(3, 8), 1, simulation.drawDuration(10, 1000));
       if (simulation.drawChance(0.8)) {
-        // Promotions take a few hundred milliseconds each.
-        int voterCount = cluster.getNodes().size() >= 5 ? 5 : 3;
-        operator.waitUntil(
-            () -> cluster.getRaftChecker().getCommittedVoterNodeIds().size() >= voterCount,
-            () -> "the voters are not promoted");
-        simulation.runFor(Duration.ofMillis(100));
+        waitForPromotions();
       }
       cluster.getNodes().stream()
           .filter(node -> !node.hasImage())
@@ -134,6 +142,15 @@ final class SeedRunner {
     cluster.addNodes(nodeCount - 1, clientsPerNode);
     operator.waitForAll(SimulatedNode::isServing, "serve");
     simulation.runFor(loadDuration);
+  }
+
+  /** Promotions take a few hundred milliseconds each. */
+  private void waitForPromotions() {
+    int voterCount = cluster.getNodes().size() >= 5 ? 5 : 3;
+    operator.waitUntil(
+        () -> cluster.getRaftChecker().getCommittedVoterNodeIds().size() >= voterCount,
+        () -> "the voters are not promoted");
+    simulation.runFor(Duration.ofMillis(100));
   }
 
   private static long sumSentBytes(List<SimulatedNode> nodes) {

@@ -73,6 +73,7 @@ final class SimulatedClient {
   private final WritePrograms programs;
   private final ClientHistory history = createHistory();
   private int runningCount;
+  private long lastCommitNanos;
   private boolean isScheduled;
 
   /** Creates a client; {@code onRefusal} receives each failure that is not due to contention. */
@@ -98,7 +99,11 @@ final class SimulatedClient {
     return runningCount > 0;
   }
 
-  void startStrictRead() {
+  long getLastCommitNanos() {
+ return lastCommitNanos;
+}
+
+void startStrictRead() {
     startRead(new Freshness.Strict());
   }
 
@@ -206,6 +211,7 @@ final class SimulatedClient {
         transaction.commit(),
         position -> {
           simulation.countEvent("acknowledgedWrites");
+lastCommitNanos = simulation.getNowNanos();
           simulation.countEvent("committed." + program.name());
           raftChecker.commitAcknowledged(logKey, position);
           sale.recordAcknowledgment(simulation.getNowNanos(), model.recordAcknowledgment(logKey));

@@ -35,7 +35,7 @@ final class SimulatedCluster {
     sale =
         new SimulatedClient.Sale(
             simulation.drawElement(List.of(1, 4, 16)),
-            scenario.focus() == Scenario.Focus.CONSENSUS ? 3000 : 300,
+            switch (scenario.focus()) { case CONSENSUS -> 3000; case MINORITY -> 1000; case JOINERS, ALL -> 300; },
             this::readOnAllNodesAfterElection);
   }
 
@@ -71,7 +71,11 @@ final class SimulatedCluster {
     return nodes.stream().filter(SimulatedNode::isStarted).toList();
   }
 
-  boolean hasFaultedEstablishedNode() {
+  List<String> describeNodes() {
+ return nodes.stream().map(SimulatedNode::describeState).toList();
+}
+
+boolean hasFaultedEstablishedNode() {
     return hasFaultedEstablishedNode;
   }
 

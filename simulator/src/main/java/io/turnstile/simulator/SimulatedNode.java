@@ -144,6 +144,11 @@ final class SimulatedNode {
     return instance != null && instance.clients().stream().anyMatch(SimulatedClient::isBusy);
   }
 
+  boolean haveAllClientsCommittedSince(long startNanos) {
+    return instance != null
+        && instance.clients().stream().allMatch(client -> client.getLastCommitNanos() > startNanos);
+  }
+
   /** From now on, this node's own clients may be refused without violating P4. */
   void markFaulted() {
     hasBeenFaulted = true;
@@ -351,7 +356,7 @@ final class SimulatedNode {
                         cluster.getRaftChecker(),
                         cluster.getSale(),
                         core.getOrigin(),
-                        process.createEventLoop("client"),
+                        process.createClientLoop(),
                         this::checkRefusal))
             .limit(clientCount)
             .toList();

@@ -1,5 +1,6 @@
 package io.turnstile.testing;
 
+import java.util.function.Function;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,10 @@ public final class NetworkLinks {
   private final double maxLatencyMillis;
   private final Map<String, SimulatedNetwork> endpoints = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
+
+  /** Whether the connections that one host dials to another are refused, or else dropped. */
+  private final Map<Direction, Boolean> isRefusedByBlockedDial = new HashMap<>();
+
   private double resetProbability;
 
   /** Draws the range of the one-way latency, up to 20 ms. */
@@ -53,13 +58,32 @@ public final class NetworkLinks {
     return !blockedDirections.isEmpty() && blockedDirections.contains(new Direction(from, to));
   }
 
+  /** Acts as a firewall that refuses, or drops, the connections that others dial to {@code host}. */
+  public void blockConnectionsTo(String host) {
+    blockDials(host, other -> new Direction(other, host));
+  }
+
+  /** Like {@link #blockConnectionsTo}, for the connections that {@code host} dials. */
+  public void blockConnectionsFrom(String host) {
+    blockDials(host, other -> new Direction(host, other));
+  }
+
   public void unblockAll() {
     blockedDirections.clear();
+    isRefusedByBlockedDial.clear();
   }
 
   /** Sets the probability that a request or a response resets its connection. */
   public void setResetProbability(double probability) {
     resetProbability = probability;
+  }
+
+  boolean isDialBlocked(String from, String to) {
+    return !isRefusedByBlockedDial.isEmpty() && isRefusedByBlockedDial.containsKey(new Direction(from, to));
+  }
+
+  boolean isDialRefused(String from, String to) {
+    return isRefusedByBlockedDial.getOrDefault(new Direction(from, to), false);
   }
 
   boolean drawReset() {
@@ -72,5 +96,14 @@ public final class NetworkLinks {
 
   @Nullable SimulatedNetwork findEndpoint(String host) {
     return endpoints.get(host);
+  }
+
+  private void blockDials(String host, Function<String, Direction> createDirection) {
+    boolean isRefused = simulation.drawChance(0.5);
+    for (String other : endpoints.keySet()) {
+      if (!other.equals(host)) {
+        isRefusedByBlockedDial.put(createDirection.apply(other), isRefused);
+      }
+    }
   }
 }

@@ -257,7 +257,12 @@ public final class SimulatedNetwork implements Network {
       isDroppingRequests |= isClosed && simulation.drawChance(0.5);
       boolean isFirstRequest = server == null;
       SimulatedNetwork target = isFirstRequest ? links.findEndpoint(route.host()) : server;
-      if (target == null || !target.process.isAlive()) {
+      boolean isBlocked = links.isDialBlocked(host, route.host());
+      if (isBlocked && !links.isDialRefused(host, route.host())) {
+        isDroppingRequests = true;
+        return;
+      }
+      if (isBlocked || target == null || !target.process.isAlive()) {
         isDroppingRequests = true;
         responses.sendMessage(
             Duration.ZERO,

@@ -1,5 +1,7 @@
 package io.turnstile.testing;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
@@ -39,6 +41,8 @@ public final class SimulatedProcess implements Environment, Clock {
   private final SimulatedDisk disk;
   private final long monotonicOffsetNanos;
   private final List<Runnable> deferredTasks = new ArrayList<>();
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private final Map<String, Duration> taskDelaysByPoolName = new HashMap<>();
   private Runnable afterEachStep = () -> {};
   private BiConsumer<String, @Nullable Throwable> haltHandler;
   private Supplier<Duration> workerDelay = this::drawDefaultWorkerDelay;
@@ -48,6 +52,8 @@ public final class SimulatedProcess implements Environment, Clock {
   private int stepDepth;
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean isStalled;
+  private Registration stallTimer = () -> {};
 
   public SimulatedProcess(Simulation simulation, String name, SimulatedDisk disk) {
     this.simulation = simulation;
@@ -70,6 +76,36 @@ public final class SimulatedProcess implements Environment, Clock {
   /** Sets how long each task of a worker pool takes, which stands for the disk's latency. */
   public void setWorkerDelay(Supplier<Duration> delay) {
     workerDelay = delay;
+  }
+
+  /** Overrides {@link #setWorkerDelay} for one pool, which need not exist yet. */
+  public void setTaskDelay(String poolName, Duration delay) {
+    taskDelaysByPoolName.put(poolName, delay);
+  }
+
+  /** Blocks one event loop or worker pool until {@link #resumeThreads}, and returns its name. */
+  public String hangRandomThread() {
+    SimulatedThread thread = simulation.drawElement(threads);
+    thread.isHung = true;
+    return thread.threadName;
+  }
+
+  public void resumeThreads() {
+    List.copyOf(threads).forEach(SimulatedThread::resumeTasks);
+  }
+
+  /**
+   * Models a starved machine: all threads stall for up to {@code maxStall} at a time, and run for up
+   * to 50 ms in between. Zero ends that.
+   */
+  public void setMaxStall(Duration maxStall) {
+    stallTimer.cancel();
+    isStalled = !isStalled && maxStall.isPositive();
+    if (maxStall.isPositive()) {
+      double maxMillis = isStalled ? (double) maxStall.toMillis() : 50;
+      stallTimer = simulation.schedule(simulation.drawDuration(maxMillis / 10, maxMillis), () -> setMaxStall(maxStall));
+    }
+    runAll(deferredTasks);
   }
 
   /** Returns at most 2 ms, and rarely up to 200 ms. */
@@ -95,7 +131,7 @@ public final class SimulatedProcess implements Environment, Clock {
   }
 
   public boolean isRunning() {
-    return isAlive && !isPaused;
+    return isAlive && !isPaused && !isStalled;
   }
 
   public void kill() {
@@ -104,14 +140,12 @@ public final class SimulatedProcess implements Environment, Clock {
 
   public void setPaused(boolean shouldPause) {
     isPaused = shouldPause;
-    List<Runnable> tasks = List.copyOf(deferredTasks);
-    deferredTasks.clear();
-    tasks.forEach(this::runStep);
+    runAll(deferredTasks);
   }
 
   /** Runs {@code task} as a step of this process: now, after a pause, or never if it is dead. */
   public void runStep(Runnable task) {
-    if (isAlive && isPaused) {
+    if (isAlive && !isRunning()) {
       deferredTasks.add(task);
     } else if (isAlive) {
       simulation.labelLogEntries(name);
@@ -156,12 +190,21 @@ public final class SimulatedProcess implements Environment, Clock {
 
   @Override
   public EventLoop createEventLoop(String loopName) {
-    return new SimulatedLoop();
+    var loop = new SimulatedLoop(loopName);
+    threads.add(loop);
+    return loop;
+  }
+
+  /** Creates the event loop of a client, which {@link #hangRandomThread} never blocks. */
+  public EventLoop createClientLoop() {
+    return new SimulatedLoop("client");
   }
 
   @Override
   public Executor createWorkerPool(String poolName, int threadCount) {
-    return task -> simulation.schedule(workerDelay.get(), () -> runStep(task));
+    var pool = new SimulatedThread(poolName);
+    threads.add(pool);
+    return task -> simulation.schedule(taskDelaysByPoolName.getOrDefault(poolName, workerDelay.get()), () -> pool.runTask(task));
   }
 
   @Override
@@ -170,6 +213,12 @@ public final class SimulatedProcess implements Environment, Clock {
       isAlive = false;
       haltHandler.accept(reason, cause);
     }
+  }
+
+  private void runAll(List<Runnable> pendingTasks) {
+    List<Runnable> tasks = List.copyOf(pendingTasks);
+    pendingTasks.clear();
+    tasks.forEach(this::runStep);
   }
 
   private void handleDiskOperation(SimulatedDisk.Operation operation) {
@@ -185,21 +234,49 @@ public final class SimulatedProcess implements Environment, Clock {
     }
   }
 
+  /** An event loop or a worker pool. */
+  private class SimulatedThread {
+    final String threadName;
+    final List<Runnable> blockedTasks = new ArrayList<>();
+    boolean isHung;
+
+    SimulatedThread(String threadName) {
+      this.threadName = threadName;
+    }
+
+    void runTask(Runnable task) {
+      if (isHung) {
+        blockedTasks.add(task);
+      } else {
+        runStep(task);
+      }
+    }
+
+    void resumeTasks() {
+      isHung = false;
+      runAll(blockedTasks);
+    }
+  }
+
   /** Keeps its tasks in order, but lets other threads overtake it. */
-  private final class SimulatedLoop implements EventLoop {
+  private final class SimulatedLoop extends SimulatedThread implements EventLoop {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+    SimulatedLoop(String threadName) {
+      super(threadName);
+    }
 
     @Override
     public void execute(Runnable task) {
       tasks.add(task);
       simulation.schedule(
           Duration.ofNanos(simulation.getRandom().nextInt(50_000)),
-          () -> runStep(() -> tasks.remove().run()));
+          () -> runTask(() -> tasks.remove().run()));
     }
 
     @Override
     public Registration schedule(Duration delay, Runnable task) {
-      return new Timer(delay, task);
+      return new Timer(this, delay, task);
     }
   }
 
@@ -208,14 +285,12 @@ public final class SimulatedProcess implements Environment, Clock {
     private final Registration event;
     private boolean isCancelled;
 
-    Timer(Duration delay, Runnable task) {
+    Timer(SimulatedThread thread, Duration delay, Runnable task) {
       event =
           simulation.schedule(
               delay,
               () ->
-                  runStep(
-                      () -> {
-                        if (!isCancelled) {
+                  thread.runTask(() -> { if (!isCancelled) {
                           task.run();
                         }
                       }));

@@ -1,0 +1,218 @@
+package io.turnstile.simulator;
+
+import io.turnstile.testing.InvariantViolation;
+import io.turnstile.testing.NetworkLinks;
+import io.turnstile.testing.SimulatedDisk;
+import io.turnstile.testing.SimulatedDisk.Operation;
+import io.turnstile.testing.SimulatedProcess;
+import io.turnstile.testing.Simulation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a minority of the voters faults that persist, restarts other nodes as far as the recovery
+ * gate allows, and requires that every client of every healthy node keeps committing.
+ */
+final class MinorityFaults {
+  private enum Fault {
+    KILL,
+    PAUSE,
+    FULL_DISK,
+    /** The node takes no entries, but still stores its term, and so counts in a poll. */
+    LOW_DISK_SPACE,
+    WRITE_ERRORS,
+    LOG_WRITE_ERRORS,
+    SLOW_DISK,
+    HUNG_WORKERS,
+    HUNG_THREAD,
+    SLOW_MACHINE,
+    INBOUND_PACKET_LOSS,
+    OUTBOUND_PACKET_LOSS,
+    PARTIAL_PARTITION,
+    NO_INBOUND_CONNECTIONS,
+    NO_OUTBOUND_CONNECTIONS
+  }
+
+  /** What happens to the healthy nodes. */
+  private enum Disruption {
+    NONE,
+    TRANSFER,
+    RESTART_OF_LEADER,
+    RESTART_OF_ONE,
+    RESTART_OF_TWO,
+    RESTART_OF_ALL,
+    /** The leader's log then ends with batches that no other has. */
+    RESTART_OF_ALL_WITH_LEADER_LAST,
+    RESTART_OF_ALL_ON_SLOW_DISKS
+  }
+
+  private static final Logger logger = LoggerFactory.getLogger(MinorityFaults.class);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+  private static final int PROGRESS_CHECK_COUNT = 2;
+
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final Operator operator;
+  private final Map<SimulatedNode, Fault> faults = new LinkedHashMap<>();
+
+  MinorityFaults(SimulatedCluster cluster, Operator operator) {
+    simulation = cluster.getSimulation();
+    this.cluster = cluster;
+    this.operator = operator;
+  }
+
+  /** Injects the faults, checks progress, and then restarts the faulty nodes without them. */
+  void runScenario() {
+    cluster.markEstablishedNodeFaulted();
+    List<Integer> voterNodeIds = cluster.getRaftChecker().getCommittedVoterNodeIds();
+    List<SimulatedNode> voters = new ArrayList<>(cluster.getNodes());
+    voters.removeIf(node -> !voterNodeIds.contains(node.getLastNodeId()));
+    drawFault(simulation.drawChance(0.6) ? getLeader() : simulation.drawElement(voters));
+    if (voters.size() == 5 && simulation.drawChance(0.2)) {
+      drawFault(simulation.drawElement(cluster.getNodes()));
+    }
+    // A poll needs four of five voters, or all of three.
+    long silentCount = faults.values().stream().filter(fault -> fault != Fault.LOW_DISK_SPACE).count();
+    Disruption disruption =
+        simulation.drawElement(
+            silentCount <= (voters.size() == 5 ? 1 : 0)
+                ? List.of(Disruption.values())
+                : List.of(Disruption.NONE, Disruption.TRANSFER));
+    if (simulation.drawChance(0.5)) {
+      faults.forEach(this::injectFault);
+      simulation.runFor(simulation.drawDuration(10, 20_000));
+      disruptNodes(disruption, listHealthyNodes());
+    } else {
+      disruptNodes(disruption, cluster.getNodes());
+      faults.forEach(this::injectFault);
+    }
+    for (int i = 0; i < PROGRESS_CHECK_COUNT; i++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      checkProgress(disruption);
+    }
+    cluster.getLinks().unblockAll();
+    for (SimulatedNode node : faults.keySet()) {
+      node.killProcess();
+      node.getDisk().setFull(false);
+      node.getDisk().clearErrors();
+      node.startProcess();
+    }
+  }
+
+  private void drawFault(SimulatedNode node) {
+    faults.put(
+        node,
+        simulation.drawChance(0.15)
+            ? Fault.LOW_DISK_SPACE
+            : simulation.drawElement(List.of(Fault.values())));
+  }
+
+  private void injectFault(SimulatedNode node, Fault fault) {
+    simulation.labelLogEntries("faults");
+    logger.info("persistentFault={} host={}", fault, node);
+    simulation.countEvent("persistentFault." + fault);
+    node.markFaulted();
+    SimulatedProcess process = node.getProcess();
+    SimulatedDisk disk = node.getDisk();
+    NetworkLinks links = cluster.getLinks();
+    String host = node.getHost();
+    List<String> peers =
+        cluster.getNodes().stream().map(SimulatedNode::getHost).filter(peer -> !peer.equals(host)).toList();
+    switch (fault) {
+      case KILL -> node.killProcess();
+      case PAUSE -> process.setPaused(true);
+      case FULL_DISK -> disk.setFull(true);
+      case LOW_DISK_SPACE -> disk.setCapacityBytes(24 << 20);
+      case WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY);
+      case LOG_WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY.resolve("log"));
+      case SLOW_DISK -> process.setWorkerDelay(() -> simulation.drawDuration(1000, 5000));
+      case HUNG_WORKERS -> process.setWorkerDelay(() -> Duration.ofDays(1));
+      case HUNG_THREAD -> logger.info("hungThread={}", process.hangRandomThread());
+      case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
+      case INBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(peer, host));
+      case OUTBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(host, peer));
+      case PARTIAL_PARTITION -> {
+        for (String peer : peers) {
+          if (simulation.drawChance(0.5)) {
+            links.blockDirection(peer, host);
+            links.blockDirection(host, peer);
+          }
+        }
+      }
+      case NO_INBOUND_CONNECTIONS -> links.blockConnectionsTo(host);
+      case NO_OUTBOUND_CONNECTIONS -> links.blockConnectionsFrom(host);
+    }
+  }
+
+  private static void failWrites(SimulatedDisk disk, Path directory) {
+    disk.injectErrors((operation, path) -> operation == Operation.WRITE && path.startsWith(directory));
+  }
+
+  private void disruptNodes(Disruption disruption, List<SimulatedNode> candidates) {
+    simulation.labelLogEntries("faults");
+    logger.info("disruption={}", disruption);
+    List<SimulatedNode> nodes = new ArrayList<>(candidates);
+    Collections.shuffle(nodes, simulation.getRandom());
+    SimulatedNode leader = getLeader();
+    switch (disruption) {
+      case NONE -> {}
+      case TRANSFER -> operator.transferLeadership();
+      case RESTART_OF_LEADER -> restartNodes(nodes.stream().filter(leader::equals).toList());
+      case RESTART_OF_ONE -> restartNodes(nodes.subList(0, 1));
+      case RESTART_OF_TWO -> restartNodes(nodes.subList(0, 2));
+      case RESTART_OF_ALL -> restartNodes(nodes);
+      case RESTART_OF_ALL_WITH_LEADER_LAST -> restartWithLeaderLast(nodes, leader);
+      case RESTART_OF_ALL_ON_SLOW_DISKS -> {
+        restartWithLeaderLast(nodes, leader);
+        // Replacing the vote file takes two fsync calls.
+        nodes.forEach(node -> node.getProcess().setTaskDelay("consensus-vote-writer", Duration.ofSeconds(1)));
+      }
+    }
+  }
+
+  private void restartWithLeaderLast(List<SimulatedNode> nodes, SimulatedNode leader) {
+    nodes.stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::killProcess);
+    if (leader.isStarted()) {
+      var _ = leader.runCommand(core -> core.getSequencerClient().appendBarrier(leader.getLastNodeId(), false));
+    }
+    simulation.runFor(Duration.ofMillis(500));
+    restartNodes(nodes);
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::killProcess);
+    simulation.runFor(simulation.drawDuration(10, 2000));
+    nodes.forEach(SimulatedNode::startProcess);
+  }
+
+  private void checkProgress(Disruption disruption) {
+    long startNanos = simulation.getNowNanos();
+    List<SimulatedNode> stalledNodes = new ArrayList<>(listHealthyNodes());
+    if (!simulation.pollUntil(
+        () -> {
+          stalledNodes.removeIf(node -> node.haveAllClientsCommittedSince(startNanos));
+          return stalledNodes.isEmpty();
+        },
+        PROGRESS_TIMEOUT)) {
+      throw new InvariantViolation(
+          "progress: with faults=%s and disruption=%s, clients of hosts=%s commit nothing within timeout=%s; %s"
+              .formatted(faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()),
+          null);
+    }
+  }
+
+  private SimulatedNode getLeader() {
+    return cluster.getRaftChecker().findLastLeader().orElseThrow();
+  }
+
+  private List<SimulatedNode> listHealthyNodes() {
+    return cluster.getNodes().stream().filter(node -> !faults.containsKey(node)).toList();
+  }
+}
