@@ -197,7 +197,7 @@ final class MinorityFaults {
     List<SimulatedNode> stalledNodes = new ArrayList<>(listHealthyNodes());
     if (!simulation.pollUntil(
         () -> {
-          stalledNodes.removeIf(node -> node.haveAllClientsCommittedSince(startNanos));
+          stalledNodes.removeIf(node -> node.haveAllClientsCommittedSince(startNanos) || isCutOffFromWorkingLeader(node, startNanos));
           return stalledNodes.isEmpty();
         },
         PROGRESS_TIMEOUT)) {
@@ -206,6 +206,12 @@ final class MinorityFaults {
               .formatted(faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()),
           null);
     }
+  }
+
+  /** Either end of a broken link can be the faulty one, so a leader with a majority may stay. */
+  private boolean isCutOffFromWorkingLeader(SimulatedNode node, long startNanos) {
+    return cluster.getLinks().isBlocked(node.getHost(), getLeader().getHost())
+        && getLeader().haveAllClientsCommittedSince(startNanos);
   }
 
   private SimulatedNode getLeader() {

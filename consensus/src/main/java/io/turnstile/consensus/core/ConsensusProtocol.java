@@ -36,6 +36,11 @@ public final class ConsensusProtocol {
   public static final RpcMethod<SkipRequest, SkipResponse> SKIP =
       RpcMethod.of("consensus.skip", TrafficClass.CONTROL, SkipRequest.class, SkipResponse.class);
 
+  public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
+      RpcMethod.of("consensus.probe", TrafficClass.COMMIT, ProbeRequest.class, ProbeResponse.class);
+  public static final RpcMethod<FetchRequest, FetchResponse> FETCH =
+      RpcMethod.of("consensus.fetch", TrafficClass.LOG, FetchRequest.class, FetchResponse.class);
+
   /** Answered with the follower's last acknowledgment, once one covers a commit of the origin. */
   public static final RpcMethod<AcknowledgmentPoll, EntryId> AWAIT_ACKNOWLEDGMENT =
       RpcMethod.of(
@@ -59,6 +64,7 @@ public final class ConsensusProtocol {
    * matching logs. A heartbeat has neither batches nor a fragment, and is answered without fsync.
    *
    * @param fragment part of the one batch after {@code previous}, if it is too large for a request
+   * @param quorumSilenceTicks how long the leader has waited for a majority's responses or probes
    */
   public record AppendRequest(
       int targetNodeId,
@@ -67,7 +73,7 @@ public final class ConsensusProtocol {
       Cursor previous,
       LogPosition commitPosition,
       List<Batch> batches,
-      Optional<Fragment> fragment)
+      Optional<Fragment> fragment, long quorumSilenceTicks)
       implements Request {}
 
   /** The {@code bytes} at {@code offset} of an encoded batch of {@code totalBytes}. */
@@ -86,6 +92,17 @@ public final class ConsensusProtocol {
     /** The node is behind a closed recovery gate, or cannot write its log. */
     record Unavailable() implements AppendResponse {}
   }
+
+  /** Shows the leader that a follower can reach it as an origin would. */
+  public record ProbeRequest(int targetNodeId, int followerNodeId) implements Request {}
+
+  public record ProbeResponse(boolean isLeader) {}
+
+  /** Asks for the batches after {@code cursor}, or after {@code committed} if the log lacks that. */
+  public record FetchRequest(int targetNodeId, Cursor cursor, Cursor committed) implements Request {}
+
+  /** Consecutive batches of a log that ends at {@code lastEntry}. */
+  public record FetchResponse(EntryId lastEntry, List<Batch> batches) {}
 
   public record AcknowledgmentPoll(int targetNodeId, int originNodeId) implements Request {}
 
@@ -123,8 +140,7 @@ public final class ConsensusProtocol {
 
   /** A pre-vote asks whether the voter would vote in the term after {@link VoteRequest#term}. */
   public enum VoteKind {
-    PRE_VOTE_AFTER_TIMEOUT,
-    PRE_VOTE_AFTER_LEADER_EXIT,
+    PRE_VOTE,
     VOTE
   }
 
@@ -153,7 +169,7 @@ public final class ConsensusProtocol {
    * @param previousVoters those before its last change of voters, or none if it knows that change
    *     to be committed
    * @param isLeaderStalled whether it leads, but has long been unable to commit
-   * @param canCampaign whether the recovery gate no longer restricts it
+   * @param canCampaign whether neither the recovery gate nor its disk restricts it
    */
   public record RaftState(
       long term,

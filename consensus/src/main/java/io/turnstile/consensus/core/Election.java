@@ -21,11 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects the loss of the leader, stands for election, and votes.
- *
- * <p>A leader that accepts connections may be silent for the election timeout, which is long enough
- * for a busy machine. After a much shorter silence the follower probes it; a refused connection or
- * an answer that it no longer leads starts the election at once.
+ * Stands for election once the {@link LeaderMonitor} has lost the leader, and votes.
  *
  * <p>A voter durably adopts the candidate's term before it grants a pre-vote. A vote in term {@code
  * t} therefore implies that a majority had term {@code t - 1}, on which {@link RecoveryGate}
@@ -34,10 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Election {
   private static final Logger logger = LoggerFactory.getLogger(Election.class);
-  private static final Duration PROBE_DELAY = Duration.ofMillis(125);
-
-  /** Below the probe delay, because voters do not receive the last heartbeat simultaneously. */
-  private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
+  
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -59,10 +52,7 @@ public final class Election {
   }
 
   private final RaftNode node;
-  private int leaderNodeId;
-  private long lastContactTick;
-  private boolean hasLeaderExited;
-  private boolean isProbing;
+  
   private @Nullable Attempt attempt;
   private long nextAttemptTick;
   private int backoffExponent;
@@ -77,15 +67,6 @@ public final class Election {
     this.node = node;
   }
 
-  /** Returns the node that last acted as the leader, or 0. */
-  public int getLeaderNodeId() {
-    return leaderNodeId;
-  }
-
-  public boolean hasLeaderContactWithin(Duration duration) {
-    return leaderNodeId != 0 && !node.hasElapsed(lastContactTick, duration);
-  }
-
   /** Returns the candidates that have recently taken this node for a voter. */
   public Set<Integer> getRecentCandidateIds() {
     requestTicksByNodeId.values().removeIf(tick -> node.hasElapsed(tick, CANDIDATE_MEMORY));
@@ -96,8 +77,8 @@ public final class Election {
     requestTicksByNodeId.put(request.candidateNodeId(), node.getTick());
     LogState state = node.checkLog();
     EntryId lastEntry = EntryId.getLast(state);
-    boolean isEligible =
-        request.term() >= node.getTerm()
+    // A leader that needs the vote of a node that takes no entries could not commit.
+    boolean isEligible = request.term() >= node.getTerm() && node.findDiskProblem().isEmpty()
             && node.getGate().allowsCandidate(request.lastEntry())
             && !request.lastEntry().isBefore(lastEntry);
     boolean isGranted;
@@ -109,7 +90,10 @@ public final class Election {
         waitForElection();
       }
     } else {
-      isGranted = isEligible && hasLostLeader(request.kind());
+      LeaderMonitor monitor = node.getLeaderMonitor();
+      // A node that accepts no connections hears of no rival, and would win every election.
+      isGranted = isEligible && monitor.hasLostLeader() && !monitor.isUnreachable(request.candidateNodeId());
+      monitor.sendProbe(request.candidateNodeId());
       if (isGranted) {
         node.raiseTerm(request.term());
         yieldToCandidate(request, lastEntry);
@@ -125,17 +109,14 @@ public final class Election {
     }
   }
 
-  void recordLeaderContact(int nodeId) {
-    leaderNodeId = nodeId;
-    lastContactTick = node.getTick();
-    hasLeaderExited = false;
+  void recordLeaderContact() {
     backoffExponent = 0;
     nextAttemptTick = 0;
+    yieldedTerm = -1;
     cancelAttempt();
   }
 
   void recordOwnStepDown() {
-    hasLeaderExited = true;
     postponeAttempt(RETRY_DELAY.multipliedBy(2));
   }
 
@@ -144,23 +125,9 @@ public final class Election {
   }
 
   void onTick() {
-    if (node.getLeader().isPresent()) {
-      recordLeaderContact(node.getNodeId());
-    } else if (!hasLeaderContactWithin(PROBE_DELAY) && canCampaign(node.checkLog())) {
-      if (!hasLeaderExited && hasLeaderContactWithin(node.getTuning().election())) {
-        probeLeader();
-      } else if (node.getTick() >= nextAttemptTick) {
-        startPreVote();
-      }
+    if (node.getLeaderMonitor().hasLostLeader() && node.getTick() >= nextAttemptTick && canCampaign(node.checkLog())) {
+      startPreVote();
     }
-  }
-
-  private boolean hasLostLeader(VoteKind kind) {
-    Duration requiredSilence =
-        kind == VoteKind.PRE_VOTE_AFTER_LEADER_EXIT || hasLeaderExited
-            ? MIN_SILENCE_AFTER_EXIT
-            : node.getTuning().election().minus(PROBE_DELAY);
-    return node.getLeader().isEmpty() && !hasLeaderContactWithin(requiredSilence);
   }
 
   /**
@@ -189,49 +156,18 @@ public final class Election {
         && node.findDiskProblem().isEmpty();
   }
 
-  private void probeLeader() {
-    Optional<Voter> leader =
-        node.getLog().getState().voters().stream()
-            .filter(voter -> voter.nodeId() == leaderNodeId)
-            .findFirst();
-    if (isProbing || leader.isEmpty()) {
-      return;
-    }
-    isProbing = true;
-    long contactTick = lastContactTick;
-    Consumer<Boolean> recordResult =
-        hasExited -> {
-          isProbing = false;
-          if (hasExited && contactTick == lastContactTick) {
-            hasLeaderExited = true;
-            postponeAttempt(Duration.ZERO);
-          }
-        };
-    node.getIo()
-        .send(
-            leader.get(),
-            ConsensusProtocol.POLL,
-            new PollRequest(leaderNodeId, 0),
-            ConsensusTuning.RPC,
-            response -> recordResult.accept(response.state().filter(RaftState::isLeader).isEmpty()),
-            failure ->
-                recordResult.accept(
-                    !(failure instanceof RpcException e
-                        && e.getReason() == RpcException.Reason.TIMEOUT)));
-  }
-
   /** Continues an earlier pre-vote of this term, whose responses can take longer than a retry. */
   private void startPreVote() {
     postponeAttempt(RETRY_DELAY);
     requestVotes(
         attempt != null && attempt.isPreVote ? attempt : new Attempt(true, Optional.empty()),
-        hasLeaderExited ? VoteKind.PRE_VOTE_AFTER_LEADER_EXIT : VoteKind.PRE_VOTE_AFTER_TIMEOUT);
+        VoteKind.PRE_VOTE);
   }
 
   private void startVote(Optional<Long> minimumTenureTicks) {
     node.raiseTerm(node.getTerm() + 1);
     logger.info(
-        "Standing for election in term={}, hasLeaderExited={}", node.getTerm(), hasLeaderExited);
+        "Standing for election in term={}", node.getTerm());
     var _ = node.tryVoteFor(node.getNodeId());
     waitForElection();
     requestVotes(new Attempt(false, minimumTenureTicks), VoteKind.VOTE);

@@ -1,5 +1,6 @@
 package io.turnstile.consensus.core;
 
+import io.turnstile.log.Cursor;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.Fragment;
@@ -28,6 +29,11 @@ final class Follower {
 
   private int partialBatchBytes;
 
+  /** The end of the last batch that a leader has sent in that batch's own term. */
+  private @Nullable Cursor lastProposal;
+
+  private int lastProposerNodeId;
+
   Follower(RaftNode node) {
     this.node = node;
   }
@@ -47,6 +53,10 @@ final class Follower {
       respond.accept(new AppendResponse.Mismatch(log.getState().committed()));
       return;
     }
+    if (!batches.get().isEmpty() && batches.get().getLast().getTerm() == request.term()) {
+      lastProposal = batches.get().getLast().getEndCursor();
+      lastProposerNodeId = request.leaderNodeId();
+    }
     // The log can continue beyond this with batches that the leader does not have.
     LogPosition end =
         (batches.get().isEmpty() ? request.previous() : batches.get().getLast().getEndCursor())
@@ -65,6 +75,11 @@ final class Follower {
     }
     // A majority has these batches on disk, so readers need not wait for this node's fsync.
     log.commit(LogPosition.min(request.commitPosition(), end));
+  }
+
+  /** Returns the leader that proposed and sent the batch that ends at {@code end}, or 0. */
+  int findProposerOf(Cursor end) {
+    return end.equals(lastProposal) ? lastProposerNodeId : 0;
   }
 
   void sendAcknowledgments() {

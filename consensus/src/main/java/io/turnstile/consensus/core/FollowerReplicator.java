@@ -65,6 +65,12 @@ final class FollowerReplicator {
   private long lastProgressTick;
   private long lastNeededTick;
 
+  /** When the first request since the follower's last answer was sent. */
+  private long unansweredSinceTick = Long.MAX_VALUE;
+
+  /** When the first request since the follower's last probe was sent. */
+  private long unprobedSinceTick = Long.MAX_VALUE;
+
   FollowerReplicator(RaftNode node, Leader leader, Voter peer) {
     this.node = node;
     this.leader = leader;
@@ -95,6 +101,15 @@ final class FollowerReplicator {
 
   long getLastResponseTick() {
     return lastResponseTick;
+  }
+
+  /** Returns since when the follower owes an answer or a probe, or {@link Long#MAX_VALUE}. */
+  long getSilenceStartTick() {
+    return Math.min(unansweredSinceTick, unprobedSinceTick);
+  }
+
+  void recordProbe() {
+    unprobedSinceTick = Long.MAX_VALUE;
   }
 
   boolean isCaughtUp() {
@@ -237,6 +252,8 @@ final class FollowerReplicator {
     long round = leader.getConfirmationRound();
     recordSentCommitPosition(current);
     lastSendTick = node.getTick();
+unansweredSinceTick = Math.min(unansweredSinceTick, lastSendTick);
+unprobedSinceTick = Math.min(unprobedSinceTick, lastSendTick);
     addInFlightRequests(current, sizeBytes, 1);
     node.getIo()
         .send(
@@ -248,9 +265,7 @@ final class FollowerReplicator {
                 leader.getTerm(),
                 current.next,
                 commitPosition,
-                batches,
-                fragment),
-            APPEND_TIMEOUT,
+                batches, fragment, leader.getQuorumSilenceTicks()), APPEND_TIMEOUT,
             response -> {
               addInFlightRequests(current, sizeBytes, -1);
               if (current.equals(pipeline) && leader.isCurrent(this)) {
@@ -310,6 +325,7 @@ final class FollowerReplicator {
 
   private void recordAnswer(long round) {
     confirmedRound = Math.max(confirmedRound, round);
+unansweredSinceTick = Long.MAX_VALUE;
     lastResponseTick = node.getTick();
   }
 

@@ -35,6 +35,9 @@ public final class Leader {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SUCCESSOR_MAX_SILENCE = Duration.ofMillis(500);
 
+  /** After this silence of a majority, new batches would only outdate the followers' pre-votes. */
+  private static final Duration MAX_SENDING_SILENCE = Duration.ofMillis(75);
+
   /** How long a removed voter still receives commits, while its tail takes over. */
   private static final Duration REMOVED_VOTER_PERIOD = Duration.ofSeconds(2);
 
@@ -78,6 +81,14 @@ public final class Leader {
    */
   private List<Voter> previousVoters;
 
+  /** An earlier leader that has the uncommitted change on disk, and so need not answer; or 0. */
+  private int changeHolderNodeId;
+
+  private long quorumSilenceTicks;
+
+  /** The end of the log when the majority fell silent, or null. */
+  private @Nullable LogPosition silencePosition;
+
   /** The end of what a majority of {@code voters} has in this term. No later leader can lack it. */
   private long replicatedPosition;
 
@@ -90,7 +101,8 @@ public final class Leader {
   private @Nullable CampaignRequest campaignRequest;
   private long transferTick;
 
-  Leader(RaftNode node, LogState logState, Optional<Long> minimumTenureTicks) {
+  /** {@code predecessorNodeId} has proposed the log's last batch and sent it to this node, or is 0. */
+Leader(RaftNode node, LogState logState, int predecessorNodeId, Optional<Long> minimumTenureTicks) {
     this.node = node;
     this.minimumTenureTicks = minimumTenureTicks;
     term = node.getTerm();
@@ -100,6 +112,10 @@ public final class Leader {
     commitPosition = logState.committed().position();
     voters = logState.voters();
     previousVoters = node.findPreviousVoters(logState);
+    // Without these two, no leader can have been elected that replaced the predecessor's log.
+    if (!previousVoters.isEmpty() && !Quorums.hasMajority(previousVoters, id -> id != predecessorNodeId && id != node.getNodeId())) {
+      changeHolderNodeId = predecessorNodeId;
+    }
     requestedVoters = voters;
     firstBatch = Batch.create(term, last, List.of(new LogRecord.VoterChange(voters)));
   }
@@ -165,6 +181,13 @@ public final class Leader {
     return nodeId == node.getNodeId()
         || (replicator != null
             && replicator.getMatchPosition() >= firstBatch.getEndCursor().position().value());
+  }
+
+  public void recordProbe(int followerNodeId) {
+    FollowerReplicator replicator = replicators.get(followerNodeId);
+    if (replicator != null) {
+      replicator.recordProbe();
+    }
   }
 
   /** See {@link Consensus#propose}. */
@@ -284,7 +307,11 @@ public final class Leader {
     return commitPosition;
   }
 
-  long getConfirmationRound() {
+  long getQuorumSilenceTicks() {
+ return quorumSilenceTicks;
+}
+
+long getConfirmationRound() {
     return confirmationRound;
   }
 
@@ -298,7 +325,9 @@ public final class Leader {
    */
   LogPosition getSendLimit(int nodeId) {
     if (isVoter(nodeId)) {
-      return last.position();
+      // A successor counts this node as a holder of any uncommitted change that it has sent.
+      LogPosition end = previousVoters.isEmpty() ? last.position() : node.getLog().getState().syncedPosition();
+      return silencePosition == null ? end : LogPosition.min(end, silencePosition);
     }
     LogPosition committed = node.getLog().getState().committed().position();
     return Quorums.contains(previousVoters, nodeId) && replicatedPosition > committed.value()
@@ -312,7 +341,8 @@ public final class Leader {
   }
 
   void onTick() {
-    Duration maxSilence = node.getTuning().election().multipliedBy(2);
+    measureQuorumSilence();
+Duration maxSilence = node.getTuning().election().multipliedBy(2);
     long responseTick =
         getMajorityValue(voters, node.getTick(), FollowerReplicator::getLastResponseTick);
     IntPredicate hasProgressed = nodeId -> hasProgressedWithin(nodeId, maxSilence);
@@ -346,8 +376,9 @@ public final class Leader {
     LogPosition synced = node.getLog().getState().syncedPosition();
     // This ends the term if the log is no longer this leader's.
     advance();
-    if (isAccepting() && node.getListener().onSynced(synced)) {
-      earlyPosition = synced.value();
+    if (isAccepting() && node.getListener().onSynced(synced)) { earlyPosition = synced.value(); }
+    if (!previousVoters.isEmpty()) {
+      sendToFollowers(false);
     }
   }
 
@@ -372,7 +403,7 @@ public final class Leader {
       position =
           Math.min(
               position,
-              getMajorityValue(previousVoters, synced, FollowerReplicator::getMatchPosition));
+              getMajorityValue(previousVoters, synced, other -> other.getNodeId() == changeHolderNodeId ? Long.MAX_VALUE : other.getMatchPosition()));
     }
     if (node.getLog().isBacklogged()) {
       // This holds the sequencer back, so that the unwritten batches fit in memory.
@@ -395,6 +426,17 @@ public final class Leader {
   void close() {
     transitionTo(State.CLOSED);
     closed.complete(null);
+  }
+
+  private void measureQuorumSilence() {
+    long tick = node.getTick();
+    // A follower sends its probe at its next tick.
+    quorumSilenceTicks = Math.max(0, tick - 1 - getMajorityValue(voters, tick, FollowerReplicator::getSilenceStartTick));
+    if (quorumSilenceTicks < ConsensusTuning.toTicks(MAX_SENDING_SILENCE)) {
+      silencePosition = null;
+    } else if (silencePosition == null) {
+      silencePosition = last.position();
+    }
   }
 
   /** An earlier term's entry on a majority can still be replaced, until one of this term is. */
@@ -451,8 +493,7 @@ public final class Leader {
       listener.onCommitted(proposals.removeFirst());
     }
     List<Voter> newVoters = node.getLog().getState().committedVoters();
-    if (newVoters.equals(voters)) {
-      previousVoters = List.of();
+    if (newVoters.equals(voters)) { previousVoters = List.of(); changeHolderNodeId = 0;
     }
     if (isAccepting() && !newVoters.equals(committedVoters)) {
       committedVoters = newVoters;

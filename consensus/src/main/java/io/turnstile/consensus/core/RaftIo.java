@@ -1,5 +1,6 @@
 package io.turnstile.consensus.core;
 
+import java.util.Optional;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.Voter;
@@ -20,8 +21,10 @@ public interface RaftIo {
       Consumer<ResponseT> onResponse,
       Consumer<Throwable> onFailure);
 
-  /**
-   * Runs {@code onDurable} once {@code vote} or a later one is on disk, which can be at once, or
+  /** Returns the node as the membership view, or else the log's configuration, describes it. */
+  Optional<Voter> findPeer(int nodeId);
+
+  /** * Runs {@code onDurable} once {@code vote} or a later one is on disk, which can be at once, or
    * {@code onFailure} if it cannot be written.
    */
   void saveVote(Vote vote, Runnable onDurable, Consumer<Throwable> onFailure);

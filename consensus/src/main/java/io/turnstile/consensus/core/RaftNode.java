@@ -43,6 +43,7 @@ public final class RaftNode {
   private final Consensus.Listener listener;
   private final Follower follower = new Follower(this);
   private final Election election = new Election(this);
+  private final LeaderMonitor leaderMonitor = new LeaderMonitor(this);
   private volatile Vote vote;
   private RecoveryGate gate = new RecoveryGate();
   private volatile @Nullable Leader leader;
@@ -104,7 +105,11 @@ public final class RaftNode {
     return election;
   }
 
-  public Optional<Leader> getLeader() {
+  public LeaderMonitor getLeaderMonitor() {
+ return leaderMonitor;
+}
+
+public Optional<Leader> getLeader() {
     return Optional.ofNullable(leader);
   }
 
@@ -144,7 +149,8 @@ public final class RaftNode {
     if (leader != null) {
       leader.onTick();
     }
-    election.onTick();
+    leaderMonitor.onTick();
+election.onTick();
   }
 
   public void onLogFlushed() {
@@ -168,7 +174,7 @@ public final class RaftNode {
           "nodeId=%d and nodeId=%d both lead term=%d"
               .formatted(nodeId, request.leaderNodeId(), request.term()));
     }
-    election.recordLeaderContact(request.leaderNodeId());
+    recordLeaderContact(request.leaderNodeId(), request.quorumSilenceTicks());
     follower.handleAppend(request, respond);
   }
 
@@ -225,7 +231,7 @@ public final class RaftNode {
                 findPreviousVoters(state),
                 leader != null,
                 leader != null && leader.isStalled(),
-                gate.allowsCandidate(lastEntry)))
+                gate.allowsCandidate(lastEntry) && findDiskProblem().isEmpty()))
         : Optional.empty();
   }
 
@@ -244,6 +250,23 @@ public final class RaftNode {
       log.skipTo(point);
       logResetCount = log.getState().resetCount();
     }
+  }
+
+  /**
+   * Appends consecutive batches of another node's log, if that ends at a later entry than this one.
+   * A batch that conflicts with such a log is not committed. Returns whether all were appended.
+   */
+  public boolean appendFetched(EntryId sourceLastEntry, List<Batch> batches) {
+    if (!leaderMonitor.hasLostLeader()
+        || findDiskProblem().isPresent()
+        || !EntryId.getLast(checkLog()).isBefore(sourceLastEntry)) {
+      return false;
+    }
+    follower.refusePendingAppends(new AppendResponse.Unavailable());
+    election.cancelAttempt();
+    boolean isAppended = batches.stream().allMatch(log::appendUncommitted);
+    io.flushLog();
+    return isAppended;
   }
 
   /** Moves to {@code term} as a follower, if it is later than the current one. */
@@ -309,9 +332,9 @@ public final class RaftNode {
 
   void becomeLeader(LogState state, Optional<Long> minimumTenureTicks) {
     logger.info("Elected in term={} by voters={}", getTerm(), Quorums.getNodeIds(state.voters()));
-    var elected = new Leader(this, state, minimumTenureTicks);
+    var elected = new Leader(this, state, follower.findProposerOf(state.last()), minimumTenureTicks);
     leader = elected;
-    election.recordLeaderContact(nodeId);
+    recordLeaderContact(nodeId, 0);
     elected.start();
   }
 
@@ -320,8 +343,13 @@ public final class RaftNode {
     if (previous != null) {
       logger.info("No longer the leader of term={}: {}", previous.getTerm(), reason);
       leader = null;
-      election.recordOwnStepDown();
-      previous.close();
+      leaderMonitor.recordOwnStepDown();
+election.recordOwnStepDown(); previous.close(); } }
+
+  private void recordLeaderContact(int leaderNodeId, long quorumSilenceTicks) {
+    leaderMonitor.recordContact(leaderNodeId, quorumSilenceTicks);
+    if (!leaderMonitor.hasLostLeader()) {
+      election.recordLeaderContact();
     }
   }
 }

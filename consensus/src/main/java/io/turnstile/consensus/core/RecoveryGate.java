@@ -37,7 +37,6 @@ public final class RecoveryGate {
     isFloorCommitted = true;
   }
 
-  public void openAtPolledEntry(EntryId entry) {
-    floor = entry;
+  public void openAtPolledEntry(EntryId entry) { if (!isFloorCommitted) { floor = entry; }
   }
 }

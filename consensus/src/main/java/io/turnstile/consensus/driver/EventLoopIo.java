@@ -1,5 +1,6 @@
 package io.turnstile.consensus.driver;
 
+import java.util.Optional;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.RaftIo;
 import io.turnstile.consensus.core.Vote;
@@ -81,13 +82,16 @@ final class EventLoopIo implements RaftIo {
   /** Calls {@code peer} at its address in the membership view, or else at its promotion. */
   <RequestT, ResponseT> CompletableFuture<ResponseT> call(
       Voter peer, RpcMethod<RequestT, ResponseT> method, RequestT request, Duration timeout) {
-    Address address =
-        membershipView
-            .getMembership()
-            .flatMap(membership -> membership.findMember(peer.nodeId()))
-            .map(Member::getPeerAddress)
-            .orElse(peer.peerAddress());
-    return network.call(address, method, request, timeout);
+    return network.call(findPeer(peer.nodeId()).orElse(peer).peerAddress(), method, request, timeout);
+  }
+
+  @Override
+  public Optional<Voter> findPeer(int nodeId) {
+    return membershipView
+        .getMembership()
+        .flatMap(membership -> membership.findMember(nodeId))
+        .map(Voter::of)
+        .or(() -> log.getState().voters().stream().filter(voter -> voter.nodeId() == nodeId).findFirst());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.turnstile.consensus.driver;
 
+import io.turnstile.consensus.recovery.SuffixFetcher;
 import io.turnstile.consensus.Consensus;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.FenceResponse;
@@ -241,8 +242,8 @@ public final class RaftConsensus implements Consensus {
     loop.execute(
         () -> {
           RaftNode node = getParts().node();
-          Member leader = findMember(node.getElection().getLeaderNodeId()).orElse(null);
-          if (leader == null || !node.getElection().hasLeaderContactWithin(ACTIVITY_TIMEOUT)) {
+          Member leader = findMember(node.getLeaderMonitor().getLeaderNodeId()).orElse(null);
+          if (leader == null || !node.getLeaderMonitor().hasContactWithin(ACTIVITY_TIMEOUT)) {
             result.complete(Optional.empty());
             return;
           }
@@ -306,7 +307,19 @@ public final class RaftConsensus implements Consensus {
         ConsensusProtocol.VOTE,
         request -> CompletableFuture.completedFuture(node.getElection().handleVote(request)));
     registerHandler(
-        ConsensusProtocol.CAMPAIGN,
+        ConsensusProtocol.PROBE,
+        request -> {
+          node.getLeader().ifPresent(leader -> leader.recordProbe(request.followerNodeId()));
+          return CompletableFuture.completedFuture(new ConsensusProtocol.ProbeResponse(node.getLeader().isPresent()));
+        });
+    registerHandler(
+        ConsensusProtocol.FETCH,
+        request -> {
+          var response = new CompletableFuture<ConsensusProtocol.FetchResponse>();
+          SuffixFetcher.handleFetch(node, request, response::complete);
+          return response;
+        });
+registerHandler( ConsensusProtocol.CAMPAIGN,
         request -> {
           node.getElection().handleCampaign(request);
           return CompletableFuture.completedFuture(new Empty());
@@ -414,12 +427,12 @@ public final class RaftConsensus implements Consensus {
 
   private void runTick(Parts current) {
     RaftNode node = current.node();
-    Election election = node.getElection();
+    
     node.onTick();
     boolean isActive =
         isVoter(node)
-            || election.hasLeaderContactWithin(ACTIVITY_TIMEOUT)
-            || !election.getRecentCandidateIds().isEmpty();
+            || node.getLeaderMonitor().hasContactWithin(ACTIVITY_TIMEOUT)
+            || !node.getElection().getRecentCandidateIds().isEmpty();
     if (isActive) {
       current.gateOpener().onTick();
       findVoterManager()
@@ -485,7 +498,7 @@ public final class RaftConsensus implements Consensus {
             Optional.of(
                 "no majority of voters=%s can continue this leader's log; restart the missing voters, or run `turnstile recover` if they are lost"
                     .formatted(voterNodeIds));
-      } else if (!node.getElection().hasLeaderContactWithin(tuning.election())) {
+      } else if (!node.getLeaderMonitor().hasContactWithin(tuning.election())) {
         waitReason =
             Optional.of("no leader: an election needs a majority of voters=" + voterNodeIds);
       }

@@ -1,5 +1,6 @@
 package io.turnstile.consensus.recovery;
 
+import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.Consensus.RefusedException;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
@@ -120,8 +121,7 @@ public final class ForcedRecovery {
     PollResult.pollPeers(
         node.getIo(),
         membership.members().stream().map(Voter::of).toList(),
-        0,
-        responses::complete);
+        0, _ -> ConsensusTuning.RPC, responses::complete);
     return responses.thenApply(received -> chooseSource(membership, received));
   }
 

@@ -40,7 +40,10 @@ public final class GateOpener {
   /** Lets a leader, or a membership view, that this disk has never heard of reach this node. */
   private static final Duration MIN_LEADERLESS_TIME = Duration.ofSeconds(1);
 
-  private static final Duration REPOLL_DELAY = Duration.ofSeconds(3);
+  
+
+  /** A fence can wait for a slow disk, while other polls and requests go on. */
+  private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(30);
 
   private final RaftNode node;
   private final MembershipView membershipView;
@@ -51,7 +54,9 @@ public final class GateOpener {
   /** Whether a responder to the last poll did not know its last change to be committed. */
   private boolean isChangeUnconfirmed;
 
-  private boolean hasFenceFailed;
+  /** Whether the last request was for a fence, so that the next is a poll. */
+private boolean hasRequestedFence;
+
 
   /** Whether the last poll found a leader that cannot commit, and so cannot commit a fence. */
   private boolean isLeaderStalled;
@@ -60,7 +65,7 @@ public final class GateOpener {
   private long nextPollTick;
   private long lastLeaderTick;
   private long lastIncompleteTick;
-  private long nextRaiseTick;
+  
   private String waitReason = "polling the voters";
 
   public GateOpener(RaftNode node, MembershipView membershipView) {
@@ -89,7 +94,7 @@ public final class GateOpener {
       return;
     }
     isWaitingForResponse = true;
-    int leaderNodeId = node.getElection().getLeaderNodeId();
+    int leaderNodeId = node.getLeaderMonitor().getLeaderNodeId();
     Map<Integer, Voter> peers = new TreeMap<>();
     reportedVoters.forEach(voter -> peers.put(voter.nodeId(), voter));
     node.getLog().getState().voters().forEach(voter -> peers.put(voter.nodeId(), voter));
@@ -106,8 +111,8 @@ public final class GateOpener {
         peers.put(member.nodeId(), Voter.of(member));
       }
     }
-    Voter leader = hasLeader && !hasFenceFailed ? peers.get(leaderNodeId) : null;
-    hasFenceFailed = false;
+    Voter leader = hasLeader && !hasRequestedFence ? peers.get(leaderNodeId) : null;
+    hasRequestedFence = leader != null;
     if (leader != null) {
       requestFence(leader, node.getGate());
       return;
@@ -117,33 +122,30 @@ public final class GateOpener {
       scheduleNextPoll();
     } else {
       PollResult.pollPeers(
-          node.getIo(), peers.values(), 0, responses -> handleFirstPoll(peers, responses));
+          node.getIo(), peers.values(), 0, _ -> ConsensusTuning.RPC, responses -> handleFirstPoll(peers, responses));
     }
   }
 
   private boolean hasWorkingLeader() {
-    return !isLeaderStalled && node.getElection().hasLeaderContactWithin(MIN_LEADERLESS_TIME);
+    return !isLeaderStalled && node.getLeaderMonitor().hasContactWithin(MIN_LEADERLESS_TIME);
   }
 
   private void requestFence(Voter leader, RecoveryGate gate) {
     waitReason = "waiting for leaderNodeId=" + leader.nodeId() + " to commit a fence entry";
+isWaitingForResponse = false;
+nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
     node.getIo()
         .send(
             leader,
             ConsensusProtocol.FENCE,
-            new FenceRequest(leader.nodeId()),
-            ConsensusTuning.RPC,
+            new FenceRequest(leader.nodeId()), FENCE_TIMEOUT,
             response -> {
               node.raiseTerm(response.fence().term());
               gate.openAtCommittedEntry(response.fence());
-              scheduleNextPoll();
               waitReason = "catching up to the fence entry=" + response.fence();
               logger.info("Recovery gate opened at fence={}", response.fence());
             },
-            _ -> {
-              hasFenceFailed = true;
-              scheduleNextPoll();
-            });
+            _ -> nextPollTick = Math.min(nextPollTick, node.getTick() + ConsensusTuning.toTicks(POLL_INTERVAL)));
   }
 
   private void handleFirstPoll(Map<Integer, Voter> peers, List<PollResponse> responses) {
@@ -158,15 +160,19 @@ public final class GateOpener {
       if (!hasWorkingLeader()) {
         waitReason = "waiting for the leader to contact this node";
       }
-    } else if (result.isPresent()
-        && node.getGate().needsPoll(EntryId.getLast(node.checkLog()))
-        && isSufficient(result.get())
-        && isRaiseDue(result.get())) {
-      // Without any one responder, the second poll could reach another conclusion than the first.
-      peers.keySet().retainAll(responses.stream().map(PollResponse::nodeId).toList());
-      reportedVoters.forEach(voter -> peers.putIfAbsent(voter.nodeId(), voter));
-      startSecondPoll(peers.values(), result.get(), node.getGate());
-      return;
+    } else if (result.isPresent() && node.getGate().needsPoll(EntryId.getLast(node.checkLog()))) {
+      if (result.get().states().values().stream().map(RaftState::lastEntry).anyMatch(node.getGate()::allowsCandidate)) {
+        // Another raise would find the same floor, and only abort the election.
+        SuffixFetcher.fetchSuffix(node, result.get().getMostAdvancedVoter(), node.checkLog().last(), this::scheduleNextPoll);
+        return;
+      }
+      if (isSufficient(result.get()) && isRaiseDue(result.get())) {
+        // Without any one responder, the second poll could reach another conclusion than the first.
+        peers.keySet().retainAll(responses.stream().map(PollResponse::nodeId).toList());
+        reportedVoters.forEach(voter -> peers.putIfAbsent(voter.nodeId(), voter));
+        startSecondPoll(peers.values(), result.get(), node.getGate());
+        return;
+      }
     }
     scheduleNextPoll();
   }
@@ -201,10 +207,9 @@ public final class GateOpener {
 
   /** Raising terms aborts elections, so it waits while one is likely to succeed. */
   private boolean isRaiseDue(PollResult result) {
-    return node.getTick() >= nextRaiseTick
-        && !hasWorkingLeader()
+    return  !hasWorkingLeader()
         && node.hasElapsed(lastLeaderTick, MIN_LEADERLESS_TIME)
-        && (isLeaderStalled || !result.hasUnrestrictedMajority())
+        && (isLeaderStalled || !result.hasUnrestrictedMajority() || node.hasElapsed(lastLeaderTick, node.getTuning().pollGracePeriod()))
         && Quorums.contains(result.voters(), node.getNodeId());
   }
 
@@ -214,18 +219,17 @@ public final class GateOpener {
     long minimumTerm = firstResult.getMaxTerm() + 2;
     PollResult.pollPeers(
         node.getIo(),
-        peers,
-        minimumTerm,
-        responses -> {
+        peers, minimumTerm,
+ // A voter that is known to run gets the grace period to store its term.
+ nodeId -> firstResult.states().containsKey(nodeId) ? ConsensusTuning.RPC.plus(node.getTuning().pollGracePeriod()) : ConsensusTuning.RPC, responses -> {
           Optional<PollResult> result = PollResult.summarize(responses);
           if (result.isPresent()
               && result.get().voters().equals(firstResult.voters())
-              && result.get().states().keySet().containsAll(firstResult.states().keySet())
-              && result.get().findDeficiency().isEmpty()) {
+              && isSufficient(result.get())) {
             EntryId floor = result.get().getMostAdvancedEntry();
             node.raiseTerm(minimumTerm);
             gate.openAtPolledEntry(floor);
-            nextRaiseTick = node.getTick() + ConsensusTuning.toTicks(REPOLL_DELAY);
+            
             waitReason = "waiting for a candidate whose log reaches entry=" + floor;
             logger.info(
                 "Recovery gate opened at floor={} after a poll of nodeIds={}",

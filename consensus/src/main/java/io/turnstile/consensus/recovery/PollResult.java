@@ -1,5 +1,7 @@
 package io.turnstile.consensus.recovery;
 
+import java.time.Duration;
+import java.util.function.IntFunction;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.PollRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
@@ -42,7 +44,7 @@ record PollResult(
     LogPosition committedPosition) {
   /** Polls {@code peers}, at least one, and passes on the responses that arrive in time. */
   static void pollPeers(
-      RaftIo io, Collection<Voter> peers, long minimumTerm, Consumer<List<PollResponse>> onResult) {
+      RaftIo io, Collection<Voter> peers, long minimumTerm, IntFunction<Duration> getTimeout, Consumer<List<PollResponse>> onResult) {
     List<Optional<PollResponse>> outcomes = new ArrayList<>();
     int peerCount = peers.size();
     Consumer<Optional<PollResponse>> addOutcome =
@@ -61,7 +63,7 @@ record PollResult(
           peer,
           ConsensusProtocol.POLL,
           new PollRequest(peer.nodeId(), minimumTerm),
-          ConsensusTuning.RPC,
+          getTimeout.apply(peer.nodeId()),
           response -> addOutcome.accept(Optional.of(response)),
           _ -> addOutcome.accept(Optional.empty()));
     }
@@ -126,6 +128,13 @@ record PollResult(
 
   EntryId getMostAdvancedEntry() {
     return Collections.max(states.values().stream().map(RaftState::lastEntry).toList());
+  }
+
+  Voter getMostAdvancedVoter() {
+    return listPossibleVoters().stream()
+        .filter(voter -> states.containsKey(voter.nodeId()))
+        .max(Comparator.comparing(voter -> Objects.requireNonNull(states.get(voter.nodeId())).lastEntry()))
+        .orElseThrow();
   }
 
   /** A candidate needs a majority of its own configuration, which other logs may have left. */

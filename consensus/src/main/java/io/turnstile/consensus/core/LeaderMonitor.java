@@ -1,0 +1,104 @@
+package io.turnstile.consensus.core;
+
+import io.turnstile.log.Voter;
+import java.util.HashSet;
+import java.util.Set;
+import io.turnstile.consensus.core.ConsensusProtocol.ProbeRequest;
+import io.turnstile.transport.RpcException;
+import java.time.Duration;
+
+/**
+ * Decides whether this node has lost its leader.
+ *
+ * <p>An append counts as contact only as of the time at which the leader last heard a majority: by
+ * their responses, and by their probes, which use the same connections as commits. A leader that can
+ * send, but cannot receive or accept connections, therefore times out like a dead one. A refused
+ * probe, or the answer that the node no longer leads, shortens the timeout.
+ */
+public final class LeaderMonitor {
+  private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
+
+  private final RaftNode node;
+
+/** The nodes to which the last probe has failed. */
+private final Set<Integer> unreachableNodeIds = new HashSet<>();
+
+  private int leaderNodeId;
+  private long leaderTerm;
+  private long lastContactTick;
+  private boolean hasLeaderExited;
+  private boolean isProbeDue;
+
+  LeaderMonitor(RaftNode node) {
+    this.node = node;
+  }
+
+  /** Returns the node that last acted as the leader, or 0. */
+  public int getLeaderNodeId() {
+    return leaderNodeId;
+  }
+
+  public boolean hasContactWithin(Duration duration) {
+    return leaderNodeId != 0 && !node.hasElapsed(lastContactTick, duration);
+  }
+
+  boolean hasLostLeader() {
+    return node.getLeader().isEmpty()
+        && !hasContactWithin(hasLeaderExited ? MIN_SILENCE_AFTER_EXIT : node.getTuning().election());
+  }
+
+  /** See {@link ConsensusProtocol.AppendRequest#quorumSilenceTicks}. */
+  void recordContact(int nodeId, long quorumSilenceTicks) {
+    long contactTick = node.getTick() - quorumSilenceTicks;
+    if (contactTick > lastContactTick || leaderTerm != node.getTerm()) {
+      lastContactTick = contactTick;
+      hasLeaderExited = false;
+    }
+    leaderNodeId = nodeId;
+    leaderTerm = node.getTerm();
+    isProbeDue = true;
+  }
+
+  void recordOwnStepDown() {
+    hasLeaderExited = true;
+  }
+
+  void onTick() {
+    if (node.getLeader().isPresent()) {
+      recordContact(node.getNodeId(), 0);
+    } else if (leaderNodeId != node.getNodeId()
+        && (isProbeDue || !(hasContactWithin(MIN_SILENCE_AFTER_EXIT) || hasLostLeader()))) {
+      isProbeDue = false;
+      sendProbe(leaderNodeId); } }
+
+  boolean isUnreachable(int nodeId) {
+    return unreachableNodeIds.contains(nodeId);
+  }
+
+  void sendProbe(int nodeId) {
+    Voter peer = node.getIo().findPeer(nodeId).orElse(null);
+    if (peer == null) {
+      return;
+    }
+    long contactTick = lastContactTick;
+    Runnable recordExit = () -> hasLeaderExited |= nodeId == leaderNodeId && contactTick == lastContactTick;
+    node.getIo()
+        .send(
+            peer,
+            ConsensusProtocol.PROBE,
+            new ProbeRequest(nodeId, node.getNodeId()),
+            ConsensusTuning.RPC,
+            response -> {
+              unreachableNodeIds.remove(nodeId);
+              if (!response.isLeader()) {
+                recordExit.run();
+              }
+            },
+            failure -> {
+              unreachableNodeIds.add(nodeId);
+              if (!(failure instanceof RpcException e && e.getReason() == RpcException.Reason.TIMEOUT)) {
+                recordExit.run();
+              }
+            });
+  }
+}
