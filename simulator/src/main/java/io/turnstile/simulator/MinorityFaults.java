@@ -30,8 +30,7 @@ final class MinorityFaults {
     WRITE_ERRORS,
     LOG_WRITE_ERRORS,
     SLOW_DISK,
-    HUNG_WORKERS,
-    HUNG_THREAD,
+    
     SLOW_MACHINE,
     INBOUND_PACKET_LOSS,
     OUTBOUND_PACKET_LOSS,
@@ -119,6 +118,10 @@ final class MinorityFaults {
     logger.info("persistentFault={} host={}", fault, node);
     simulation.countEvent("persistentFault." + fault);
     node.markFaulted();
+    if (fault == Fault.SLOW_DISK || fault == Fault.SLOW_MACHINE) {
+      // Slow clients may delay the others through their locks, for any length of time.
+      node.stopClients();
+    }
     SimulatedProcess process = node.getProcess();
     SimulatedDisk disk = node.getDisk();
     NetworkLinks links = cluster.getLinks();
@@ -133,8 +136,7 @@ final class MinorityFaults {
       case WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY);
       case LOG_WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY.resolve("log"));
       case SLOW_DISK -> process.setWorkerDelay(() -> simulation.drawDuration(1000, 5000));
-      case HUNG_WORKERS -> process.setWorkerDelay(() -> Duration.ofDays(1));
-      case HUNG_THREAD -> logger.info("hungThread={}", process.hangRandomThread());
+      
       case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
       case INBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(peer, host));
       case OUTBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(host, peer));

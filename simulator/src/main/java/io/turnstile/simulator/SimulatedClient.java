@@ -75,6 +75,7 @@ final class SimulatedClient {
   private int runningCount;
   private long lastCommitNanos;
   private boolean isScheduled;
+private boolean isStopped;
 
   /** Creates a client; {@code onRefusal} receives each failure that is not due to contention. */
   SimulatedClient(
@@ -99,7 +100,11 @@ final class SimulatedClient {
     return runningCount > 0;
   }
 
-  long getLastCommitNanos() {
+  void stop() {
+ isStopped = true;
+}
+
+long getLastCommitNanos() {
  return lastCommitNanos;
 }
 
@@ -116,15 +121,19 @@ void startStrictRead() {
         simulation.drawDuration(sale.maxThinkMillis / 60, sale.maxThinkMillis),
         () -> {
           isScheduled = false;
-          if (sale.isOpen && transactions.getNotServingReason().isEmpty()) {
+          if (isActive() && transactions.getNotServingReason().isEmpty()) {
             startTransactions();
-          } else if (sale.isOpen) {
+          } else if (isActive()) {
             scheduleNextTransaction();
           }
         });
   }
 
-  private void startTransactions() {
+  private boolean isActive() {
+ return sale.isOpen && !isStopped;
+}
+
+private void startTransactions() {
     Freshness validated = new Freshness.Validated(LogPosition.ZERO);
     Freshness freshness = simulation.drawChance(0.5) ? new Freshness.Strict() : validated;
     if (simulation.drawChance(INCREMENT_BURST_PROBABILITY)) {
@@ -256,7 +265,7 @@ lastCommitNanos = simulation.getNowNanos();
       return;
     }
     isScheduled = false;
-    if (sale.isOpen
+    if (isActive()
         && transactions.getNotServingReason().isEmpty()
         && simulation.drawChance(IMMEDIATE_SUCCESSOR_PROBABILITY)) {
       // The node has usually not applied the previous commit yet.

@@ -144,6 +144,11 @@ final class SimulatedNode {
     return instance != null && instance.clients().stream().anyMatch(SimulatedClient::isBusy);
   }
 
+  /** The clients of the present process begin no further transaction. */
+  void stopClients() {
+    Objects.requireNonNull(instance).clients().forEach(SimulatedClient::stop);
+  }
+
   boolean haveAllClientsCommittedSince(long startNanos) {
     return instance != null
         && instance.clients().stream().allMatch(client -> client.getLastCommitNanos() > startNanos);

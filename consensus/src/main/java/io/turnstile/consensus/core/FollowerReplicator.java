@@ -103,9 +103,12 @@ final class FollowerReplicator {
     return lastResponseTick;
   }
 
-  /** Returns since when the follower owes an answer or a probe, or {@link Long#MAX_VALUE}. */
-  long getSilenceStartTick() {
-    return Math.min(unansweredSinceTick, unprobedSinceTick);
+  long getUnansweredSinceTick() {
+    return unansweredSinceTick;
+  }
+
+  long getUnprobedSinceTick() {
+    return unprobedSinceTick;
   }
 
   void recordProbe() {

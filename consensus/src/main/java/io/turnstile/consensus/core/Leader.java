@@ -346,7 +346,7 @@ Duration maxSilence = node.getTuning().election().multipliedBy(2);
     long responseTick =
         getMajorityValue(voters, node.getTick(), FollowerReplicator::getLastResponseTick);
     IntPredicate hasProgressed = nodeId -> hasProgressedWithin(nodeId, maxSilence);
-    if (Quorums.hasMajority(voters, hasProgressed)
+    if (silencePosition == null && Quorums.hasMajority(voters, hasProgressed)
         && (previousVoters.isEmpty() || Quorums.hasMajority(previousVoters, hasProgressed))) {
       lastProgressTick = node.getTick();
     }
@@ -430,8 +430,9 @@ Duration maxSilence = node.getTuning().election().multipliedBy(2);
 
   private void measureQuorumSilence() {
     long tick = node.getTick();
+    long startTick = Math.min(getMajorityValue(voters, tick, FollowerReplicator::getUnansweredSinceTick), getMajorityValue(voters, tick, FollowerReplicator::getUnprobedSinceTick));
     // A follower sends its probe at its next tick.
-    quorumSilenceTicks = Math.max(0, tick - 1 - getMajorityValue(voters, tick, FollowerReplicator::getSilenceStartTick));
+    quorumSilenceTicks = Math.max(0, tick - 1 - startTick);
     if (quorumSilenceTicks < ConsensusTuning.toTicks(MAX_SENDING_SILENCE)) {
       silencePosition = null;
     } else if (silencePosition == null) {

@@ -41,7 +41,8 @@ final class AddressCheck {
     if (!survey.isComplete()) {
       return Optional.of(new Decision.Wait("checking --advertise " + address));
     }
-    List<Peer> witnesses = holders.isEmpty() ? peers : holders;
+    // A member's address has passed this check before, so the holders' own calls may be at fault.
+    List<Peer> witnesses = holders.stream().allMatch(holder -> listsMemberAt(holder, address)) ? peers : holders;
     if (witnesses.stream().anyMatch(AddressCheck::hasFoundProcess)) {
       return Optional.empty();
     }
@@ -54,6 +55,10 @@ final class AddressCheck {
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean listsMemberAt(Peer holder, Address address) {
+    return holder.getHolding().orElseThrow().view().members().stream().anyMatch(member -> member.getPeerAddress().equals(address));
   }
 
   private static boolean hasFoundProcess(Peer witness) {
