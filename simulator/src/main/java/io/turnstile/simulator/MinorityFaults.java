@@ -30,7 +30,7 @@ final class MinorityFaults {
     WRITE_ERRORS,
     LOG_WRITE_ERRORS,
     SLOW_DISK,
-    
+
     SLOW_MACHINE,
     INBOUND_PACKET_LOSS,
     OUTBOUND_PACKET_LOSS,
@@ -78,7 +78,8 @@ final class MinorityFaults {
       drawFault(simulation.drawElement(cluster.getNodes()));
     }
     // A poll needs four of five voters, or all of three.
-    long silentCount = faults.values().stream().filter(fault -> fault != Fault.LOW_DISK_SPACE).count();
+    long silentCount =
+        faults.values().stream().filter(fault -> fault != Fault.LOW_DISK_SPACE).count();
     Disruption disruption =
         simulation.drawElement(
             silentCount <= (voters.size() == 5 ? 1 : 0)
@@ -127,7 +128,10 @@ final class MinorityFaults {
     NetworkLinks links = cluster.getLinks();
     String host = node.getHost();
     List<String> peers =
-        cluster.getNodes().stream().map(SimulatedNode::getHost).filter(peer -> !peer.equals(host)).toList();
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getHost)
+            .filter(peer -> !peer.equals(host))
+            .toList();
     switch (fault) {
       case KILL -> node.killProcess();
       case PAUSE -> process.setPaused(true);
@@ -136,7 +140,7 @@ final class MinorityFaults {
       case WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY);
       case LOG_WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY.resolve("log"));
       case SLOW_DISK -> process.setWorkerDelay(() -> simulation.drawDuration(1000, 5000));
-      
+
       case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
       case INBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(peer, host));
       case OUTBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(host, peer));
@@ -154,7 +158,8 @@ final class MinorityFaults {
   }
 
   private static void failWrites(SimulatedDisk disk, Path directory) {
-    disk.injectErrors((operation, path) -> operation == Operation.WRITE && path.startsWith(directory));
+    disk.injectErrors(
+        (operation, path) -> operation == Operation.WRITE && path.startsWith(directory));
   }
 
   private void disruptNodes(Disruption disruption, List<SimulatedNode> candidates) {
@@ -174,7 +179,8 @@ final class MinorityFaults {
       case RESTART_OF_ALL_ON_SLOW_DISKS -> {
         restartWithLeaderLast(nodes, leader);
         // Replacing the vote file takes two fsync calls.
-        nodes.forEach(node -> node.getProcess().setTaskDelay("consensus-vote-writer", Duration.ofSeconds(1)));
+        nodes.forEach(
+            node -> node.getProcess().setTaskDelay("consensus-vote-writer", Duration.ofSeconds(1)));
       }
     }
   }
@@ -182,7 +188,9 @@ final class MinorityFaults {
   private void restartWithLeaderLast(List<SimulatedNode> nodes, SimulatedNode leader) {
     nodes.stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::killProcess);
     if (leader.isStarted()) {
-      var _ = leader.runCommand(core -> core.getSequencerClient().appendBarrier(leader.getLastNodeId(), false));
+      var _ =
+          leader.runCommand(
+              core -> core.getSequencerClient().appendBarrier(leader.getLastNodeId(), false));
     }
     simulation.runFor(Duration.ofMillis(500));
     restartNodes(nodes);
@@ -199,13 +207,17 @@ final class MinorityFaults {
     List<SimulatedNode> stalledNodes = new ArrayList<>(listHealthyNodes());
     if (!simulation.pollUntil(
         () -> {
-          stalledNodes.removeIf(node -> node.haveAllClientsCommittedSince(startNanos) || isCutOffFromWorkingLeader(node, startNanos));
+          stalledNodes.removeIf(
+              node ->
+                  node.haveAllClientsCommittedSince(startNanos)
+                      || isCutOffFromWorkingLeader(node, startNanos));
           return stalledNodes.isEmpty();
         },
         PROGRESS_TIMEOUT)) {
       throw new InvariantViolation(
           "progress: with faults=%s and disruption=%s, clients of hosts=%s commit nothing within timeout=%s; %s"
-              .formatted(faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()),
+              .formatted(
+                  faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()),
           null);
     }
   }

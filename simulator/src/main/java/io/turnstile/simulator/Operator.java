@@ -91,10 +91,7 @@ final class Operator {
       if (simulation.getNowNanos() > deadlineNanos) {
         throw new InvariantViolation(
             "liveness: %s within timeout=%s; %s"
-                .formatted(
-                    failureDescription.get(),
-                    TIMEOUT,
-                    cluster.describeNodes()),
+                .formatted(failureDescription.get(), TIMEOUT, cluster.describeNodes()),
             null);
       }
       boolean hasIntervened = false;

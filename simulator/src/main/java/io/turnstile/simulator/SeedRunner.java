@@ -67,7 +67,7 @@ final class SeedRunner {
   private void runFaultPhase() {
     RandomGenerator random = simulation.getRandom();
     boolean isConsensus = cluster.getScenario().focus() == Scenario.Focus.CONSENSUS;
-    
+
     if (isConsensus) {
       startCluster(random.nextInt(3, 8), 1, simulation.drawDuration(10, 1000));
       if (simulation.drawChance(0.8)) {

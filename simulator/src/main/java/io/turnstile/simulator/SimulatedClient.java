@@ -75,7 +75,7 @@ final class SimulatedClient {
   private int runningCount;
   private long lastCommitNanos;
   private boolean isScheduled;
-private boolean isStopped;
+  private boolean isStopped;
 
   /** Creates a client; {@code onRefusal} receives each failure that is not due to contention. */
   SimulatedClient(
@@ -101,14 +101,14 @@ private boolean isStopped;
   }
 
   void stop() {
- isStopped = true;
-}
+    isStopped = true;
+  }
 
-long getLastCommitNanos() {
- return lastCommitNanos;
-}
+  long getLastCommitNanos() {
+    return lastCommitNanos;
+  }
 
-void startStrictRead() {
+  void startStrictRead() {
     startRead(new Freshness.Strict());
   }
 
@@ -130,10 +130,10 @@ void startStrictRead() {
   }
 
   private boolean isActive() {
- return sale.isOpen && !isStopped;
-}
+    return sale.isOpen && !isStopped;
+  }
 
-private void startTransactions() {
+  private void startTransactions() {
     Freshness validated = new Freshness.Validated(LogPosition.ZERO);
     Freshness freshness = simulation.drawChance(0.5) ? new Freshness.Strict() : validated;
     if (simulation.drawChance(INCREMENT_BURST_PROBABILITY)) {
@@ -220,7 +220,7 @@ private void startTransactions() {
         transaction.commit(),
         position -> {
           simulation.countEvent("acknowledgedWrites");
-lastCommitNanos = simulation.getNowNanos();
+          lastCommitNanos = simulation.getNowNanos();
           simulation.countEvent("committed." + program.name());
           raftChecker.commitAcknowledged(logKey, position);
           sale.recordAcknowledgment(simulation.getNowNanos(), model.recordAcknowledgment(logKey));

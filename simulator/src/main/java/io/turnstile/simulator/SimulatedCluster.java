@@ -35,7 +35,11 @@ final class SimulatedCluster {
     sale =
         new SimulatedClient.Sale(
             simulation.drawElement(List.of(1, 4, 16)),
-            switch (scenario.focus()) { case CONSENSUS -> 3000; case MINORITY -> 1000; case JOINERS, ALL -> 300; },
+            switch (scenario.focus()) {
+              case CONSENSUS -> 3000;
+              case MINORITY -> 1000;
+              case JOINERS, ALL -> 300;
+            },
             this::readOnAllNodesAfterElection);
   }
 
@@ -72,10 +76,10 @@ final class SimulatedCluster {
   }
 
   List<String> describeNodes() {
- return nodes.stream().map(SimulatedNode::describeState).toList();
-}
+    return nodes.stream().map(SimulatedNode::describeState).toList();
+  }
 
-boolean hasFaultedEstablishedNode() {
+  boolean hasFaultedEstablishedNode() {
     return hasFaultedEstablishedNode;
   }
 

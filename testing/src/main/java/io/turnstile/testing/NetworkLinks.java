@@ -1,12 +1,12 @@
 package io.turnstile.testing;
 
-import java.util.function.Function;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of the simulated network between hosts. */
@@ -58,7 +58,9 @@ public final class NetworkLinks {
     return !blockedDirections.isEmpty() && blockedDirections.contains(new Direction(from, to));
   }
 
-  /** Acts as a firewall that refuses, or drops, the connections that others dial to {@code host}. */
+  /**
+   * Acts as a firewall that refuses, or drops, the connections that others dial to {@code host}.
+   */
   public void blockConnectionsTo(String host) {
     blockDials(host, other -> new Direction(other, host));
   }
@@ -79,7 +81,8 @@ public final class NetworkLinks {
   }
 
   boolean isDialBlocked(String from, String to) {
-    return !isRefusedByBlockedDial.isEmpty() && isRefusedByBlockedDial.containsKey(new Direction(from, to));
+    return !isRefusedByBlockedDial.isEmpty()
+        && isRefusedByBlockedDial.containsKey(new Direction(from, to));
   }
 
   boolean isDialRefused(String from, String to) {

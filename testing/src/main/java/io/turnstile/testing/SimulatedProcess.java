@@ -1,7 +1,5 @@
 package io.turnstile.testing;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
@@ -10,7 +8,9 @@ import java.io.Serial;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -95,15 +95,17 @@ public final class SimulatedProcess implements Environment, Clock {
   }
 
   /**
-   * Models a starved machine: all threads stall for up to {@code maxStall} at a time, and run for up
-   * to 50 ms in between. Zero ends that.
+   * Models a starved machine: all threads stall for up to {@code maxStall} at a time, and run for
+   * up to 50 ms in between. Zero ends that.
    */
   public void setMaxStall(Duration maxStall) {
     stallTimer.cancel();
     isStalled = !isStalled && maxStall.isPositive();
     if (maxStall.isPositive()) {
       double maxMillis = isStalled ? (double) maxStall.toMillis() : 50;
-      stallTimer = simulation.schedule(simulation.drawDuration(maxMillis / 10, maxMillis), () -> setMaxStall(maxStall));
+      stallTimer =
+          simulation.schedule(
+              simulation.drawDuration(maxMillis / 10, maxMillis), () -> setMaxStall(maxStall));
     }
     runAll(deferredTasks);
   }
@@ -204,7 +206,10 @@ public final class SimulatedProcess implements Environment, Clock {
   public Executor createWorkerPool(String poolName, int threadCount) {
     var pool = new SimulatedThread(poolName);
     threads.add(pool);
-    return task -> simulation.schedule(taskDelaysByPoolName.getOrDefault(poolName, workerDelay.get()), () -> pool.runTask(task));
+    return task ->
+        simulation.schedule(
+            taskDelaysByPoolName.getOrDefault(poolName, workerDelay.get()),
+            () -> pool.runTask(task));
   }
 
   @Override
@@ -290,7 +295,9 @@ public final class SimulatedProcess implements Environment, Clock {
           simulation.schedule(
               delay,
               () ->
-                  thread.runTask(() -> { if (!isCancelled) {
+                  thread.runTask(
+                      () -> {
+                        if (!isCancelled) {
                           task.run();
                         }
                       }));

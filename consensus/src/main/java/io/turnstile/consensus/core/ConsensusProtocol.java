@@ -73,7 +73,8 @@ public final class ConsensusProtocol {
       Cursor previous,
       LogPosition commitPosition,
       List<Batch> batches,
-      Optional<Fragment> fragment, long quorumSilenceTicks)
+      Optional<Fragment> fragment,
+      long quorumSilenceTicks)
       implements Request {}
 
   /** The {@code bytes} at {@code offset} of an encoded batch of {@code totalBytes}. */
@@ -98,8 +99,11 @@ public final class ConsensusProtocol {
 
   public record ProbeResponse(boolean isLeader) {}
 
-  /** Asks for the batches after {@code cursor}, or after {@code committed} if the log lacks that. */
-  public record FetchRequest(int targetNodeId, Cursor cursor, Cursor committed) implements Request {}
+  /**
+   * Asks for the batches after {@code cursor}, or after {@code committed} if the log lacks that.
+   */
+  public record FetchRequest(int targetNodeId, Cursor cursor, Cursor committed)
+      implements Request {}
 
   /** Consecutive batches of a log that ends at {@code lastEntry}. */
   public record FetchResponse(EntryId lastEntry, List<Batch> batches) {}

@@ -1,21 +1,17 @@
 package io.turnstile.consensus.core;
 
 import io.turnstile.consensus.core.ConsensusProtocol.CampaignRequest;
-import io.turnstile.consensus.core.ConsensusProtocol.PollRequest;
-import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
 import io.turnstile.consensus.core.ConsensusProtocol.VoteKind;
 import io.turnstile.consensus.core.ConsensusProtocol.VoteRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.VoteResponse;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Voter;
-import io.turnstile.transport.RpcException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Election {
   private static final Logger logger = LoggerFactory.getLogger(Election.class);
-  
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -52,7 +47,7 @@ public final class Election {
   }
 
   private final RaftNode node;
-  
+
   private @Nullable Attempt attempt;
   private long nextAttemptTick;
   private int backoffExponent;
@@ -78,7 +73,9 @@ public final class Election {
     LogState state = node.checkLog();
     EntryId lastEntry = EntryId.getLast(state);
     // A leader that needs the vote of a node that takes no entries could not commit.
-    boolean isEligible = request.term() >= node.getTerm() && node.findDiskProblem().isEmpty()
+    boolean isEligible =
+        request.term() >= node.getTerm()
+            && node.findDiskProblem().isEmpty()
             && node.getGate().allowsCandidate(request.lastEntry())
             && !request.lastEntry().isBefore(lastEntry);
     boolean isGranted;
@@ -92,7 +89,10 @@ public final class Election {
     } else {
       LeaderMonitor monitor = node.getLeaderMonitor();
       // A node that accepts no connections hears of no rival, and would win every election.
-      isGranted = isEligible && monitor.hasLostLeader() && !monitor.isUnreachable(request.candidateNodeId());
+      isGranted =
+          isEligible
+              && monitor.hasLostLeader()
+              && !monitor.isUnreachable(request.candidateNodeId());
       monitor.sendProbe(request.candidateNodeId());
       if (isGranted) {
         node.raiseTerm(request.term());
@@ -125,7 +125,9 @@ public final class Election {
   }
 
   void onTick() {
-    if (node.getLeaderMonitor().hasLostLeader() && node.getTick() >= nextAttemptTick && canCampaign(node.checkLog())) {
+    if (node.getLeaderMonitor().hasLostLeader()
+        && node.getTick() >= nextAttemptTick
+        && canCampaign(node.checkLog())) {
       startPreVote();
     }
   }
@@ -166,8 +168,7 @@ public final class Election {
 
   private void startVote(Optional<Long> minimumTenureTicks) {
     node.raiseTerm(node.getTerm() + 1);
-    logger.info(
-        "Standing for election in term={}", node.getTerm());
+    logger.info("Standing for election in term={}", node.getTerm());
     var _ = node.tryVoteFor(node.getNodeId());
     waitForElection();
     requestVotes(new Attempt(false, minimumTenureTicks), VoteKind.VOTE);

@@ -1,11 +1,11 @@
 package io.turnstile.consensus.core;
 
-import io.turnstile.log.Cursor;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.Fragment;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ConsensusLog;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.MalformedDataException;
 import java.util.ArrayDeque;

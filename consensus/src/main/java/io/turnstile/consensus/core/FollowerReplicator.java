@@ -255,8 +255,8 @@ final class FollowerReplicator {
     long round = leader.getConfirmationRound();
     recordSentCommitPosition(current);
     lastSendTick = node.getTick();
-unansweredSinceTick = Math.min(unansweredSinceTick, lastSendTick);
-unprobedSinceTick = Math.min(unprobedSinceTick, lastSendTick);
+    unansweredSinceTick = Math.min(unansweredSinceTick, lastSendTick);
+    unprobedSinceTick = Math.min(unprobedSinceTick, lastSendTick);
     addInFlightRequests(current, sizeBytes, 1);
     node.getIo()
         .send(
@@ -268,7 +268,10 @@ unprobedSinceTick = Math.min(unprobedSinceTick, lastSendTick);
                 leader.getTerm(),
                 current.next,
                 commitPosition,
-                batches, fragment, leader.getQuorumSilenceTicks()), APPEND_TIMEOUT,
+                batches,
+                fragment,
+                leader.getQuorumSilenceTicks()),
+            APPEND_TIMEOUT,
             response -> {
               addInFlightRequests(current, sizeBytes, -1);
               if (current.equals(pipeline) && leader.isCurrent(this)) {
@@ -328,7 +331,7 @@ unprobedSinceTick = Math.min(unprobedSinceTick, lastSendTick);
 
   private void recordAnswer(long round) {
     confirmedRound = Math.max(confirmedRound, round);
-unansweredSinceTick = Long.MAX_VALUE;
+    unansweredSinceTick = Long.MAX_VALUE;
     lastResponseTick = node.getTick();
   }
 

@@ -101,8 +101,11 @@ public final class Leader {
   private @Nullable CampaignRequest campaignRequest;
   private long transferTick;
 
-  /** {@code predecessorNodeId} has proposed the log's last batch and sent it to this node, or is 0. */
-Leader(RaftNode node, LogState logState, int predecessorNodeId, Optional<Long> minimumTenureTicks) {
+  /**
+   * {@code predecessorNodeId} has proposed the log's last batch and sent it to this node, or is 0.
+   */
+  Leader(
+      RaftNode node, LogState logState, int predecessorNodeId, Optional<Long> minimumTenureTicks) {
     this.node = node;
     this.minimumTenureTicks = minimumTenureTicks;
     term = node.getTerm();
@@ -113,7 +116,9 @@ Leader(RaftNode node, LogState logState, int predecessorNodeId, Optional<Long> m
     voters = logState.voters();
     previousVoters = node.findPreviousVoters(logState);
     // Without these two, no leader can have been elected that replaced the predecessor's log.
-    if (!previousVoters.isEmpty() && !Quorums.hasMajority(previousVoters, id -> id != predecessorNodeId && id != node.getNodeId())) {
+    if (!previousVoters.isEmpty()
+        && !Quorums.hasMajority(
+            previousVoters, id -> id != predecessorNodeId && id != node.getNodeId())) {
       changeHolderNodeId = predecessorNodeId;
     }
     requestedVoters = voters;
@@ -308,10 +313,10 @@ Leader(RaftNode node, LogState logState, int predecessorNodeId, Optional<Long> m
   }
 
   long getQuorumSilenceTicks() {
- return quorumSilenceTicks;
-}
+    return quorumSilenceTicks;
+  }
 
-long getConfirmationRound() {
+  long getConfirmationRound() {
     return confirmationRound;
   }
 
@@ -326,7 +331,8 @@ long getConfirmationRound() {
   LogPosition getSendLimit(int nodeId) {
     if (isVoter(nodeId)) {
       // A successor counts this node as a holder of any uncommitted change that it has sent.
-      LogPosition end = previousVoters.isEmpty() ? last.position() : node.getLog().getState().syncedPosition();
+      LogPosition end =
+          previousVoters.isEmpty() ? last.position() : node.getLog().getState().syncedPosition();
       return silencePosition == null ? end : LogPosition.min(end, silencePosition);
     }
     LogPosition committed = node.getLog().getState().committed().position();
@@ -342,11 +348,12 @@ long getConfirmationRound() {
 
   void onTick() {
     measureQuorumSilence();
-Duration maxSilence = node.getTuning().election().multipliedBy(2);
+    Duration maxSilence = node.getTuning().election().multipliedBy(2);
     long responseTick =
         getMajorityValue(voters, node.getTick(), FollowerReplicator::getLastResponseTick);
     IntPredicate hasProgressed = nodeId -> hasProgressedWithin(nodeId, maxSilence);
-    if (silencePosition == null && Quorums.hasMajority(voters, hasProgressed)
+    if (silencePosition == null
+        && Quorums.hasMajority(voters, hasProgressed)
         && (previousVoters.isEmpty() || Quorums.hasMajority(previousVoters, hasProgressed))) {
       lastProgressTick = node.getTick();
     }
@@ -376,7 +383,9 @@ Duration maxSilence = node.getTuning().election().multipliedBy(2);
     LogPosition synced = node.getLog().getState().syncedPosition();
     // This ends the term if the log is no longer this leader's.
     advance();
-    if (isAccepting() && node.getListener().onSynced(synced)) { earlyPosition = synced.value(); }
+    if (isAccepting() && node.getListener().onSynced(synced)) {
+      earlyPosition = synced.value();
+    }
     if (!previousVoters.isEmpty()) {
       sendToFollowers(false);
     }
@@ -403,7 +412,13 @@ Duration maxSilence = node.getTuning().election().multipliedBy(2);
       position =
           Math.min(
               position,
-              getMajorityValue(previousVoters, synced, other -> other.getNodeId() == changeHolderNodeId ? Long.MAX_VALUE : other.getMatchPosition()));
+              getMajorityValue(
+                  previousVoters,
+                  synced,
+                  other ->
+                      other.getNodeId() == changeHolderNodeId
+                          ? Long.MAX_VALUE
+                          : other.getMatchPosition()));
     }
     if (node.getLog().isBacklogged()) {
       // This holds the sequencer back, so that the unwritten batches fit in memory.
@@ -430,7 +445,10 @@ Duration maxSilence = node.getTuning().election().multipliedBy(2);
 
   private void measureQuorumSilence() {
     long tick = node.getTick();
-    long startTick = Math.min(getMajorityValue(voters, tick, FollowerReplicator::getUnansweredSinceTick), getMajorityValue(voters, tick, FollowerReplicator::getUnprobedSinceTick));
+    long startTick =
+        Math.min(
+            getMajorityValue(voters, tick, FollowerReplicator::getUnansweredSinceTick),
+            getMajorityValue(voters, tick, FollowerReplicator::getUnprobedSinceTick));
     // A follower sends its probe at its next tick.
     quorumSilenceTicks = Math.max(0, tick - 1 - startTick);
     if (quorumSilenceTicks < ConsensusTuning.toTicks(MAX_SENDING_SILENCE)) {
@@ -494,7 +512,9 @@ Duration maxSilence = node.getTuning().election().multipliedBy(2);
       listener.onCommitted(proposals.removeFirst());
     }
     List<Voter> newVoters = node.getLog().getState().committedVoters();
-    if (newVoters.equals(voters)) { previousVoters = List.of(); changeHolderNodeId = 0;
+    if (newVoters.equals(voters)) {
+      previousVoters = List.of();
+      changeHolderNodeId = 0;
     }
     if (isAccepting() && !newVoters.equals(committedVoters)) {
       committedVoters = newVoters;

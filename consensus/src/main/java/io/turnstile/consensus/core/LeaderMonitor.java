@@ -1,27 +1,27 @@
 package io.turnstile.consensus.core;
 
-import io.turnstile.log.Voter;
-import java.util.HashSet;
-import java.util.Set;
 import io.turnstile.consensus.core.ConsensusProtocol.ProbeRequest;
+import io.turnstile.log.Voter;
 import io.turnstile.transport.RpcException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Decides whether this node has lost its leader.
  *
  * <p>An append counts as contact only as of the time at which the leader last heard a majority: by
- * their responses, and by their probes, which use the same connections as commits. A leader that can
- * send, but cannot receive or accept connections, therefore times out like a dead one. A refused
- * probe, or the answer that the node no longer leads, shortens the timeout.
+ * their responses, and by their probes, which use the same connections as commits. A leader that
+ * can send, but cannot receive or accept connections, therefore times out like a dead one. A
+ * refused probe, or the answer that the node no longer leads, shortens the timeout.
  */
 public final class LeaderMonitor {
   private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
 
   private final RaftNode node;
 
-/** The nodes to which the last probe has failed. */
-private final Set<Integer> unreachableNodeIds = new HashSet<>();
+  /** The nodes to which the last probe has failed. */
+  private final Set<Integer> unreachableNodeIds = new HashSet<>();
 
   private int leaderNodeId;
   private long leaderTerm;
@@ -44,7 +44,8 @@ private final Set<Integer> unreachableNodeIds = new HashSet<>();
 
   boolean hasLostLeader() {
     return node.getLeader().isEmpty()
-        && !hasContactWithin(hasLeaderExited ? MIN_SILENCE_AFTER_EXIT : node.getTuning().election());
+        && !hasContactWithin(
+            hasLeaderExited ? MIN_SILENCE_AFTER_EXIT : node.getTuning().election());
   }
 
   /** See {@link ConsensusProtocol.AppendRequest#quorumSilenceTicks}. */
@@ -69,7 +70,9 @@ private final Set<Integer> unreachableNodeIds = new HashSet<>();
     } else if (leaderNodeId != node.getNodeId()
         && (isProbeDue || !(hasContactWithin(MIN_SILENCE_AFTER_EXIT) || hasLostLeader()))) {
       isProbeDue = false;
-      sendProbe(leaderNodeId); } }
+      sendProbe(leaderNodeId);
+    }
+  }
 
   boolean isUnreachable(int nodeId) {
     return unreachableNodeIds.contains(nodeId);
@@ -81,7 +84,8 @@ private final Set<Integer> unreachableNodeIds = new HashSet<>();
       return;
     }
     long contactTick = lastContactTick;
-    Runnable recordExit = () -> hasLeaderExited |= nodeId == leaderNodeId && contactTick == lastContactTick;
+    Runnable recordExit =
+        () -> hasLeaderExited |= nodeId == leaderNodeId && contactTick == lastContactTick;
     node.getIo()
         .send(
             peer,
@@ -96,7 +100,8 @@ private final Set<Integer> unreachableNodeIds = new HashSet<>();
             },
             failure -> {
               unreachableNodeIds.add(nodeId);
-              if (!(failure instanceof RpcException e && e.getReason() == RpcException.Reason.TIMEOUT)) {
+              if (!(failure instanceof RpcException e
+                  && e.getReason() == RpcException.Reason.TIMEOUT)) {
                 recordExit.run();
               }
             });

@@ -1,11 +1,11 @@
 package io.turnstile.consensus.core;
 
-import java.util.Optional;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.Voter;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -24,7 +24,8 @@ public interface RaftIo {
   /** Returns the node as the membership view, or else the log's configuration, describes it. */
   Optional<Voter> findPeer(int nodeId);
 
-  /** * Runs {@code onDurable} once {@code vote} or a later one is on disk, which can be at once, or
+  /**
+   * * Runs {@code onDurable} once {@code vote} or a later one is on disk, which can be at once, or
    * {@code onFailure} if it cannot be written.
    */
   void saveVote(Vote vote, Runnable onDurable, Consumer<Throwable> onFailure);

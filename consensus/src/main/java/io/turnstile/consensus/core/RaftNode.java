@@ -106,10 +106,10 @@ public final class RaftNode {
   }
 
   public LeaderMonitor getLeaderMonitor() {
- return leaderMonitor;
-}
+    return leaderMonitor;
+  }
 
-public Optional<Leader> getLeader() {
+  public Optional<Leader> getLeader() {
     return Optional.ofNullable(leader);
   }
 
@@ -150,7 +150,7 @@ public Optional<Leader> getLeader() {
       leader.onTick();
     }
     leaderMonitor.onTick();
-election.onTick();
+    election.onTick();
   }
 
   public void onLogFlushed() {
@@ -332,7 +332,8 @@ election.onTick();
 
   void becomeLeader(LogState state, Optional<Long> minimumTenureTicks) {
     logger.info("Elected in term={} by voters={}", getTerm(), Quorums.getNodeIds(state.voters()));
-    var elected = new Leader(this, state, follower.findProposerOf(state.last()), minimumTenureTicks);
+    var elected =
+        new Leader(this, state, follower.findProposerOf(state.last()), minimumTenureTicks);
     leader = elected;
     recordLeaderContact(nodeId, 0);
     elected.start();
@@ -344,7 +345,10 @@ election.onTick();
       logger.info("No longer the leader of term={}: {}", previous.getTerm(), reason);
       leader = null;
       leaderMonitor.recordOwnStepDown();
-election.recordOwnStepDown(); previous.close(); } }
+      election.recordOwnStepDown();
+      previous.close();
+    }
+  }
 
   private void recordLeaderContact(int leaderNodeId, long quorumSilenceTicks) {
     leaderMonitor.recordContact(leaderNodeId, quorumSilenceTicks);

@@ -37,6 +37,9 @@ public final class RecoveryGate {
     isFloorCommitted = true;
   }
 
-  public void openAtPolledEntry(EntryId entry) { if (!isFloorCommitted) { floor = entry; }
+  public void openAtPolledEntry(EntryId entry) {
+    if (!isFloorCommitted) {
+      floor = entry;
+    }
   }
 }

@@ -1,24 +1,22 @@
 package io.turnstile.consensus.driver;
 
-import java.util.Optional;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.RaftIo;
 import io.turnstile.consensus.core.Vote;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.Cursor;
-import io.turnstile.log.Member;
 import io.turnstile.log.Voter;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
-import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -82,7 +80,8 @@ final class EventLoopIo implements RaftIo {
   /** Calls {@code peer} at its address in the membership view, or else at its promotion. */
   <RequestT, ResponseT> CompletableFuture<ResponseT> call(
       Voter peer, RpcMethod<RequestT, ResponseT> method, RequestT request, Duration timeout) {
-    return network.call(findPeer(peer.nodeId()).orElse(peer).peerAddress(), method, request, timeout);
+    return network.call(
+        findPeer(peer.nodeId()).orElse(peer).peerAddress(), method, request, timeout);
   }
 
   @Override
@@ -91,7 +90,11 @@ final class EventLoopIo implements RaftIo {
         .getMembership()
         .flatMap(membership -> membership.findMember(nodeId))
         .map(Voter::of)
-        .or(() -> log.getState().voters().stream().filter(voter -> voter.nodeId() == nodeId).findFirst());
+        .or(
+            () ->
+                log.getState().voters().stream()
+                    .filter(voter -> voter.nodeId() == nodeId)
+                    .findFirst());
   }
 
   @Override

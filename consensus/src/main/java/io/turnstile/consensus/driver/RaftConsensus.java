@@ -1,6 +1,5 @@
 package io.turnstile.consensus.driver;
 
-import io.turnstile.consensus.recovery.SuffixFetcher;
 import io.turnstile.consensus.Consensus;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.FenceResponse;
@@ -12,7 +11,6 @@ import io.turnstile.consensus.core.ConsensusProtocol.SkipRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.SkipResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.consensus.core.Election;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.Leader;
 import io.turnstile.consensus.core.Quorums;
@@ -20,6 +18,7 @@ import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.consensus.recovery.ForcedRecovery;
 import io.turnstile.consensus.recovery.GateOpener;
 import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.consensus.recovery.SuffixFetcher;
 import io.turnstile.consensus.voters.LatencyProber;
 import io.turnstile.consensus.voters.PlacementManager;
 import io.turnstile.consensus.voters.VoterManager;
@@ -310,7 +309,8 @@ public final class RaftConsensus implements Consensus {
         ConsensusProtocol.PROBE,
         request -> {
           node.getLeader().ifPresent(leader -> leader.recordProbe(request.followerNodeId()));
-          return CompletableFuture.completedFuture(new ConsensusProtocol.ProbeResponse(node.getLeader().isPresent()));
+          return CompletableFuture.completedFuture(
+              new ConsensusProtocol.ProbeResponse(node.getLeader().isPresent()));
         });
     registerHandler(
         ConsensusProtocol.FETCH,
@@ -319,7 +319,8 @@ public final class RaftConsensus implements Consensus {
           SuffixFetcher.handleFetch(node, request, response::complete);
           return response;
         });
-registerHandler( ConsensusProtocol.CAMPAIGN,
+    registerHandler(
+        ConsensusProtocol.CAMPAIGN,
         request -> {
           node.getElection().handleCampaign(request);
           return CompletableFuture.completedFuture(new Empty());
@@ -427,7 +428,7 @@ registerHandler( ConsensusProtocol.CAMPAIGN,
 
   private void runTick(Parts current) {
     RaftNode node = current.node();
-    
+
     node.onTick();
     boolean isActive =
         isVoter(node)

@@ -1,11 +1,11 @@
 package io.turnstile.consensus.recovery;
 
-import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.Consensus.RefusedException;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
 import io.turnstile.consensus.core.ConsensusProtocol.RecoverRequest;
+import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.log.Batch;
@@ -121,7 +121,9 @@ public final class ForcedRecovery {
     PollResult.pollPeers(
         node.getIo(),
         membership.members().stream().map(Voter::of).toList(),
-        0, _ -> ConsensusTuning.RPC, responses::complete);
+        0,
+        _ -> ConsensusTuning.RPC,
+        responses::complete);
     return responses.thenApply(received -> chooseSource(membership, received));
   }
 

@@ -40,8 +40,6 @@ public final class GateOpener {
   /** Lets a leader, or a membership view, that this disk has never heard of reach this node. */
   private static final Duration MIN_LEADERLESS_TIME = Duration.ofSeconds(1);
 
-  
-
   /** A fence can wait for a slow disk, while other polls and requests go on. */
   private static final Duration FENCE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -55,8 +53,7 @@ public final class GateOpener {
   private boolean isChangeUnconfirmed;
 
   /** Whether the last request was for a fence, so that the next is a poll. */
-private boolean hasRequestedFence;
-
+  private boolean hasRequestedFence;
 
   /** Whether the last poll found a leader that cannot commit, and so cannot commit a fence. */
   private boolean isLeaderStalled;
@@ -65,7 +62,7 @@ private boolean hasRequestedFence;
   private long nextPollTick;
   private long lastLeaderTick;
   private long lastIncompleteTick;
-  
+
   private String waitReason = "polling the voters";
 
   public GateOpener(RaftNode node, MembershipView membershipView) {
@@ -122,7 +119,11 @@ private boolean hasRequestedFence;
       scheduleNextPoll();
     } else {
       PollResult.pollPeers(
-          node.getIo(), peers.values(), 0, _ -> ConsensusTuning.RPC, responses -> handleFirstPoll(peers, responses));
+          node.getIo(),
+          peers.values(),
+          0,
+          _ -> ConsensusTuning.RPC,
+          responses -> handleFirstPoll(peers, responses));
     }
   }
 
@@ -132,20 +133,24 @@ private boolean hasRequestedFence;
 
   private void requestFence(Voter leader, RecoveryGate gate) {
     waitReason = "waiting for leaderNodeId=" + leader.nodeId() + " to commit a fence entry";
-isWaitingForResponse = false;
-nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
+    isWaitingForResponse = false;
+    nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
     node.getIo()
         .send(
             leader,
             ConsensusProtocol.FENCE,
-            new FenceRequest(leader.nodeId()), FENCE_TIMEOUT,
+            new FenceRequest(leader.nodeId()),
+            FENCE_TIMEOUT,
             response -> {
               node.raiseTerm(response.fence().term());
               gate.openAtCommittedEntry(response.fence());
               waitReason = "catching up to the fence entry=" + response.fence();
               logger.info("Recovery gate opened at fence={}", response.fence());
             },
-            _ -> nextPollTick = Math.min(nextPollTick, node.getTick() + ConsensusTuning.toTicks(POLL_INTERVAL)));
+            _ ->
+                nextPollTick =
+                    Math.min(
+                        nextPollTick, node.getTick() + ConsensusTuning.toTicks(POLL_INTERVAL)));
   }
 
   private void handleFirstPoll(Map<Integer, Voter> peers, List<PollResponse> responses) {
@@ -161,9 +166,15 @@ nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
         waitReason = "waiting for the leader to contact this node";
       }
     } else if (result.isPresent() && node.getGate().needsPoll(EntryId.getLast(node.checkLog()))) {
-      if (result.get().states().values().stream().map(RaftState::lastEntry).anyMatch(node.getGate()::allowsCandidate)) {
+      if (result.get().states().values().stream()
+          .map(RaftState::lastEntry)
+          .anyMatch(node.getGate()::allowsCandidate)) {
         // Another raise would find the same floor, and only abort the election.
-        SuffixFetcher.fetchSuffix(node, result.get().getMostAdvancedVoter(), node.checkLog().last(), this::scheduleNextPoll);
+        SuffixFetcher.fetchSuffix(
+            node,
+            result.get().getMostAdvancedVoter(),
+            node.checkLog().last(),
+            this::scheduleNextPoll);
         return;
       }
       if (isSufficient(result.get()) && isRaiseDue(result.get())) {
@@ -207,9 +218,11 @@ nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
 
   /** Raising terms aborts elections, so it waits while one is likely to succeed. */
   private boolean isRaiseDue(PollResult result) {
-    return  !hasWorkingLeader()
+    return !hasWorkingLeader()
         && node.hasElapsed(lastLeaderTick, MIN_LEADERLESS_TIME)
-        && (isLeaderStalled || !result.hasUnrestrictedMajority() || node.hasElapsed(lastLeaderTick, node.getTuning().pollGracePeriod()))
+        && (isLeaderStalled
+            || !result.hasUnrestrictedMajority()
+            || node.hasElapsed(lastLeaderTick, node.getTuning().pollGracePeriod()))
         && Quorums.contains(result.voters(), node.getNodeId());
   }
 
@@ -219,9 +232,14 @@ nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
     long minimumTerm = firstResult.getMaxTerm() + 2;
     PollResult.pollPeers(
         node.getIo(),
-        peers, minimumTerm,
- // A voter that is known to run gets the grace period to store its term.
- nodeId -> firstResult.states().containsKey(nodeId) ? ConsensusTuning.RPC.plus(node.getTuning().pollGracePeriod()) : ConsensusTuning.RPC, responses -> {
+        peers,
+        minimumTerm,
+        // A voter that is known to run gets the grace period to store its term.
+        nodeId ->
+            firstResult.states().containsKey(nodeId)
+                ? ConsensusTuning.RPC.plus(node.getTuning().pollGracePeriod())
+                : ConsensusTuning.RPC,
+        responses -> {
           Optional<PollResult> result = PollResult.summarize(responses);
           if (result.isPresent()
               && result.get().voters().equals(firstResult.voters())
@@ -229,7 +247,7 @@ nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
             EntryId floor = result.get().getMostAdvancedEntry();
             node.raiseTerm(minimumTerm);
             gate.openAtPolledEntry(floor);
-            
+
             waitReason = "waiting for a candidate whose log reaches entry=" + floor;
             logger.info(
                 "Recovery gate opened at floor={} after a poll of nodeIds={}",

@@ -1,18 +1,16 @@
 package io.turnstile.consensus.recovery;
 
-import java.time.Duration;
-import java.util.function.IntFunction;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.PollRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
-import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftIo;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Terms;
 import io.turnstile.log.Voter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +43,11 @@ record PollResult(
     LogPosition committedPosition) {
   /** Polls {@code peers}, at least one, and passes on the responses that arrive in time. */
   static void pollPeers(
-      RaftIo io, Collection<Voter> peers, long minimumTerm, IntFunction<Duration> getTimeout, Consumer<List<PollResponse>> onResult) {
+      RaftIo io,
+      Collection<Voter> peers,
+      long minimumTerm,
+      IntFunction<Duration> getTimeout,
+      Consumer<List<PollResponse>> onResult) {
     List<Optional<PollResponse>> outcomes = new ArrayList<>();
     int peerCount = peers.size();
     Consumer<Optional<PollResponse>> addOutcome =
@@ -133,7 +136,9 @@ record PollResult(
   Voter getMostAdvancedVoter() {
     return listPossibleVoters().stream()
         .filter(voter -> states.containsKey(voter.nodeId()))
-        .max(Comparator.comparing(voter -> Objects.requireNonNull(states.get(voter.nodeId())).lastEntry()))
+        .max(
+            Comparator.comparing(
+                voter -> Objects.requireNonNull(states.get(voter.nodeId())).lastEntry()))
         .orElseThrow();
   }
 

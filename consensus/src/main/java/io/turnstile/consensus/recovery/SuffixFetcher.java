@@ -25,15 +25,20 @@ public final class SuffixFetcher {
   private SuffixFetcher() {}
 
   /** Calls {@code respond} once. */
-  public static void handleFetch(RaftNode node, FetchRequest request, Consumer<FetchResponse> respond) {
+  public static void handleFetch(
+      RaftNode node, FetchRequest request, Consumer<FetchResponse> respond) {
     EntryId lastEntry = EntryId.getLast(node.checkLog());
-    Cursor start = node.getLog().contains(request.cursor()) ? request.cursor() : request.committed();
+    Cursor start =
+        node.getLog().contains(request.cursor()) ? request.cursor() : request.committed();
     int maxBytes = node.getTuning().maxRequestBytes();
     Consumer<ReadResult> respondWith =
         result ->
             respond.accept(
                 new FetchResponse(
-                    lastEntry, result instanceof ReadResult.Batches(List<Batch> batches) ? batches : List.of()));
+                    lastEntry,
+                    result instanceof ReadResult.Batches(List<Batch> batches)
+                        ? batches
+                        : List.of()));
     node.getLog()
         .readCachedWithSuffix(start, maxBytes)
         .ifPresentOrElse(respondWith, () -> node.getIo().readLog(start, maxBytes, respondWith));

@@ -42,7 +42,8 @@ final class AddressCheck {
       return Optional.of(new Decision.Wait("checking --advertise " + address));
     }
     // A member's address has passed this check before, so the holders' own calls may be at fault.
-    List<Peer> witnesses = holders.stream().allMatch(holder -> listsMemberAt(holder, address)) ? peers : holders;
+    List<Peer> witnesses =
+        holders.stream().allMatch(holder -> listsMemberAt(holder, address)) ? peers : holders;
     if (witnesses.stream().anyMatch(AddressCheck::hasFoundProcess)) {
       return Optional.empty();
     }
@@ -58,7 +59,8 @@ final class AddressCheck {
   }
 
   private static boolean listsMemberAt(Peer holder, Address address) {
-    return holder.getHolding().orElseThrow().view().members().stream().anyMatch(member -> member.getPeerAddress().equals(address));
+    return holder.getHolding().orElseThrow().view().members().stream()
+        .anyMatch(member -> member.getPeerAddress().equals(address));
   }
 
   private static boolean hasFoundProcess(Peer witness) {
