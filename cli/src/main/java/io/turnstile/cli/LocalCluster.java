@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +31,6 @@ public final class LocalCluster implements AutoCloseable {
   private static final String SETTINGS_FILE_NAME = "cluster.json";
   private static final String SECRETS_DIRECTORY_NAME = "secrets";
   private static final String DEFAULT_MEMORY = "1GiB";
-  private static final String JOIN_NICE_VARIABLE = "TURNSTILE_JOIN_NICE";
 
   /**
    * What all nodes share.
@@ -49,13 +47,6 @@ public final class LocalCluster implements AutoCloseable {
     /** Adds no environment variable. */
     public NodeOptions(List<String> startFlags, List<String> javaOptions) {
       this(startFlags, javaOptions, Map.of());
-    }
-
-    /** Returns these options for a joiner that yields the processors to the serving nodes. */
-    public NodeOptions withLowJoinPriority() {
-      var variables = new HashMap<>(environment);
-      variables.put(JOIN_NICE_VARIABLE, System.getenv().getOrDefault(JOIN_NICE_VARIABLE, "10"));
-      return new NodeOptions(startFlags, javaOptions, variables);
     }
   }
 

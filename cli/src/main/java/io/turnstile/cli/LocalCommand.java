@@ -140,7 +140,7 @@ final class LocalCommand {
           ExitCode.FAILURE,
           "no node of --dir " + directory + " is running; run 'turnstile local start' first");
     }
-    List<LocalNode> joiners = cluster.addNodes(count, NodeOptions.NONE.withLowJoinPriority());
+    List<LocalNode> joiners = cluster.addNodes(count, NodeOptions.NONE);
     if (shouldWait) {
       cluster.waitUntilServing(joiners, timeout);
     }

@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.join.CopyLimits;
 import io.turnstile.join.identity.OfflineIdentity;
 import io.turnstile.log.Member.Liveness;
 import io.turnstile.runtime.SystemDisk;
@@ -7,6 +8,7 @@ import io.turnstile.server.ClusterStatus;
 import io.turnstile.server.DataDirectoryLock;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.NodeStatus.MemberStatus;
+import io.turnstile.server.http.NodeRoutes.CopyRate;
 import io.turnstile.server.http.NodeRoutes.MoveConfirmation;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
 import io.turnstile.transport.Address;
@@ -27,6 +29,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code turnstile node}. */
 @Command(name = "node", description = "List, remove or move the nodes of a cluster.")
@@ -161,6 +164,36 @@ final class NodeCommand {
     }
     if (!failures.isEmpty()) {
       throw failures.getFirst();
+    }
+  }
+
+  @Command(
+      name = "set-copy-rate",
+      description = "Change --max-copy-rate of every endpoint, until it restarts.",
+      defaultValueProvider = OptionDefaults.class)
+  void setCopyRate(
+      @Mixin EndpointOptions endpoints,
+      @Parameters(paramLabel = "SIZE|unlimited", description = "Bytes per second, such as 200MiB.")
+          String rate) {
+    Long bytesPerSecond = null;
+    if (!rate.equals("unlimited")) {
+      try {
+        bytesPerSecond = Units.parseSizeBytes(rate);
+      } catch (TypeConversionException e) {
+        throw Options.createUsageError(e.getMessage() + ", or 'unlimited'");
+      }
+      Options.checkMinimumSize("SIZE", bytesPerSecond, CopyLimits.MIN_BYTES_PER_SECOND);
+    }
+    try (NodeClient client = endpoints.createClient()) {
+      for (Address endpoint : endpoints.getEndpoints()) {
+        client.post(
+            endpoint,
+            "/copy-rate",
+            new CopyRate(bytesPerSecond),
+            CopyRate.class,
+            CONFIRMATION_TIMEOUT);
+        spec.commandLine().getOut().println("Set the copy rate of " + endpoint + " to " + rate);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.join.CopyLimits;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.server.Libraries;
 import io.turnstile.server.MemoryPlan;
@@ -226,7 +227,8 @@ final class StartCommand implements Callable<Integer> {
     Options.checkMinimumSize("--memory", memoryBytes, MemoryPlan.MIN_TOTAL_BYTES);
     Options.checkMinimumSize("--log-retention", logRetentionBytes, MIB);
     if (maxCopyBytesPerSecond != null) {
-      Options.checkMinimumSize("--max-copy-rate", maxCopyBytesPerSecond, 64 * 1024);
+      Options.checkMinimumSize(
+          "--max-copy-rate", maxCopyBytesPerSecond, CopyLimits.MIN_BYTES_PER_SECOND);
     }
     if (minLoggedDuration != null && minLoggedDuration.compareTo(Duration.ofDays(1)) > 0) {
       throw Options.createUsageError("--log-min-duration-statement must be at most 24h");

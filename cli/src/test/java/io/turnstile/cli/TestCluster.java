@@ -188,7 +188,7 @@ public final class TestCluster implements AfterEachCallback {
   }
 
   /** Runs a command in this process. */
-  static CommandResult runCommand(String... arguments) {
+  public static CommandResult runCommand(String... arguments) {
     var output = new StringWriter();
     var writer = new PrintWriter(output, true);
     int exitCode =

@@ -10,5 +10,6 @@ import java.util.OptionalLong;
  * @param chunkSizeBytes the size of the chunks of snapshots that this node creates
  */
 public record CopyLimits(OptionalLong maxBytesPerSecond, long bufferBytes, int chunkSizeBytes) {
+  public static final long MIN_BYTES_PER_SECOND = 64 << 10;
   public static final int DEFAULT_CHUNK_SIZE_BYTES = 1 << 20;
 }

@@ -1,6 +1,6 @@
 package io.turnstile.join;
 
-import io.turnstile.join.snapshot.rate.CopyLimit;
+import io.turnstile.join.snapshot.CopyLimit;
 import java.util.List;
 import java.util.Map;
 

@@ -13,14 +13,15 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.turnstile.sql.session.SessionFactory;
-import io.turnstile.transport.BusyPolling;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -68,7 +69,7 @@ public final class PgServer implements AutoCloseable {
                 1,
                 MAX_EVENT_LOOP_COUNT),
             new DefaultThreadFactory("sql", true),
-            BusyPolling.createIoHandlerFactory());
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     eventLoops.forEach(loop -> carriers.put(loop, new EventLoopCarrier(loop, System::nanoTime)));
     connections = new DefaultChannelGroup(eventLoops.next(), true);
     ChannelFuture binding =

@@ -64,11 +64,6 @@ public interface Disk {
 
   long getFreeBytes(Path path);
 
-  /** Returns how many more bytes can stay unsynced before the system begins to write them back. */
-  default long getFreeWriteCacheBytes() {
-    return 0;
-  }
-
   /** Returns how many more files and sockets this process can open. */
   default long getFreeDescriptorCount() {
     return Long.MAX_VALUE;

@@ -17,9 +17,6 @@ public interface DiskFile extends AutoCloseable {
   /** Makes contents and size durable, like fdatasync. */
   void sync();
 
-  /** Writes a range to the disk, so that a later {@link #sync} is short. It promises nothing. */
-  default void syncRange(long offset, long lengthBytes) {}
-
   @Override
   void close();
 }

@@ -2,7 +2,6 @@ package io.turnstile.runtime;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -84,23 +83,6 @@ public final class SystemDisk implements Disk {
     @Override
     public void sync() {
       runAction(() -> channel.force(false));
-    }
-
-    /**
-     * The JDK has no {@code sync_file_range}, but {@code msync} of an untouched mapping equals it.
-     */
-    @Override
-    public void syncRange(long offset, long lengthBytes) {
-      runAction(
-          () -> {
-            try (Arena arena = Arena.ofConfined()) {
-              // A longer mapping would extend the file.
-              long mappedBytes = Math.min(lengthBytes, channel.size() - offset);
-              if (mappedBytes > 0) {
-                channel.map(FileChannel.MapMode.READ_WRITE, offset, mappedBytes, arena).force();
-              }
-            }
-          });
     }
 
     @Override
@@ -221,11 +203,6 @@ public final class SystemDisk implements Disk {
             channel.force(true);
           }
         });
-  }
-
-  @Override
-  public long getFreeWriteCacheBytes() {
-    return KernelCounters.readFreeWriteCacheBytes();
   }
 
   @Override

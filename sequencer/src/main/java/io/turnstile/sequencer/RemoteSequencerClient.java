@@ -54,9 +54,9 @@ public final class RemoteSequencerClient implements SequencerClient {
   }
 
   @Override
-  public CompletableFuture<Void> announceServing(
-      int nodeId, LogPosition incarnation, boolean isSynced) {
-    return execute(new Command.SetServing(nodeId, incarnation, /* isServing= */ true, isSynced));
+  public CompletableFuture<Void> announceServing(int nodeId, LogPosition incarnation) {
+    return execute(
+        new Command.SetServing(nodeId, incarnation, /* isServing= */ true, /* isSynced= */ true));
   }
 
   @Override

@@ -41,8 +41,8 @@ public interface SequencerClient {
   /** Appends a barrier record after this call, and returns the end of its committed batch. */
   CompletableFuture<Cursor> appendBarrier(int nodeId, boolean retainsSnapshot);
 
-  /** Publishes that the node serves. It can become a voter only if {@code isSynced}. */
-  CompletableFuture<Void> announceServing(int nodeId, LogPosition incarnation, boolean isSynced);
+  /** Publishes that the node serves. */
+  CompletableFuture<Void> announceServing(int nodeId, LogPosition incarnation);
 
   /** Publishes that the node must copy again, and demotes it if it votes. */
   CompletableFuture<Void> withdrawFromService(int nodeId, LogPosition incarnation);

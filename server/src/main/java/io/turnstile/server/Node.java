@@ -3,7 +3,6 @@ package io.turnstile.server;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinStatus;
-import io.turnstile.join.snapshot.rate.DiskPacer;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.NodeDescriptor.VoterProfile;
 import io.turnstile.pgwire.PgSecurity;
@@ -94,7 +93,7 @@ public final class Node {
     ThreadPriorities.startPolling(
         node.environment,
         () -> node.core.getLifecycle().getStatus().phase() == JoinStatus.Phase.COPYING);
-    JoinPriority.start(node.environment, node.core.getLifecycle());
+
     HeapPrefaulter.start(
         node.environment, () -> node.core.getOrigin().getNotServingReason().isEmpty());
     nodeSecrets.ifPresent(node::startSecrets);
@@ -136,7 +135,14 @@ public final class Node {
     String host = configuration.advertisedAddress().host();
     return core.getMembershipView()
         .getMembership()
-        .filter(view -> DiskPacer.DiskUsers.count(view, host, false).joinerCount() > 1)
+        .filter(
+            view ->
+                view.members().stream()
+                        .filter(
+                            member ->
+                                member.isJoining() && member.getPeerAddress().host().equals(host))
+                        .count()
+                    > 1)
         .isPresent();
   }
 
@@ -172,6 +178,7 @@ public final class Node {
         new StatusService(
             environment, network, core, writeStatistics, verifyService, () -> isShuttingDown);
     statusService.start();
+    core.setReadinessCheck(() -> statusService.findNotReadyReason().isEmpty());
     // SQL listens first, so that a node that reports ready over HTTP accepts connections.
     PgServer server = listenForSql(security);
     sqlServer = server;

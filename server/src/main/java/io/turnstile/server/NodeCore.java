@@ -3,7 +3,6 @@ package io.turnstile.server;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.migration.RatisMigration;
-import io.turnstile.join.ForegroundLatency;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.lifecycle.NodeLifecycle;
@@ -36,6 +35,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -64,6 +64,7 @@ public final class NodeCore {
   private final Origin origin;
   private final LivenessMonitor liveness;
   private final NodeLifecycle lifecycle;
+  private volatile BooleanSupplier readinessCheck = () -> true;
   private volatile Supplier<CompletableFuture<Void>> clientDrain = CompletableFuture::allOf;
 
   /**
@@ -111,7 +112,7 @@ public final class NodeCore {
         new Sequencer(
             environment, network, commitLoop, membershipView, consensus, configuration.sequencer());
     sequencerClient = new RemoteSequencerClient(environment, network, membershipView);
-    var foregroundLatency = new ForegroundLatency();
+
     origin =
         new Origin(
             environment,
@@ -121,7 +122,7 @@ public final class NodeCore {
             membershipView,
             consensus::reportTerm,
             consensus::commitAcknowledged,
-            onCommitLatency.andThen(foregroundLatency::record),
+            onCommitLatency,
             configuration.transactionLimits(),
             configuration.transactionMemory());
     liveness =
@@ -134,8 +135,7 @@ public final class NodeCore {
             configuration.join(),
             configuration.seedAddresses(),
             liveness,
-            new LifecycleListener(),
-            foregroundLatency);
+            new LifecycleListener());
   }
 
   /**
@@ -143,6 +143,11 @@ public final class NodeCore {
    */
   public void setClientDrain(Supplier<CompletableFuture<Void>> drain) {
     clientDrain = drain;
+  }
+
+  /** Sets the check behind {@code /readyz}. It must not block. */
+  public void setReadinessCheck(BooleanSupplier check) {
+    readinessCheck = check;
   }
 
   /** Begins to create, join or recover, and returns at once. */
@@ -226,6 +231,11 @@ public final class NodeCore {
     @Override
     public CompletableFuture<Void> drainClients() {
       return clientDrain.get();
+    }
+
+    @Override
+    public boolean isReady() {
+      return readinessCheck.getAsBoolean();
     }
 
     @Override

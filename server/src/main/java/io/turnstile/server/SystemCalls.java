@@ -13,8 +13,7 @@ final class SystemCalls {
   static final MethodHandle GET_PRIORITY = linkIntFunction("getpriority", JAVA_INT, JAVA_INT);
   static final MethodHandle SET_PRIORITY =
       linkIntFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
-  static final MethodHandle SET_SCHEDULER =
-      linkIntFunction("sched_setscheduler", JAVA_INT, JAVA_INT, JAVA_LONG);
+
   static final MethodHandle MADVISE = linkIntFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
 
   private SystemCalls() {}

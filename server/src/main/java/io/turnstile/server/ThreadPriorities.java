@@ -9,9 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,20 +78,6 @@ final class ThreadPriorities {
     }
   }
 
-  /** Gives all threads {@code niceValue} plus their increments, which can need a privilege. */
-  static void resetPriorities(Disk disk, int niceValue) {
-    // A thread that starts during a pass can inherit the old value, so passes repeat.
-    Set<Path> restoredThreads = new HashSet<>();
-    for (int previousCount = -1; previousCount < restoredThreads.size(); ) {
-      previousCount = restoredThreads.size();
-      for (Path threadDirectory : disk.listDirectory(THREADS_DIRECTORY)) {
-        if (restoredThreads.add(threadDirectory)) {
-          setNiceValue(threadDirectory, niceValue + getNiceIncrement(readName(threadDirectory)));
-        }
-      }
-    }
-  }
-
   private static void updatePriorities(Disk disk, boolean isCopying) {
     try {
       disk.listDirectory(THREADS_DIRECTORY).forEach(thread -> updatePriority(thread, isCopying));
@@ -102,23 +86,9 @@ final class ThreadPriorities {
     }
   }
 
-  /**
-   * Gives a thread its serving priority if {@link JoinPriority} exempts it, and returns whether.
-   */
-  static boolean tryExemptThread(Path threadDirectory, String name) {
-    Integer servingNice = JoinPriority.SERVING_NICE;
-    if (servingNice == null || !JoinPriority.isExempt(name)) {
-      return false;
-    }
-    setNiceValue(threadDirectory, servingNice + getNiceIncrement(name));
-    return true;
-  }
-
   private static void updatePriority(Path threadDirectory, boolean isCopying) {
     String name = readName(threadDirectory);
-    if (tryExemptThread(threadDirectory, name)) {
-      return;
-    }
+
     int increment = getNiceIncrement(name);
     if (isCopying && (name.startsWith("peer-bulk") || name.startsWith("copy-"))) {
       // A joiner has no clients, and its copy must not wait for compilation or flushes.
@@ -127,10 +97,9 @@ final class ThreadPriorities {
     try {
       // ID 0 is the calling thread, which has the process's base nice value.
       int baseNice = (int) SystemCalls.GET_PRIORITY.invokeExact(PRIO_PROCESS, 0);
-      boolean isYielding =
-          JoinPriority.SERVING_NICE != null && baseNice > JoinPriority.SERVING_NICE;
+
       // A thread without an increment is set too, because it inherits its creator's value.
-      setNiceValue(threadDirectory, baseNice + (isYielding ? Math.max(0, increment) : increment));
+      setNiceValue(threadDirectory, baseNice + increment);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot set the priority of thread=" + threadDirectory, e);
     }

@@ -7,11 +7,9 @@ import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyService;
-import io.turnstile.storage.ShardEngine;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -70,6 +68,21 @@ final class RejoinSimulationTest {
     assertThat(sumStatus(voters, JoinStatus::snapshotBytesSent) - sentBytesBefore)
         .isPositive()
         .isLessThanOrEqualTo(differenceBytes * 3 / 2);
+  }
+
+  @Test
+  void nodeThatIsNotReadyIsASourceOnlyIfNoOtherIs() {
+    List<SimulatedNode> voters = startVoters();
+    List<SimulatedNode> unreadyNodes = voters.subList(2, VOTER_COUNT);
+    unreadyNodes.forEach(node -> node.getCore().setReadinessCheck(() -> false));
+    long sentBytesBefore = sumStatus(unreadyNodes, JoinStatus::snapshotBytesSent);
+
+    var _ = addReplicas(1);
+
+    assertThat(sumStatus(unreadyNodes, JoinStatus::snapshotBytesSent)).isEqualTo(sentBytesBefore);
+    cluster.getNodes().forEach(node -> node.getCore().setReadinessCheck(() -> false));
+    cluster.addNodes(1, 0);
+    waitUntilAllServe();
   }
 
   @ParameterizedTest
@@ -139,7 +152,8 @@ final class RejoinSimulationTest {
     SimulatedNode altered = nodes.getLast();
     cluster.markEstablishedNodeFaulted();
     stopNode(altered);
-    addUnloggedRow(altered);
+    altered.setContentsAltered(true);
+    UnloggedRows.putRow(simulation, altered, 1, new byte[] {(byte) 0xFE}, new byte[] {1});
     altered.startProcess();
     waitUntilAllServe();
     List<VerifyService> services =
@@ -191,20 +205,6 @@ final class RejoinSimulationTest {
 
     waitUntilAllServe();
     assertThat(errorCount).hasPositiveValue();
-  }
-
-  private void addUnloggedRow(SimulatedNode node) {
-    node.setContentsAltered(true);
-    var factory =
-        new MemoryShardEngine.EngineFactory(
-            simulation, new SimulatedProcess(simulation, "editor", node.getDisk()));
-    try (ShardEngine engine =
-        factory.openEngine(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-1"))) {
-      engine.write(
-          List.of(new Mutation(Mutation.Kind.PUT, new byte[] {(byte) 0xFE, 1}, new byte[] {1})),
-          engine.getDurableState());
-      engine.flush();
-    }
   }
 
   private static VerifyService startVerifyService(SimulatedNode node) {

@@ -35,7 +35,7 @@ final class FileInventory {
   enum State {
     /** The file matched its digest and was synced. */
     VERIFIED,
-    /** The file matched its digest, but a power loss can have damaged it. */
+    /** Release 0.2.0 installed the file before its sync, so it is read at the next start. */
     UNSYNCED,
     /** A read has failed, which may be this file's fault. */
     SUSPECTED,
@@ -178,23 +178,6 @@ final class FileInventory {
         hasLocation || failure.getKind() != ShardException.Kind.DAMAGED
             ? failure::mentionsFile
             : _ -> true);
-  }
-
-  /** Syncs the files that were added as {@link State#UNSYNCED}, and saves the inventory. */
-  void syncFiles(ShardEngine engine) {
-    for (Entry entry : listEntries()) {
-      if (entry.state() == State.UNSYNCED) {
-        try {
-          syncFile(entry);
-        } catch (UncheckedIOException e) {
-          if (engine.listTableFiles().contains(entry.name())) {
-            throw ShardException.translate(directory.resolve(entry.name()), e);
-          }
-        }
-        putEntry(entry.withState(State.VERIFIED));
-      }
-    }
-    save();
   }
 
   /** Drops the entries of the files that the engine has deleted, and returns its files. */

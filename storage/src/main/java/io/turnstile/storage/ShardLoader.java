@@ -61,10 +61,9 @@ final class ShardLoader {
   }
 
   /** See {@link Store#installShard}. The shard is absent. */
-  Shard installShard(
-      int shardIndex, int shardCount, Store.Checkpoint checkpoint, boolean isSynced) {
+  Shard installShard(int shardIndex, int shardCount, Store.Checkpoint checkpoint) {
     try {
-      prepareCheckpoint(shardIndex, shardCount, checkpoint, isSynced);
+      prepareCheckpoint(shardIndex, shardCount, checkpoint);
       try {
         directories.moveIntoPlace(checkpoint.directory(), shardIndex);
         var inventory = new FileInventory(context, directories.getDirectory(shardIndex));
@@ -82,13 +81,11 @@ final class ShardLoader {
     }
   }
 
-  private void prepareCheckpoint(
-      int shardIndex, int shardCount, Store.Checkpoint checkpoint, boolean isSynced) {
+  private void prepareCheckpoint(int shardIndex, int shardCount, Store.Checkpoint checkpoint) {
     Path directory = checkpoint.directory();
     context.disk().deleteRecursively(directory.resolve(FileInventory.FILE_NAME));
     var inventory = new FileInventory(context, directory);
-    inventory.addFiles(
-        checkpoint.files(), isSynced ? FileInventory.State.VERIFIED : FileInventory.State.UNSYNCED);
+    inventory.addFiles(checkpoint.files(), FileInventory.State.VERIFIED);
     List<Path> unlistedPaths =
         context.disk().listDirectory(directory).stream()
             .filter(path -> inventory.findEntry(String.valueOf(path.getFileName())).isEmpty())
@@ -108,9 +105,7 @@ final class ShardLoader {
           ShardException.Kind.DAMAGED,
           "the checkpoint has cursor=" + state.cursor() + "; expected " + checkpoint.cursor());
     }
-    if (!isSynced) {
-      unlistedPaths.forEach(context::syncFile);
-    }
+
     inventory.save();
   }
 

@@ -211,8 +211,7 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> installShard(
-      int shardIndex, Checkpoint checkpoint, boolean isSynced) {
+  public CompletableFuture<Void> installShard(int shardIndex, Checkpoint checkpoint) {
     return callOnEventLoop(
         () -> {
           int shardCount = getOpenArguments().shardCount();
@@ -223,26 +222,9 @@ public final class ShardedStore implements Store, AutoCloseable {
                   () ->
                       retireShard(shardIndex)
                           .thenApplyAsync(
-                              _ ->
-                                  loader.installShard(shardIndex, shardCount, checkpoint, isSynced),
-                              workers)
+                              _ -> loader.installShard(shardIndex, shardCount, checkpoint), workers)
                           .thenAcceptAsync(this::attachShard, eventLoop))
               .whenComplete((_, _) -> pin.cancel());
-        });
-  }
-
-  @Override
-  public CompletableFuture<Void> syncShards() {
-    return runOnWorker(
-        () -> {
-          for (Shard shard : applier.getShards()) {
-            try {
-              shard.getInventory().syncFiles(shard.getEngine());
-            } catch (ShardException e) {
-              applier.reportFailure(shard, e);
-              throw e;
-            }
-          }
         });
   }
 

@@ -98,15 +98,10 @@ public interface Store {
    * absent. The shard then catches up without delaying the others.
    *
    * <p>A table file that is listed with a digest is not read: the caller has compared it with that
-   * digest, or has it from {@link #linkReusableFiles}. The blocks of all others are verified.
-   *
-   * @param isSynced whether the caller has synced the files. If not, each later {@link #open}
-   *     verifies them until {@link #syncShards} has completed.
+   * digest, or has it from {@link #linkReusableFiles}. The blocks of all others are verified. The
+   * caller has synced all files.
    */
-  CompletableFuture<Void> installShard(int shardIndex, Checkpoint checkpoint, boolean isSynced);
-
-  /** Syncs the files of the open shards that were installed without being synced. */
-  CompletableFuture<Void> syncShards();
+  CompletableFuture<Void> installShard(int shardIndex, Checkpoint checkpoint);
 
   /**
    * Closes a shard and durably makes it absent, but keeps its files for {@link #linkReusableFiles}.

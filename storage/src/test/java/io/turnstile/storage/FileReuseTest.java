@@ -11,6 +11,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.runtime.SystemEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ final class FileReuseTest {
     addRows();
     joiner = StoreFixture.createJoiner(directory.resolve("joiner"), history.getEndCursor());
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
-      var _ = copyShard(shardIndex, /* isSynced= */ true);
+      var _ = copyShard(shardIndex);
     }
   }
 
@@ -135,9 +136,9 @@ final class FileReuseTest {
       getResult(joiner.store.discardShard(shardIndex));
     }
     joiner.changeLog.reset(history.getEndCursor());
-    assertThat(copyShard(0, true)).hasSize(1).doesNotContainAnyElementsOf(oldNames);
+    assertThat(copyShard(0)).hasSize(1).doesNotContainAnyElementsOf(oldNames);
     for (int shardIndex = 1; shardIndex < SHARD_COUNT; shardIndex++) {
-      assertThat(copyShard(shardIndex, true)).hasSize(1);
+      assertThat(copyShard(shardIndex)).hasSize(1);
     }
     joiner.checkContents(history);
     waitUntil(() -> disk.listDirectory(joiner.directory.resolve("shards")).size() == SHARD_COUNT);
@@ -162,7 +163,7 @@ final class FileReuseTest {
         expectedNames.add(getName(tables.get(1)));
       }
     }
-    assertThat(copyShard(0, true)).containsExactlyInAnyOrderElementsOf(expectedNames);
+    assertThat(copyShard(0)).containsExactlyInAnyOrderElementsOf(expectedNames);
     joiner.checkContents(history);
   }
 
@@ -171,7 +172,7 @@ final class FileReuseTest {
     joiner.store.close();
     Files.delete(getShardDirectory().resolve(FileInventory.FILE_NAME));
     restartJoiner(false);
-    assertThat(copyShard(0, true)).isEmpty();
+    assertThat(copyShard(0)).isEmpty();
     joiner.checkContents(history);
   }
 
@@ -190,7 +191,7 @@ final class FileReuseTest {
     getResult(joiner.store.discardShard(0));
     getResult(joiner.store.retainFiles(0, abandoned.directory(), abandoned.files()));
     disk.deleteRecursively(abandoned.directory());
-    assertThat(copyShard(0, true)).isEmpty();
+    assertThat(copyShard(0)).isEmpty();
     joiner.checkContents(history);
   }
 
@@ -204,7 +205,7 @@ final class FileReuseTest {
     waitUntil(() -> !reasons.isEmpty());
     assertThat(reasons).containsOnlyKeys(0);
     assertThat(joiner.lostShards).isEmpty();
-    assertThat(copyShard(0, true)).containsExactly(getName(table));
+    assertThat(copyShard(0)).containsExactly(getName(table));
     joiner.checkContents(history);
   }
 
@@ -214,7 +215,7 @@ final class FileReuseTest {
     flipBitSilently(table);
     assertThatThrownBy(() -> joiner.checkContents(history)).isInstanceOf(ShardException.class);
     waitUntil(() -> joiner.lostShards.containsKey(0));
-    assertThat(copyShard(0, true)).containsExactly(getName(table));
+    assertThat(copyShard(0)).containsExactly(getName(table));
     joiner.checkContents(history);
   }
 
@@ -230,14 +231,14 @@ final class FileReuseTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void readsInstalledFilesAtOpenOnlyUntilTheyAreSynced(boolean shouldSync) throws IOException {
-    var _ = copyShard(0, /* isSynced= */ false);
-    if (shouldSync) {
-      getResult(joiner.store.syncShards());
+  void readsInstalledFilesAtOpenOnlyIfTheyWereNotSynced(boolean wasSynced) throws IOException {
+    joiner.store.close();
+    if (!wasSynced) {
+      markFilesUnsynced();
     }
     flipBitSilently(findLargestTables(getShardDirectory()).getFirst());
-    restartJoiner(shouldSync);
-    assertThat(joiner.lostShards.containsKey(0)).isEqualTo(!shouldSync);
+    restartJoiner(wasSynced);
+    assertThat(joiner.lostShards.containsKey(0)).isEqualTo(!wasSynced);
   }
 
   @Test
@@ -334,8 +335,7 @@ final class FileReuseTest {
     joiner.checkContents(history);
     var _ = joiner.store.sampleReusableFiles(0);
     getResult(blocked);
-    CompletableFuture<Void> installed =
-        joiner.store.installShard(0, createCheckpoint(0), /* isSynced= */ true);
+    CompletableFuture<Void> installed = joiner.store.installShard(0, createCheckpoint(0));
     addRows();
     joiner.appendBatches(history);
     waitUntil(() -> joiner.store.getAppliedPosition().equals(LogPosition.ZERO));
@@ -346,7 +346,7 @@ final class FileReuseTest {
   }
 
   /** Copies a shard as a transfer does, and returns the table files that it had to fetch. */
-  private List<String> copyShard(int shardIndex, boolean isSynced) throws IOException {
+  private List<String> copyShard(int shardIndex) throws IOException {
     Store.Checkpoint checkpoint = createCheckpoint(shardIndex);
     Path target = Files.createTempDirectory(directory, "download");
     Set<String> linkedNames =
@@ -360,10 +360,20 @@ final class FileReuseTest {
     }
     getResult(
         joiner.store.installShard(
-            shardIndex,
-            new Store.Checkpoint(checkpoint.cursor(), target, checkpoint.files()),
-            isSynced));
+            shardIndex, new Store.Checkpoint(checkpoint.cursor(), target, checkpoint.files())));
     return fetchedNames.stream().filter(name -> name.endsWith(".sst")).toList();
+  }
+
+  /** Writes the inventory that release 0.2.0 had while it served before the sync. */
+  private void markFilesUnsynced() {
+    var inventory =
+        new FileInventory(
+            new FileContext(new SystemEnvironment(), joiner.faults, StoreTuning.DEFAULT),
+            getShardDirectory());
+    inventory
+        .listEntries()
+        .forEach(entry -> inventory.putEntry(entry.withState(FileInventory.State.UNSYNCED)));
+    inventory.save();
   }
 
   private void addRows() {

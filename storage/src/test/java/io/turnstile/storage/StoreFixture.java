@@ -106,7 +106,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   void installShard(int shardIndex, Store.Checkpoint checkpoint) {
-    getResult(store.installShard(shardIndex, checkpoint, /* isSynced= */ true));
+    getResult(store.installShard(shardIndex, checkpoint));
   }
 
   Store.Digests getDigests(LogPosition position) {

@@ -76,10 +76,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         offline
             .getStore()
-            .installShard(
-                shardIndex,
-                Store.Checkpoint.ofUnverifiedDirectory(cursor, directory),
-                /* isSynced= */ true)
+            .installShard(shardIndex, Store.Checkpoint.ofUnverifiedDirectory(cursor, directory))
             .join();
       }
       offline.checkNoShardIsLost();

@@ -10,7 +10,6 @@ import io.turnstile.join.snapshot.fetch.ChunkScheduler;
 import io.turnstile.join.snapshot.fetch.Download;
 import io.turnstile.join.snapshot.fetch.FileReuse;
 import io.turnstile.join.snapshot.fetch.PartialSnapshot;
-import io.turnstile.join.snapshot.rate.DiskPacer;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
@@ -53,11 +52,7 @@ final class ShardFetcher {
             new CopyProgress(environment.getClock()));
     reuse = new FileReuse(transfer, store);
     int receiverId = environment.getRandom().nextInt(Integer.MIN_VALUE, 0);
-    scheduler =
-        new ChunkScheduler(
-            transfer,
-            () -> receiverId,
-            new DiskPacer(environment.getClock(), () -> DiskPacer.DiskUsers.NONE));
+    scheduler = new ChunkScheduler(transfer, () -> receiverId);
   }
 
   CopyProgress.Summary getProgress() {
@@ -110,7 +105,7 @@ final class ShardFetcher {
                     .thenComposeAsync(
                         contents -> downloadSnapshot(snapshot, contents), transfer.loop())
                     .thenApplyAsync(_ -> snapshot.prepareInstallation(), transfer.syncWorkers()))
-        .thenCompose(checkpoint -> store.installShard(shardIndex, checkpoint, /* isSynced= */ true))
+        .thenCompose(checkpoint -> store.installShard(shardIndex, checkpoint))
         .thenRunAsync(
             () -> transfer.getDisk().deleteRecursively(directory), transfer.syncWorkers());
   }
@@ -131,6 +126,6 @@ final class ShardFetcher {
                             + " no longer has the snapshot of shardIndex="
                             + snapshot.getManifest().shardIndex()
                             + ": it has restarted, is low on disk space, or has found the shard damaged")));
-    return download.getSync().acceptEither(stall, _ -> {});
+    return download.getCompletion().acceptEither(stall, _ -> {});
   }
 }

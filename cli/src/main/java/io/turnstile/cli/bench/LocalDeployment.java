@@ -45,8 +45,7 @@ public final class LocalDeployment extends TurnstileDeployment {
 
   /** Leaves each joiner with the directory of a stopped replica. */
   void joinAndStopJoiners(Duration timeout) throws IOException, InterruptedException {
-    List<LocalNode> joiners =
-        cluster.addNodes(getJoiners().size(), joinerOptions.withLowJoinPriority());
+    List<LocalNode> joiners = cluster.addNodes(getJoiners().size(), joinerOptions);
     cluster.waitUntilServing(joiners, timeout);
     for (LocalNode joiner : joiners) {
       joiner.stop();
@@ -59,9 +58,9 @@ public final class LocalDeployment extends TurnstileDeployment {
       for (int i = 0; i < count; i++) {
         int nodeIndex = getExistingNodes().size() + startedJoiners.size();
         if (nodeIndex < cluster.getNodes().size()) {
-          cluster.startNode(cluster.getNode(nodeIndex), joinerOptions.withLowJoinPriority());
+          cluster.startNode(cluster.getNode(nodeIndex), joinerOptions);
         } else {
-          cluster.addNodes(1, joinerOptions.withLowJoinPriority());
+          cluster.addNodes(1, joinerOptions);
         }
         startedJoiners.add(cluster.getNode(nodeIndex));
       }

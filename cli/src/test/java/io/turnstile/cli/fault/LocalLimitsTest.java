@@ -2,8 +2,9 @@ package io.turnstile.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.TestCluster;
-import io.turnstile.join.snapshot.rate.CopyLimit;
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.server.NodeStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,29 @@ final class LocalLimitsTest {
     assertThat(status.copyRestartCount()).as(status.lastRestartReason()).isZero();
     assertThat(status.snapshotBytesReceived()).isLessThanOrEqualTo(status.totalBytes() * 11 / 10);
     cluster.checkAllNodesAndNoFailedWrite();
+  }
+
+  @Test
+  void copyRateChangesWhileTheNodesRun() throws Exception {
+    cluster.start(1, 48 << 20);
+    assertThat(setCopyRate(0, "1KiB")).isEqualTo(ExitCode.INVALID_ARGUMENTS);
+    assertThat(setCopyRate(0, "fast")).isEqualTo(ExitCode.INVALID_ARGUMENTS);
+    assertThat(setCopyRate(0, "64KiB")).isEqualTo(ExitCode.SUCCESS);
+    cluster.startNode(JOINER);
+    assertThat(waitForLimit(CopyLimit.MAX_COPY_RATE).snapshotBytesReceived()).isLessThan(8 << 20);
+
+    assertThat(setCopyRate(0, "unlimited")).isEqualTo(ExitCode.SUCCESS);
+
+    assertThat(cluster.waitUntilServing(JOINER).copyRestartCount()).isZero();
+  }
+
+  private int setCopyRate(int nodeIndex, String rate) {
+    return TestCluster.runCommand(
+            "node",
+            "set-copy-rate",
+            rate,
+            "--endpoints=" + cluster.getNode(nodeIndex).getHttpAddress())
+        .exitCode();
   }
 
   private NodeStatus waitForLimit(CopyLimit limit) throws Exception {

@@ -1,8 +1,8 @@
 package io.turnstile.join.copy;
 
 import io.turnstile.join.snapshot.CopyContext;
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.CopyProgress;
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -2,6 +2,7 @@ package io.turnstile.join.copy;
 
 import io.turnstile.join.StepRunner;
 import io.turnstile.join.snapshot.CopyContext;
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.CopyProgress;
 import io.turnstile.join.snapshot.SnapshotManifest;
 import io.turnstile.join.snapshot.TransferContext;
@@ -10,18 +11,15 @@ import io.turnstile.join.snapshot.fetch.ChunkScheduler;
 import io.turnstile.join.snapshot.fetch.Download;
 import io.turnstile.join.snapshot.fetch.FileReuse;
 import io.turnstile.join.snapshot.fetch.PartialSnapshot;
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.runtime.Futures;
 import io.turnstile.storage.ShardException;
-import io.turnstile.storage.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +38,7 @@ final class ShardCopy {
       SourceSelector sources,
       ChunkScheduler scheduler,
       ChunkRelay relay,
-      FileReuse reuse,
-      Store.Listener damageListener) {}
+      FileReuse reuse) {}
 
   private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration LOCAL_ERROR_DELAY = Duration.ofSeconds(1);
@@ -145,7 +142,7 @@ final class ShardCopy {
         .progress()
         .setShard(
             shardIndex,
-            new CopyProgress.Shard(manifest.sourceNodeId(), 0, 0, manifest.getSizeBytes()));
+            new CopyProgress.Shard(manifest.sourceNodeId(), 0, 0, 0, manifest.getSizeBytes()));
     // The name is unique, so that the deletion of an earlier attempt cannot affect this one.
     Path directory =
         SnapshotCopier.getIncomingDirectory(context)
@@ -223,13 +220,7 @@ final class ShardCopy {
                 complete.getSnapshot()::prepareInstallation, transfer.syncWorkers())
             .thenCompose(
                 checkpoint ->
-                    context
-                        .node()
-                        .store()
-                        .installShard(
-                            manifest.shardIndex(),
-                            checkpoint,
-                            complete.getSync().state() == Future.State.SUCCESS))
+                    context.node().store().installShard(manifest.shardIndex(), checkpoint))
             .thenRunAsync(complete.getSnapshot()::markInstalled, transfer.syncWorkers());
     lastOperation = installation;
     steps.runStep(
@@ -259,18 +250,7 @@ final class ShardCopy {
     transfer.progress().clearWaitReason(CopyLimit.DISK_ERROR);
     pin.cancel();
     services.relay().retainInstalled(installed);
-    var _ =
-        installed
-            .getSync()
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure != null) {
-                    services
-                        .damageListener()
-                        .onShardLost(shardIndex, "its files could not be synced: " + failure);
-                  }
-                },
-                transfer.loop());
+
     onInstalled.run();
   }
 

@@ -1,6 +1,5 @@
 package io.turnstile.join.copy;
 
-import io.turnstile.join.ForegroundLatency;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.JoinProgress;
@@ -12,7 +11,6 @@ import io.turnstile.join.snapshot.fetch.ChunkRelay;
 import io.turnstile.join.snapshot.fetch.ChunkScheduler;
 import io.turnstile.join.snapshot.fetch.FileReuse;
 import io.turnstile.join.snapshot.fetch.PartialSnapshot;
-import io.turnstile.join.snapshot.rate.DiskPacer;
 import io.turnstile.join.snapshot.source.SnapshotSource;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
@@ -36,6 +34,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -88,7 +87,7 @@ public final class SnapshotCopier {
       JoinConfiguration configuration,
       EventLoop loop,
       JoinProgress progress,
-      ForegroundLatency foregroundLatency,
+      BooleanSupplier isReady,
       Store.Listener damageListener) {
     transfer =
         TransferContext.create(
@@ -99,21 +98,20 @@ public final class SnapshotCopier {
             progress.getCopyProgress());
     context = new CopyContext(node, configuration, progress, transfer);
     sources = new SourceSelector(context);
-    var diskPacer = new DiskPacer(node.environment().getClock(), this::countDiskUsers);
+
     localLimits = new LocalLimits(context);
     services =
         new ShardCopy.Services(
             context,
             sources,
-            new ChunkScheduler(transfer, new JoiningNode(), diskPacer),
+            new ChunkScheduler(transfer, new JoiningNode()),
             new ChunkRelay(context),
-            new FileReuse(transfer, node.store()),
-            damageListener);
+            new FileReuse(transfer, node.store()));
     steps = new StepRunner(loop, _ -> false);
     startupPin = node.changeLog().createPin(LogPosition.ZERO);
     lastCheckNanos = transfer.getNowNanos() - CHECK_PERIOD.toNanos();
     lastRetentionNanos = transfer.getNowNanos() - RETENTION_PERIOD.toNanos();
-    source = new SnapshotSource(context, foregroundLatency, damageListener);
+    source = new SnapshotSource(context, isReady, damageListener);
     source.start();
   }
 
@@ -131,6 +129,10 @@ public final class SnapshotCopier {
               return start.logStart();
             },
             transfer.loop());
+  }
+
+  public void setMaxBytesPerSecond(OptionalLong bytesPerSecond) {
+    transfer.setMaxBytesPerSecond(bytesPerSecond);
   }
 
   /** Must precede {@link #copyShards} for a shard that the store has reported lost. */
@@ -173,17 +175,6 @@ public final class SnapshotCopier {
     copies.clear();
     transfer.progress().clearShards();
     return CompletableFuture.allOf(cancellations);
-  }
-
-  /**
-   * Completes when the installed shards are durable, also those that an earlier process installed.
-   * The node can serve before that, but must not vote. Can be called again after a failure.
-   */
-  public CompletableFuture<Void> waitUntilSynced() {
-    return services
-        .relay()
-        .waitForWriteBack()
-        .thenCompose(_ -> context.node().store().syncShards());
   }
 
   private CompletableFuture<List<FileSample>> sampleShards() {
@@ -247,11 +238,6 @@ public final class SnapshotCopier {
 
       tick();
     }
-  }
-
-  private DiskPacer.DiskUsers countDiskUsers() {
-    return DiskPacer.DiskUsers.count(
-        context.getMembership(), context.getOwnAddress().host(), context.progress().isServing());
   }
 
   private boolean isDownloading(ShardCopy copy) {

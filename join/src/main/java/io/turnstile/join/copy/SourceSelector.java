@@ -141,13 +141,14 @@ final class SourceSelector {
         .node()
         .store()
         .sampleReusableFiles(shardIndex)
-        .thenComposeAsync(sample -> findSavingSource(shardIndex, sample), transfer.loop())
+        .thenComposeAsync(sample -> findSavingSources(shardIndex, sample), transfer.loop())
         .thenComposeAsync(
-            source ->
-                source
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> chooseRegularSource(request)),
+            sources ->
+                sources.isEmpty()
+                    ? listRegularSources(request)
+                    : CompletableFuture.completedFuture(sources),
             transfer.loop())
+        .thenCompose(sources -> findReadySource(sources, 0))
         .thenCompose(
             source -> callSource(source, SnapshotProtocol.OPEN_SNAPSHOT, request, OPEN_TIMEOUT));
   }
@@ -192,9 +193,9 @@ final class SourceSelector {
   }
 
   /**
-   * Returns empty unless some node shares a significant part of the old files in {@code sample}.
+   * Returns the nodes that share the most, and a significant part, of the files in {@code sample}.
    */
-  private CompletableFuture<Optional<Member>> findSavingSource(int shardIndex, FileSample sample) {
+  private CompletableFuture<List<Member>> findSavingSources(int shardIndex, FileSample sample) {
     List<Member> candidates = sample.totalBytes() == 0 ? List.of() : listCandidates(shardIndex);
     var request = new SnapshotProtocol.ComparisonRequest(shardIndex, sample);
     return Futures.collectAll(
@@ -212,37 +213,49 @@ final class SourceSelector {
               return IntStream.range(0, savings.size())
                   .filter(i -> minSavedBytes > 0 && savings.get(i) >= minSavedBytes)
                   .mapToObj(candidates::get)
-                  .findFirst();
+                  .toList();
             });
   }
 
   /**
-   * Chooses the regular source if it shares a snapshot. If it has none, a node that has just joined
-   * makes the new one in preference, which spares the nodes that carry the load.
+   * Lists the shard's regular source first if it shares a snapshot. If it has none, a node that has
+   * just joined makes the new one in preference, which spares the nodes that carry the load.
    */
-  private CompletableFuture<Member> chooseRegularSource(SnapshotProtocol.OpenRequest request) {
+  private CompletableFuture<List<Member>> listRegularSources(SnapshotProtocol.OpenRequest request) {
     List<Member> candidates = listCandidates(request.shardIndex());
     if (candidates.isEmpty()) {
       lastFailureNanos.clear();
       return CompletableFuture.failedFuture(createNoSourceFailure());
     }
-    Member regular = candidates.getFirst();
-    Optional<Member> recentJoiner =
-        rotateAvailable(rankSources(true), request.shardIndex()).findFirst();
-    return listSnapshots(regular)
+    List<Member> recentJoiners = rotateAvailable(rankSources(true), request.shardIndex()).toList();
+    return listSnapshots(candidates.getFirst())
+        .thenApply(
+            offer ->
+                offer.snapshots().stream()
+                        .anyMatch(
+                            snapshot ->
+                                snapshot.shardIndex() == request.shardIndex()
+                                    && !snapshot
+                                        .cursor()
+                                        .position()
+                                        .isBefore(request.minimumPosition()))
+                    ? candidates
+                    : Stream.concat(recentJoiners.stream(), candidates.stream())
+                        .distinct()
+                        .toList());
+  }
+
+  /** Returns the first ready candidate from {@code index} on, or else the first of all. */
+  private CompletableFuture<Member> findReadySource(List<Member> candidates, int index) {
+    if (index == candidates.size()) {
+      return CompletableFuture.completedFuture(candidates.getFirst());
+    }
+    return listSnapshots(candidates.get(index))
         .thenCompose(
             offer ->
-                recentJoiner.isEmpty()
-                        || offer.snapshots().stream()
-                            .anyMatch(
-                                snapshot ->
-                                    snapshot.shardIndex() == request.shardIndex()
-                                        && !snapshot
-                                            .cursor()
-                                            .position()
-                                            .isBefore(request.minimumPosition()))
-                    ? CompletableFuture.completedFuture(regular)
-                    : listSnapshots(recentJoiner.get()).thenApply(_ -> recentJoiner.get()));
+                offer.isReady()
+                    ? CompletableFuture.completedFuture(candidates.get(index))
+                    : findReadySource(candidates, index + 1));
   }
 
   /** Returns the serving nodes that have not failed recently, in order of preference. */

@@ -1,6 +1,5 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.join.ForegroundLatency;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.JoinProgress;
@@ -27,9 +26,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +53,9 @@ public final class NodeLifecycle {
 
     /** Called once, if the node is being removed. Completes when its clients have finished. */
     CompletableFuture<Void> drainClients();
+
+    /** Returns whether the node passes its readiness check, which makes it a preferred source. */
+    boolean isReady();
   }
 
   private record Step(String description, Supplier<CompletableFuture<?>> action) {}
@@ -76,7 +78,7 @@ public final class NodeLifecycle {
 
   private @Nullable ServiceAnnouncer announcer;
   private CompletableFuture<Void> copiesStopped = CompletableFuture.allOf();
-  private boolean isAnnouncedAsSynced;
+
   private boolean isLeaving;
 
   /** Whether this process has started a new change log since it last served. */
@@ -89,8 +91,7 @@ public final class NodeLifecycle {
       JoinConfiguration configuration,
       List<Address> seeds,
       LivenessMonitor liveness,
-      Listener listener,
-      ForegroundLatency foregroundLatency) {
+      Listener listener) {
     this.node = node;
     this.listener = listener;
     Environment environment = node.environment();
@@ -112,7 +113,7 @@ public final class NodeLifecycle {
     readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress);
     copier =
         new SnapshotCopier(
-            node, configuration, loop, progress, foregroundLatency, this::handleShardLost);
+            node, configuration, loop, progress, listener::isReady, this::handleShardLost);
   }
 
   public void start() {
@@ -122,6 +123,14 @@ public final class NodeLifecycle {
   /** Returns the current progress, on any thread. */
   public JoinStatus getStatus() {
     return progress.getStatus();
+  }
+
+  /** Replaces {@code --max-copy-rate}; empty means no limit. Callable on any thread. */
+  public void setMaxCopyRate(OptionalLong bytesPerSecond) {
+    logger.info(
+        "Setting maxCopyBytesPerSecond={}",
+        bytesPerSecond.isPresent() ? bytesPerSecond.getAsLong() : "unlimited");
+    copier.setMaxBytesPerSecond(bytesPerSecond);
   }
 
   /** Completes with a message for the operator if the node can never serve from this directory. */
@@ -186,10 +195,7 @@ public final class NodeLifecycle {
       case State.CatchingUp _ -> catchUp();
       case State.CheckingDigests _ -> checkDigests();
       case State.Announcing _ -> announceServing();
-      case State.Serving _ -> {
-        hasStartedLog = false;
-        announceSync();
-      }
+      case State.Serving _ -> hasStartedLog = false;
     }
   }
 
@@ -341,29 +347,13 @@ public final class NodeLifecycle {
   }
 
   private void announceServing() {
-    CompletableFuture<Void> synced = copier.waitUntilSynced();
-    Step announcement =
-        new Step(
-            "announce serving",
-            () -> {
-              isAnnouncedAsSynced = synced.state() == Future.State.SUCCESS;
-              return getAnnouncer().announceServing(isAnnouncedAsSynced);
-            });
+    Step announcement = new Step("announce serving", getAnnouncer()::announceServing);
     runSteps(
         () ->
             waitUntilLagIsLow(
                 () -> runSteps(() -> handleEvent(new Event.Announced()), announcement)),
         new Step("enable reads", () -> node.store().setServing(true)),
         createIdentityStep(getIdentity().withUnverifiedShards(false)));
-  }
-
-  private void announceSync() {
-    if (!isAnnouncedAsSynced) {
-      runSteps(
-          () -> logger.info("The copied shards are durable"),
-          new Step("sync the shards", copier::waitUntilSynced),
-          new Step("announce the sync", () -> getAnnouncer().announceServing(true)));
-    }
   }
 
   /** Drains only after the demotion, so that a removal that cannot proceed costs no capacity. */

@@ -23,11 +23,9 @@ final class ServiceAnnouncer {
     return start;
   }
 
-  /** {@code isSynced} tells whether the shards would survive a power loss, as a voter's must. */
-  CompletableFuture<Void> announceServing(boolean isSynced) {
+  CompletableFuture<Void> announceServing() {
     return enqueue(
-        () ->
-            node.sequencerClient().announceServing(start.nodeId(), start.incarnation(), isSynced));
+        () -> node.sequencerClient().announceServing(start.nodeId(), start.incarnation()));
   }
 
   /** Also demotes a voter, and updates this node's view. */

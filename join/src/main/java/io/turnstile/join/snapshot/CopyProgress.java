@@ -1,6 +1,5 @@
 package io.turnstile.join.snapshot;
 
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import io.turnstile.runtime.Clock;
 import java.util.EnumMap;
 import java.util.List;
@@ -17,7 +16,8 @@ public final class CopyProgress {
    *
    * @param copiedBytes what is on this node, including {@code reusedBytes}
    */
-  public record Shard(int sourceNodeId, long copiedBytes, long reusedBytes, long totalBytes) {}
+  public record Shard(
+      int sourceNodeId, long copiedBytes, long reusedBytes, long unsyncedBytes, long totalBytes) {}
 
   /**
    * The state of a copy.
@@ -53,7 +53,7 @@ public final class CopyProgress {
   private long estimatedBytes;
   private long sentBytes;
   private long receivedBytes;
-  private long unsyncedBytes;
+
   private long rateWindowStartNanos;
   private long rateWindowStartBytes;
   private long bytesPerSecond;
@@ -78,7 +78,7 @@ public final class CopyProgress {
 
   /** Records a shard that an earlier process installed, unless this one has copied it. */
   public synchronized void addInstalledShard(int shardIndex, long sizeBytes) {
-    shards.putIfAbsent(shardIndex, new Shard(0, sizeBytes, 0, sizeBytes));
+    shards.putIfAbsent(shardIndex, new Shard(0, sizeBytes, 0, 0, sizeBytes));
   }
 
   /** Forgets the shards of the previous copy. */
@@ -94,11 +94,6 @@ public final class CopyProgress {
 
   public synchronized void addReceivedBytes(long byteCount) {
     receivedBytes += byteCount;
-  }
-
-  /** {@code byteCount} is negative after a sync. */
-  public synchronized void addUnsyncedBytes(long byteCount) {
-    unsyncedBytes += byteCount;
   }
 
   /** Records one of the periodic samples of what limits the copy. */
@@ -156,7 +151,7 @@ public final class CopyProgress {
             .toList(),
         sentBytes,
         receivedBytes,
-        unsyncedBytes,
+        shards.values().stream().mapToLong(Shard::unsyncedBytes).sum(),
         waitReasons.keySet().stream()
             .findFirst()
             .or(

@@ -1,6 +1,5 @@
 package io.turnstile.join.snapshot;
 
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Codec;
@@ -19,8 +18,12 @@ public final class SnapshotProtocol {
   /** A snapshot that a source shares; {@code cursor} is at or before the snapshot's own. */
   public record SharedSnapshot(int shardIndex, Cursor cursor, boolean isActive) {}
 
-  /** A source's snapshots. Any that it creates later is at or after {@code appliedCursor}. */
-  public record Offer(Cursor appliedCursor, List<SharedSnapshot> snapshots) {}
+  /**
+   * A source's snapshots. Any that it creates later is at or after {@code appliedCursor}.
+   *
+   * @param isReady whether the source passes its readiness check; otherwise a checkpoint may hang
+   */
+  public record Offer(Cursor appliedCursor, List<SharedSnapshot> snapshots, boolean isReady) {}
 
   /** Asks how many bytes of a shard the source has in common with the receiver's old files. */
   public record ComparisonRequest(int shardIndex, FileSample sample) {}

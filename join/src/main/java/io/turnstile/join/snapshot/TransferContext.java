@@ -1,7 +1,6 @@
 package io.turnstile.join.snapshot;
 
 import io.turnstile.join.CopyLimits;
-import io.turnstile.join.snapshot.rate.Pacer;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
@@ -9,6 +8,7 @@ import io.turnstile.transport.Network;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +27,8 @@ public record TransferContext(
     Executor workers,
     Executor syncWorkers,
     CopyLimits limits,
+    RateLimiter uploadLimiter,
+    RateLimiter downloadLimiter,
     CopyProgress progress) {
   private static final Logger logger = LoggerFactory.getLogger(TransferContext.class);
 
@@ -41,21 +43,20 @@ public record TransferContext(
         network,
         loop,
         environment.createWorkerPool("copy", 4),
-        environment.createWorkerPool("copy-sync", 4),
+        environment.createWorkerPool("copy-sync", 8),
         limits,
+        new RateLimiter(environment.getClock(), limits.maxBytesPerSecond()),
+        new RateLimiter(environment.getClock(), limits.maxBytesPerSecond()),
         progress);
   }
 
-  /** Returns {@code --max-copy-rate}, or infinity. */
-  public double getMaxBytesPerSecond() {
-    return limits.maxBytesPerSecond().isPresent()
-        ? (double) limits.maxBytesPerSecond().getAsLong()
-        : Double.POSITIVE_INFINITY;
-  }
-
-  /** Creates a pacer for {@code --max-copy-rate}. */
-  public Pacer createCeilingPacer() {
-    return new Pacer(environment.getClock(), getMaxBytesPerSecond(), Duration.ofMillis(100));
+  /** Replaces {@link CopyLimits#maxBytesPerSecond}. Callable on any thread. */
+  public void setMaxBytesPerSecond(OptionalLong bytesPerSecond) {
+    loop.execute(
+        () -> {
+          uploadLimiter.setBytesPerSecond(bytesPerSecond);
+          downloadLimiter.setBytesPerSecond(bytesPerSecond);
+        });
   }
 
   public Disk getDisk() {

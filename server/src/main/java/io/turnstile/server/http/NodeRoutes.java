@@ -1,6 +1,7 @@
 package io.turnstile.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.turnstile.join.CopyLimits;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
 import io.turnstile.server.WriteStatistics;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -39,6 +41,9 @@ public record NodeRoutes(
 
   /** The body of {@code POST /remove}, and its response. */
   public record RemoveRequest(int nodeId) {}
+
+  /** The body of {@code POST /copy-rate}, and its response. Null means no limit. */
+  public record CopyRate(@Nullable Long maxBytesPerSecond) {}
 
   /**
    * The body of {@code POST /confirm-move}.
@@ -75,6 +80,7 @@ public record NodeRoutes(
     routes.put("/dashboard.js", createResourceRoute("dashboard.js", "text/javascript"));
     routes.put("/dashboard.css", createResourceRoute("dashboard.css", "text/css"));
     routes.put("/verify", createAdminRoute(VerifyRequest.class, this::verifyCluster));
+    routes.put("/copy-rate", createAdminRoute(CopyRate.class, this::setCopyRate));
     routes.put("/remove", createAdminRoute(RemoveRequest.class, this::removeNode));
     routes.put("/confirm-move", createAdminRoute(MoveConfirmation.class, this::confirmMove));
     routes.put("/recover", createAdminRoute(RecoverRequest.class, this::recoverCluster));
@@ -124,6 +130,16 @@ public record NodeRoutes(
         .removeNode(request.nodeId())
         .orTimeout(REMOVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .thenApply(_ -> request);
+  }
+
+  private CompletableFuture<?> setCopyRate(CopyRate request) {
+    Long rate = request.maxBytesPerSecond();
+    if (rate != null && rate < CopyLimits.MIN_BYTES_PER_SECOND) {
+      throw new IllegalArgumentException(
+          "maxBytesPerSecond=" + rate + " is less than " + CopyLimits.MIN_BYTES_PER_SECOND);
+    }
+    core.getLifecycle().setMaxCopyRate(rate == null ? OptionalLong.empty() : OptionalLong.of(rate));
+    return CompletableFuture.completedFuture(request);
   }
 
   private CompletableFuture<?> confirmMove(MoveConfirmation request) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
-import io.turnstile.join.snapshot.rate.CopyLimit;
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.SecretsDirectory;

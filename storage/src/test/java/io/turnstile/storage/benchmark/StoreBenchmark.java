@@ -216,7 +216,7 @@ public final class StoreBenchmark {
     for (int index = 0; index < SHARD_COUNT; index++) {
       store.discardShard(index).join();
       long startNanos = System.nanoTime();
-      store.installShard(index, checkpoints.get(index), /* isSynced= */ true).join();
+      store.installShard(index, checkpoints.get(index)).join();
       latencies.recordSince("install", startNanos);
     }
     latencies.measureAction(

@@ -62,8 +62,8 @@ public enum Defect {
   private static final SourceEdit ATTACH_FILTER =
       replace(
           "ShardedStore",
-          "_ -> loader.installShard(shardIndex, shardCount, checkpoint, isSynced)",
-          "_ -> { Shard shard = loader.installShard(shardIndex, shardCount, checkpoint, isSynced);"
+          "_ -> loader.installShard(shardIndex, shardCount, checkpoint)",
+          "_ -> { Shard shard = loader.installShard(shardIndex, shardCount, checkpoint);"
               + " shard.filter = "
               + GET_FILTER
               + "; return shard; }");

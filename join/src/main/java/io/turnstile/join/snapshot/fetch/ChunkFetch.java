@@ -108,7 +108,7 @@ final class ChunkFetch {
         .writeChunk(
             chunkIndex,
             data,
-            /* mustCache= */ !isRelayed && session.isRelaying(),
+            /* shouldCache= */ !isRelayed && session.isRelaying(),
             result -> {
               if (result == Download.WriteResult.CORRUPT) {
                 handleCorruption(address);

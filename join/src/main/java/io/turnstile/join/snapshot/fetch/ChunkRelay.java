@@ -1,9 +1,9 @@
 package io.turnstile.join.snapshot.fetch;
 
 import io.turnstile.join.snapshot.CopyContext;
+import io.turnstile.join.snapshot.RateLimiter;
 import io.turnstile.join.snapshot.SnapshotProtocol;
 import io.turnstile.join.snapshot.TransferContext;
-import io.turnstile.join.snapshot.rate.Pacer;
 import io.turnstile.transport.FileSlice;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,7 +17,7 @@ public final class ChunkRelay {
 
   private final CopyContext context;
   private final TransferContext transfer;
-  private final Pacer pacer;
+  private final RateLimiter limiter;
   private final Map<UUID, Download> downloads = new LinkedHashMap<>();
 
   /** When each installed download, whose directory this class deletes, was last asked for. */
@@ -26,7 +26,7 @@ public final class ChunkRelay {
   public ChunkRelay(CopyContext context) {
     this.context = context;
     transfer = context.transfer();
-    pacer = transfer.createCeilingPacer();
+    limiter = transfer.uploadLimiter();
     transfer
         .network()
         .registerBulk(SnapshotProtocol.FETCH_RELAYED_CHUNK, transfer.loop(), this::relayChunk);
@@ -46,24 +46,16 @@ public final class ChunkRelay {
     lastUseNanos.put(download, transfer.getNowNanos());
   }
 
-  /** Completes when no installed download is being written back, even if that has failed. */
-  public CompletableFuture<Void> waitForWriteBack() {
-    return CompletableFuture.allOf(
-        lastUseNanos.keySet().stream()
-            .map(download -> download.getSync().handle((_, _) -> true))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
   private CompletableFuture<FileSlice> relayChunk(SnapshotProtocol.ChunkRequest request) {
     Download download = downloads.get(request.snapshotId());
-    Duration delay = pacer.getDelay();
+    Duration delay = limiter.getDelay();
     if (download == null || delay.compareTo(MAX_PACING_DELAY) > 0) {
       throw new IllegalStateException(
           "snapshotId=" + request.snapshotId() + " is not held, or --max-copy-rate is exhausted");
     }
     lastUseNanos.replace(download, transfer.getNowNanos());
     FileSlice slice = download.getStoredSlice(request.chunkIndex());
-    pacer.reserveBytes(slice.lengthBytes());
+    limiter.reserveBytes(slice.lengthBytes());
     transfer.progress().addSentBytes(slice.lengthBytes());
     if (delay.isZero()) {
       return CompletableFuture.completedFuture(slice);
@@ -79,8 +71,7 @@ public final class ChunkRelay {
         .removeIf(
             entry -> {
               Download download = entry.getKey();
-              boolean shouldDelete =
-                  download.getSync().isDone() && context.shouldDeleteSnapshot(entry.getValue());
+              boolean shouldDelete = context.shouldDeleteSnapshot(entry.getValue());
               if (shouldDelete) {
                 removeDownload(download);
                 transfer.deleteDirectory(download.getSnapshot().getDirectory());

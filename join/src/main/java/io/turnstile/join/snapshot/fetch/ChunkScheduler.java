@@ -1,12 +1,11 @@
 package io.turnstile.join.snapshot.fetch;
 
+import io.turnstile.join.snapshot.CopyLimit;
+import io.turnstile.join.snapshot.RateLimiter;
 import io.turnstile.join.snapshot.SnapshotManifest;
 import io.turnstile.join.snapshot.SnapshotProtocol;
 import io.turnstile.join.snapshot.SnapshotProtocol.RelayedChunk;
 import io.turnstile.join.snapshot.TransferContext;
-import io.turnstile.join.snapshot.rate.CopyLimit;
-import io.turnstile.join.snapshot.rate.DiskPacer;
-import io.turnstile.join.snapshot.rate.Pacer;
 import io.turnstile.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,21 +41,21 @@ public final class ChunkScheduler {
 
   private final TransferContext context;
   private final Receiver receiver;
-  private final DiskScheduler diskScheduler;
+
   private final RequestWindow window;
-  private final Pacer pacer;
+  private final RateLimiter limiter;
   private final Links links;
   private final List<Entry> entries = new ArrayList<>();
   private boolean isTicking;
   private boolean isBlocked;
 
-  public ChunkScheduler(TransferContext context, Receiver receiver, DiskPacer diskPacer) {
+  public ChunkScheduler(TransferContext context, Receiver receiver) {
     this.context = context;
     this.receiver = receiver;
     links = new Links(context);
     window = new RequestWindow(context.limits());
-    diskScheduler = new DiskScheduler(context, diskPacer, window.getMaxSize());
-    pacer = context.createCeilingPacer();
+
+    limiter = context.downloadLimiter();
   }
 
   /**
@@ -66,7 +65,7 @@ public final class ChunkScheduler {
    */
   public Download startDownload(
       PartialSnapshot snapshot, PartialSnapshot.Contents contents, Runnable onStalled) {
-    var download = new Download(context, diskScheduler, snapshot, contents);
+    var download = new Download(context, snapshot, contents);
     var session =
         new SourceSession(context, download, links, receiver.getReceiverId(), this::sendRequests);
     var entry = new Entry(session, onStalled);
@@ -104,10 +103,14 @@ public final class ChunkScheduler {
   }
 
   private CopyLimit findLimit() {
-    if (!pacer.getDelay().isZero()) {
+    if (!limiter.getDelay().isZero()) {
       return CopyLimit.MAX_COPY_RATE;
     }
-    if (2 * diskScheduler.getWaitingWriteCount() >= window.getSize()) {
+    if (2
+            * entries.stream()
+                .mapToInt(entry -> entry.session().getDownload().getPendingWriteCount())
+                .sum()
+        >= window.getSize()) {
       return CopyLimit.DISK;
     }
     return entries.stream()
@@ -132,7 +135,7 @@ public final class ChunkScheduler {
       requestRelayedChunks(session);
       backlogCount += session.getBacklogCount();
       int claimCount =
-          canFetch(session) && pacer.getDelay().isZero()
+          canFetch(session) && limiter.getDelay().isZero()
               ? Math.max(0, window.getSize() + Math.min(0, window.getFreeCount()) - backlogCount)
               : 0;
       session.claimIfDue(claimCount, 2 * claimCount >= window.getSize(), offeredCount);
@@ -188,7 +191,7 @@ public final class ChunkScheduler {
       session.releaseChunk(chunkIndex);
       return;
     }
-    pacer.reserveBytes(download.getSnapshot().getChunks().getChunk(chunkIndex).lengthBytes());
+    limiter.reserveBytes(download.getSnapshot().getChunks().getChunk(chunkIndex).lengthBytes());
     new ChunkFetch(context, window, session, link, chunkIndex, isRelayed, this::sendRequests)
         .start(address);
   }
@@ -199,6 +202,6 @@ public final class ChunkScheduler {
   }
 
   private boolean canRequest(SourceSession session) {
-    return window.getFreeCount() > 0 && pacer.getDelay().isZero() && canFetch(session);
+    return window.getFreeCount() > 0 && limiter.getDelay().isZero() && canFetch(session);
   }
 }

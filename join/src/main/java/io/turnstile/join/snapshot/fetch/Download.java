@@ -1,17 +1,18 @@
 package io.turnstile.join.snapshot.fetch;
 
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.CopyProgress;
 import io.turnstile.join.snapshot.SnapshotChunks;
 import io.turnstile.join.snapshot.SnapshotManifest;
 import io.turnstile.join.snapshot.TransferContext;
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import io.turnstile.transport.BulkData;
 import io.turnstile.transport.FileSlice;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 
 /** Which chunks of one snapshot a receiver has, and their way to its disk. */
 public final class Download {
@@ -23,18 +24,13 @@ public final class Download {
     DISK_ERROR
   }
 
-  private record ChunkWrite(boolean isIntact, boolean isCached) {}
-
-  /** One large sync stalls every process on the disk, so cached chunks are synced in steps. */
-  private static final long SYNC_STEP_BYTES = 4 << 20;
-
   /** Bounds the synced files that a power loss can leave without a record. */
   private static final Duration PROGRESS_SYNC_PERIOD = Duration.ofSeconds(2);
 
   private static final Duration DISK_ERROR_PAUSE = Duration.ofSeconds(1);
 
   private final TransferContext context;
-  private final DiskScheduler diskScheduler;
+
   private final PartialSnapshot snapshot;
   private final SnapshotChunks chunks;
   private final PartialSnapshot.Contents contents;
@@ -43,8 +39,14 @@ public final class Download {
   private final BitSet cachedChunks = new BitSet();
   private final BitSet writingChunks = new BitSet();
   private final int[] missingChunkCounts;
+
+  /**
+   * By file index. File systems serialize writes that extend one file, and waiting threads spin.
+   */
+  private final Map<Integer, CompletableFuture<?>> lastWrites = new HashMap<>();
+
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private final CompletableFuture<Void> sync = new CompletableFuture<>();
+
   private int unsyncedFileCount;
   private long storedBytes;
   private long reusedBytes;
@@ -54,13 +56,10 @@ public final class Download {
   private boolean isPaused;
 
   /** Creates a download that takes over {@code contents}. */
-  Download(
-      TransferContext context,
-      DiskScheduler diskScheduler,
-      PartialSnapshot snapshot,
-      PartialSnapshot.Contents contents) {
+  Download(TransferContext context, PartialSnapshot snapshot, PartialSnapshot.Contents contents) {
+
     this.context = context;
-    this.diskScheduler = diskScheduler;
+
     this.snapshot = snapshot;
     this.contents = contents;
     chunks = snapshot.getChunks();
@@ -76,15 +75,14 @@ public final class Download {
       } else {
         storedBytes += chunk.lengthBytes();
         reusedBytes += snapshot.isReused(chunk.fileIndex()) ? chunk.lengthBytes() : 0;
-        addUnsyncedBytes(contents.syncedFiles.get(chunk.fileIndex()) ? 0 : chunk.lengthBytes());
+        unsyncedBytes += contents.syncedFiles.get(chunk.fileIndex()) ? 0 : chunk.lengthBytes();
       }
     }
     for (int fileIndex = 0; fileIndex < missingChunkCounts.length; fileIndex++) {
       if (!contents.syncedFiles.get(fileIndex)) {
         unsyncedFileCount++;
         if (missingChunkCounts[fileIndex] == 0) {
-          // An earlier process may have left any part of the file in the page cache.
-          syncFile(fileIndex, _ -> true);
+          syncFile(fileIndex);
         }
       }
     }
@@ -104,14 +102,9 @@ public final class Download {
     return contents;
   }
 
-  /** Completes when every chunk is written, or fails if a sync has failed before that. */
+  /** Completes when every file is durable, or fails if a sync has failed. */
   public CompletableFuture<Void> getCompletion() {
     return completion;
-  }
-
-  /** Completes when every file is durable, or fails if a sync has failed. */
-  public CompletableFuture<Void> getSync() {
-    return sync;
   }
 
   public long getMissingBytes() {
@@ -121,12 +114,14 @@ public final class Download {
   /** Stops storing and syncing chunks. Operations that are running still finish. */
   public void cancel() {
     completion.cancel(false);
-    sync.cancel(false);
-    addUnsyncedBytes(-unsyncedBytes);
   }
 
   int getChunkCount() {
     return chunks.getChunkCount();
+  }
+
+  int getPendingWriteCount() {
+    return writingChunks.cardinality();
   }
 
   long getStartNanos() {
@@ -170,7 +165,7 @@ public final class Download {
 
   /** Verifies and writes a chunk, and closes {@code data}. */
   void writeChunk(
-      int chunkIndex, BulkData data, boolean mustCache, Consumer<WriteResult> onResult) {
+      int chunkIndex, BulkData data, boolean shouldCache, Consumer<WriteResult> onResult) {
     int lengthBytes = data.getBytes().remaining();
     context.progress().addReceivedBytes(lengthBytes);
     if (!isNeeded(chunkIndex) || completion.isDone()) {
@@ -180,25 +175,29 @@ public final class Download {
     }
     int checksum = chunks.maskChecksum(chunkIndex, data.getChecksum());
     writingChunks.set(chunkIndex);
+    int fileIndex = chunks.getChunk(chunkIndex).fileIndex();
+    CompletableFuture<Boolean> write =
+        lastWrites
+            .getOrDefault(fileIndex, CompletableFuture.allOf())
+            .handleAsync(
+                (_, _) -> {
+                  try (data) {
+                    return completion.isDone()
+                        || snapshot.writeChunk(chunkIndex, data, shouldCache);
+                  }
+                },
+                context.workers());
+    lastWrites.put(fileIndex, write);
     context
         .loop()
         .onCompletion(
-            diskScheduler.submitWrite(
-                lengthBytes,
-                mustCache,
-                shouldCache -> {
-                  try (data) {
-                    return new ChunkWrite(
-                        completion.isDone() || snapshot.writeChunk(chunkIndex, data, shouldCache),
-                        shouldCache);
-                  }
-                }),
-            write -> {
+            write,
+            isIntact -> {
               writingChunks.clear(chunkIndex);
-              if (write.isIntact() && !completion.isDone()) {
-                storeChunk(chunkIndex, checksum, write.isCached());
+              if (isIntact && !completion.isDone()) {
+                storeChunk(chunkIndex, checksum, shouldCache);
               }
-              onResult.accept(write.isIntact() ? WriteResult.STORED : WriteResult.CORRUPT);
+              onResult.accept(isIntact ? WriteResult.STORED : WriteResult.CORRUPT);
             },
             failure -> {
               writingChunks.clear(chunkIndex);
@@ -225,11 +224,11 @@ public final class Download {
     contents.checksums[chunkIndex] = checksum;
     cachedChunks.set(chunkIndex, isCached);
     storedBytes += chunk.lengthBytes();
-    addUnsyncedBytes(chunk.lengthBytes());
+    unsyncedBytes += chunk.lengthBytes();
     lastProgressNanos = context.getNowNanos();
     context.progress().clearWaitReason(CopyLimit.DISK_ERROR);
     if (--missingChunkCounts[chunk.fileIndex()] == 0) {
-      syncFile(chunk.fileIndex(), cachedChunks::get);
+      syncFile(chunk.fileIndex());
     }
     reportProgress();
   }
@@ -240,72 +239,40 @@ public final class Download {
         .setShard(
             getManifest().shardIndex(),
             new CopyProgress.Shard(
-                getManifest().sourceNodeId(), storedBytes, reusedBytes, sizeBytes));
-    if (storedBytes == sizeBytes) {
+                getManifest().sourceNodeId(), storedBytes, reusedBytes, unsyncedBytes, sizeBytes));
+    if (unsyncedFileCount == 0) {
       completion.complete(null);
     }
-    completeSyncIfDone();
   }
 
-  private void completeSyncIfDone() {
-    if (unsyncedFileCount == 0 && completion.isDone()) {
-      sync.complete(null);
-    }
-  }
-
-  private void syncFile(int fileIndex, IntPredicate isCached) {
-    long stepOffset = 0;
-    long stepCachedBytes = 0;
-    for (int i = chunks.getFirstChunkIndex(fileIndex);
-        i < chunks.getFirstChunkIndex(fileIndex + 1) - 1;
-        i++) {
-      SnapshotChunks.Chunk chunk = chunks.getChunk(i);
-      stepCachedBytes += isCached.test(i) ? chunk.lengthBytes() : 0;
-      if (stepCachedBytes >= SYNC_STEP_BYTES) {
-        long offset = stepOffset;
-        long endOffset = chunk.offset() + chunk.lengthBytes();
-        submitSync(() -> snapshot.syncRange(fileIndex, offset, endOffset - offset), () -> {});
-        stepOffset = endOffset;
-        stepCachedBytes = 0;
-      }
-    }
+  private void syncFile(int fileIndex) {
     submitSync(() -> snapshot.syncFile(fileIndex), () -> handleFileSynced(fileIndex));
   }
 
   private void handleFileSynced(int fileIndex) {
     contents.syncedFiles.set(fileIndex);
+    lastWrites.remove(fileIndex);
     unsyncedFileCount--;
-    addUnsyncedBytes(-getManifest().files().get(fileIndex).sizeBytes());
-    if (!completion.isDone() && context.hasElapsed(PROGRESS_SYNC_PERIOD, lastProgressSyncNanos)) {
+    unsyncedBytes -= getManifest().files().get(fileIndex).sizeBytes();
+    reportProgress();
+    if (context.hasElapsed(PROGRESS_SYNC_PERIOD, lastProgressSyncNanos)) {
       lastProgressSyncNanos = context.getNowNanos();
       submitSync(snapshot::syncProgress, () -> {});
     }
-    completeSyncIfDone();
   }
 
   private void submitSync(Runnable task, Runnable onSuccess) {
-    var _ =
-        diskScheduler
-            .submitSync(
-                () -> {
-                  if (!sync.isDone()) {
-                    task.run();
-                  }
-                })
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    completion.completeExceptionally(failure);
-                    sync.completeExceptionally(failure);
-                    addUnsyncedBytes(-unsyncedBytes);
-                  } else if (!sync.isDone()) {
-                    onSuccess.run();
-                  }
-                });
+    context
+        .loop()
+        .onCompletion(
+            CompletableFuture.runAsync(() -> runUnlessDone(task), context.syncWorkers()),
+            _ -> runUnlessDone(onSuccess),
+            completion::completeExceptionally);
   }
 
-  private void addUnsyncedBytes(long byteCount) {
-    unsyncedBytes += byteCount;
-    diskScheduler.addUnsyncedBytes(byteCount);
+  private void runUnlessDone(Runnable task) {
+    if (!completion.isDone()) {
+      task.run();
+    }
   }
 }

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -272,17 +271,19 @@ public final class PartialSnapshot {
     return true;
   }
 
-  /** Syncs a range of a file; see {@link #syncFile}. */
-  void syncRange(int fileIndex, long offset, long lengthBytes) {
-    runSync(fileIndex, file -> file.syncRange(offset, lengthBytes));
-  }
-
   /**
    * Syncs a complete file. A failure empties it, also for every other link to it, because the disk
    * may not hold what reads return.
    */
   void syncFile(int fileIndex) {
-    runSync(fileIndex, DiskFile::sync);
+    try (DiskFile file = disk.openForWriting(getPath(fileIndex))) {
+      try {
+        file.sync();
+      } catch (UncheckedIOException e) {
+        file.truncate(0);
+        throw e;
+      }
+    }
     if (files.get(fileIndex).isUnchanged()) {
       recordModifiedNanos(fileIndex, readModifiedNanos(getPath(fileIndex)));
     }
@@ -376,17 +377,6 @@ public final class PartialSnapshot {
 
   private List<CheckpointFile> listFiles(IntPredicate filter) {
     return IntStream.range(0, files.size()).filter(filter).mapToObj(manifest.files()::get).toList();
-  }
-
-  private void runSync(int fileIndex, Consumer<DiskFile> sync) {
-    try (DiskFile file = disk.openForWriting(getPath(fileIndex))) {
-      try {
-        sync.accept(file);
-      } catch (UncheckedIOException e) {
-        file.truncate(0);
-        throw e;
-      }
-    }
   }
 
   /** Returns zero for an absent file. */

@@ -1,12 +1,12 @@
 package io.turnstile.join.snapshot.fetch;
 
 import io.turnstile.join.snapshot.ChunkRanges;
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.SnapshotManifest;
 import io.turnstile.join.snapshot.SnapshotProtocol;
 import io.turnstile.join.snapshot.SnapshotProtocol.Grant;
 import io.turnstile.join.snapshot.SnapshotProtocol.RelayedChunk;
 import io.turnstile.join.snapshot.TransferContext;
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,14 +1,15 @@
 package io.turnstile.join.snapshot.source;
 
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.SnapshotProtocol;
 import io.turnstile.join.snapshot.SnapshotProtocol.Claim;
 import io.turnstile.join.snapshot.SnapshotProtocol.Grant;
 import io.turnstile.join.snapshot.SnapshotProtocol.RelayedChunk;
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * failed. Not thread-safe. See journal/relay-load.md.
  */
 final class ChunkTracker {
-  /** Decides whether the source may send a chunk now, and accounts for it if so. */
-  interface UploadBudget {
-    boolean tryReserve(int chunkIndex);
-
-    CopyLimit getLimit();
-  }
 
   /** The source's most recent upload of a chunk, and how many it has made. */
   private record Upload(int receiverId, long grantNanos, int count) {}
@@ -63,7 +58,8 @@ final class ChunkTracker {
     return uploadCount;
   }
 
-  Grant grantChunks(Claim claim, UploadBudget budget, long nowNanos) {
+  /** {@code tryReserveUpload} decides whether the source may send a chunk now. */
+  Grant grantChunks(Claim claim, IntPredicate tryReserveUpload, long nowNanos) {
     ReceiverSession session = findSession(claim);
     if (session == null) {
       return new Grant.UnknownSession();
@@ -90,9 +86,9 @@ final class ChunkTracker {
         chunkIndex >= 0 && fromSource.size() < maxUploadCount;
         chunkIndex = session.neededChunks.nextSetBit(chunkIndex + 1)) {
       if (shouldUpload(session, chunkIndex, nowNanos) && !offeredChunks.get(chunkIndex)) {
-        if (!budget.tryReserve(chunkIndex)) {
+        if (!tryReserveUpload.test(chunkIndex)) {
           return new Grant.Chunks(
-              relayed, fromSource, offeredCount, receiverCount, budget.getLimit());
+              relayed, fromSource, offeredCount, receiverCount, CopyLimit.MAX_COPY_RATE);
         }
         recordUpload(session, chunkIndex, nowNanos);
         fromSource.add(chunkIndex);

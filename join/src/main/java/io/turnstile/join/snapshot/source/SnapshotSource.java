@@ -1,7 +1,7 @@
 package io.turnstile.join.snapshot.source;
 
-import io.turnstile.join.ForegroundLatency;
 import io.turnstile.join.snapshot.CopyContext;
+import io.turnstile.join.snapshot.RateLimiter;
 import io.turnstile.join.snapshot.SnapshotManifest;
 import io.turnstile.join.snapshot.SnapshotProtocol;
 import io.turnstile.join.snapshot.SnapshotProtocol.ChunkRequest;
@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,9 +42,10 @@ public final class SnapshotSource {
 
   private final CopyContext context;
   private final EventLoop loop;
+  private final BooleanSupplier isReady;
   private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
-  private final UploadThrottle throttle;
+
   private final JoinerLogPins logPins;
 
   /** In order of creation. */
@@ -55,12 +57,13 @@ public final class SnapshotSource {
    * @param damageListener learns, on the event loop, of a shard that must be copied again
    */
   public SnapshotSource(
-      CopyContext context, ForegroundLatency foregroundLatency, Store.Listener damageListener) {
+      CopyContext context, BooleanSupplier isReady, Store.Listener damageListener) {
+    this.isReady = isReady;
     this.context = context;
     this.damageListener = damageListener;
     loop = context.getLoop();
     snapshotsDirectory = context.configuration().dataDirectory().resolve("snapshots");
-    throttle = new UploadThrottle(context.transfer(), foregroundLatency);
+
     logPins = new JoinerLogPins(context);
   }
 
@@ -138,7 +141,9 @@ public final class SnapshotSource {
 
   private Offer createOffer() {
     return new Offer(
-        getAppliedCursor(), leases.values().stream().map(SnapshotLease::describeSnapshot).toList());
+        getAppliedCursor(),
+        leases.values().stream().map(SnapshotLease::describeSnapshot).toList(),
+        isReady.getAsBoolean());
   }
 
   private CompletableFuture<SnapshotManifest> openSnapshot(OpenRequest request) {
@@ -184,12 +189,24 @@ public final class SnapshotSource {
         contents
             .tracker()
             .grantChunks(
-                claim, throttle.createBudget(contents.chunks()), context.transfer().getNowNanos());
+                claim,
+                chunkIndex ->
+                    tryReserveUpload(contents.chunks().getChunk(chunkIndex).lengthBytes()),
+                context.transfer().getNowNanos());
     lease.renew(
         claim.receiverId() > 0
             && grant instanceof Grant.Chunks chunks
             && !(chunks.relayed().isEmpty() && chunks.fromSource().isEmpty()));
     return grant;
+  }
+
+  private boolean tryReserveUpload(int lengthBytes) {
+    RateLimiter limiter = context.transfer().uploadLimiter();
+    boolean isAllowed = limiter.getDelay().isZero();
+    if (isAllowed) {
+      limiter.reserveBytes(lengthBytes);
+    }
+    return isAllowed;
   }
 
   private CompletableFuture<FileSlice> readChunk(ChunkRequest request) {

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.join.snapshot.ChunkRanges;
+import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.SnapshotProtocol.Claim;
 import io.turnstile.join.snapshot.SnapshotProtocol.Demand;
 import io.turnstile.join.snapshot.SnapshotProtocol.Grant;
 import io.turnstile.join.snapshot.SnapshotProtocol.LinkLoad;
 import io.turnstile.join.snapshot.SnapshotProtocol.RelayedChunk;
 import io.turnstile.join.snapshot.SnapshotProtocol.Report;
-import io.turnstile.join.snapshot.rate.CopyLimit;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
@@ -28,19 +28,6 @@ class ChunkTrackerTest {
   private final ChunkTracker tracker = new ChunkTracker(CHUNK_COUNT, SOURCE_NODE_ID, random);
   private long nowNanos;
   private boolean hasBudget = true;
-
-  private final ChunkTracker.UploadBudget budget =
-      new ChunkTracker.UploadBudget() {
-        @Override
-        public boolean tryReserve(int chunkIndex) {
-          return hasBudget;
-        }
-
-        @Override
-        public CopyLimit getLimit() {
-          return CopyLimit.SOURCE_WRITE_LATENCY;
-        }
-      };
 
   private final class Receiver {
     final int receiverId;
@@ -67,7 +54,7 @@ class ChunkTrackerTest {
       var demand = new Demand(chunkCount, 0, offeredCount, linkLoads, avoidedNodeIds);
       return tracker.grantChunks(
           new Claim(new UUID(0, 0), receiverId, sessionId, sequenceNumber++, report, demand),
-          budget,
+          _ -> hasBudget,
           nowNanos);
     }
 
@@ -207,7 +194,7 @@ class ChunkTrackerTest {
     Grant.Chunks grant = new Receiver(3, 2).claimChunks(4);
     assertThat(grant.relayed()).map(RelayedChunk::chunkIndex).containsExactly(1);
     assertThat(grant.fromSource()).isEmpty();
-    assertThat(grant.limit()).isEqualTo(CopyLimit.SOURCE_WRITE_LATENCY);
+    assertThat(grant.limit()).isEqualTo(CopyLimit.MAX_COPY_RATE);
   }
 
   @Test

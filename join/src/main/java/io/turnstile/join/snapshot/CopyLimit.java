@@ -1,4 +1,4 @@
-package io.turnstile.join.snapshot.rate;
+package io.turnstile.join.snapshot;
 
 /** What limits a copy. The names are part of {@code /status}. */
 public enum CopyLimit {
@@ -8,8 +8,7 @@ public enum CopyLimit {
   NETWORK,
   /** The receiver's disk. */
   DISK,
-  /** A source sends less, because sending more delays its clients' writes. */
-  SOURCE_WRITE_LATENCY,
+
   /** {@code --max-copy-rate}, on the receiver or on a source. */
   MAX_COPY_RATE,
   /** No source of the shards in flight answers. */
