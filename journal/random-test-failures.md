@@ -31,7 +31,7 @@ Every process test was read for assumptions about roles, sources and speed. All 
 | `RocksDbEngineTest.keepsSnapshotsStable…` | Once | **A product fault.** RocksDB refuses a flush that does not wait during a write stop, and the drain reported that to its caller. | The drain skips that flush. The new test failed 10 of 10 times before. |
 | `LoadGeneratorTest.keepsHistoriesValid…` | 1 of about 45 | **PostgreSQL 15.18** returned a cycle at `SERIALIZABLE`: a reader saw one append, and missed another whose transaction had missed the first. [A report for 18.4](https://hackorum.dev/topics/139733) has the same workload. | The whole check runs with one client, and everything but cycles with four. Cycles among concurrent clients are still checked on Turnstile, in the process fault tests. |
 | `FileReuseJoinTest.copiesOfOneStaleVolume…` | Once | Passing runs reused exactly the files that the source still had: 28%, against a bound of 25%. It had probably compacted more of its small shards. | The history is compacted before the first copy, and 90 to 96% is reused. A bound relative to the shared files was rejected in review, as vacuous when there are none. |
-| `StoreFaultTest` | Twice in one stress loop | **Not diagnosed**: the logs were deleted. The build directory was replaced during that loop, which may explain it. | None. It passed in every full run. |
+| `StoreFaultTest` | Twice in one stress loop | **Not reproduced**, and the logs were deleted. The build directory was replaced during that loop. Exactly two of its cases compile a deliberate defect from the sources against the class path while they run, and those two fail when either is missing, so that is the likely cause. | None. On a fixed copy of the build, those two passed 148 of 148 runs, and the other sixteen 159 of 159 each, with three JVMs on two cores at a load average of 20 to 70. |
 | `SimulatorTest.detectsRepeatedBatch` | Always, at one commit | 24 of 60 seeds end with a violation, and each commit shifts them, so the eight fixed seeds all pass at about one commit in 60. | It stops at the first violation in 200 seeds, as does the test of a skipped batch. That would not notice a lower rate of detection. |
 | `NodeFailureTest`, `AdvisoryLockFailoverTest`, `MembershipTest` | By reading | They assumed that some node leads at the moment of one poll. | They wait for a sequencer. |
 

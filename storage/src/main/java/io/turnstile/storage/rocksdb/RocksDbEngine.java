@@ -147,7 +147,7 @@ final class RocksDbEngine implements BaseEngine {
     guard.run(
         () -> {
           checkBackgroundErrors();
-          reclaimer.compactIfWorthwhile();
+          reclaimer.compactIfAboveThreshold();
           pacer.setBacklog(directory, readBacklog());
           shardOptions.updateOptions(database, database.getLongProperty(LIVE_BYTES_PROPERTY));
           if (shardOptions.isServing()) {

@@ -58,7 +58,7 @@ final class SpaceReclaimer {
   }
 
   /** Starts a compaction if it would free at least a quarter of the shard. */
-  synchronized void compactIfWorthwhile() throws RocksDBException {
+  synchronized void compactIfAboveThreshold() throws RocksDBException {
     if (deletedBytes > 0
         && !isRunning
         && deletedBytes >= database.getLongProperty(RocksDbEngine.LIVE_BYTES_PROPERTY) / 4
