@@ -2,8 +2,8 @@ package io.turnstile.transaction.attempt;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.snapshot.EagerIterator;
 import io.turnstile.transaction.snapshot.Snapshot;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Scans a transaction's snapshot and records what it passes. If the transaction moves to a newer
  * snapshot, the scan continues there, because validation covers only the current snapshot.
  */
-final class SnapshotIterator implements KeyValueIterator {
+final class SnapshotIterator extends EagerIterator {
   private final Supplier<Snapshot> snapshotSupplier;
   private final KeyRange range;
   private final boolean isReverse;
@@ -19,8 +19,6 @@ final class SnapshotIterator implements KeyValueIterator {
   private final ReadSet.@Nullable RangeRead rangeRead;
   private @Nullable Snapshot snapshot;
   private @Nullable KeyValueIterator entries;
-  private byte @Nullable [] key;
-  private byte @Nullable [] value;
 
   SnapshotIterator(
       Supplier<Snapshot> snapshotSupplier,
@@ -58,16 +56,6 @@ final class SnapshotIterator implements KeyValueIterator {
       rangeRead.addEntry(key, value);
     }
     return true;
-  }
-
-  @Override
-  public byte[] getKey() {
-    return Objects.requireNonNull(key, "the iterator has no current entry");
-  }
-
-  @Override
-  public byte[] getValue() {
-    return Objects.requireNonNull(value, "the iterator has no current entry");
   }
 
   @Override

@@ -2,11 +2,10 @@ package io.turnstile.transaction.snapshot;
 
 import io.turnstile.storage.KeyValueIterator;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a layer of changes to the entries of the layers below. */
-public final class OverlayIterator implements KeyValueIterator {
+public final class OverlayIterator extends EagerIterator {
   private final KeyValueIterator lower;
   private final ChangeIterator changes;
   private final boolean isReverse;
@@ -14,8 +13,6 @@ public final class OverlayIterator implements KeyValueIterator {
   private boolean shouldAdvanceChanges = true;
   private byte @Nullable [] lowerKey;
   private byte @Nullable [] changedKey;
-  private byte @Nullable [] key;
-  private byte @Nullable [] value;
 
   public OverlayIterator(KeyValueIterator lower, ChangeIterator changes, boolean isReverse) {
     this.lower = lower;
@@ -45,16 +42,6 @@ public final class OverlayIterator implements KeyValueIterator {
       }
     } while (value == null);
     return true;
-  }
-
-  @Override
-  public byte[] getKey() {
-    return Objects.requireNonNull(key, "the iterator has no current entry");
-  }
-
-  @Override
-  public byte[] getValue() {
-    return Objects.requireNonNull(value, "the iterator has no current entry");
   }
 
   @Override
