@@ -42,3 +42,23 @@ With 16 clients on another node updating, inserting and deleting rows, five of t
 The rest of the gap is structural. PostgreSQL sorts and writes pages locally, whereas these entries pass through the log
 and are applied on every node in the order of the table. Sorted files that each node builds and ingests would avoid that,
 but they would bypass the shard digests, and a join in progress would need its own path. I did not try it.
+
+## Constraints and primary keys
+
+`pg_dump` loads a table without keys and adds them afterward. Each `ALTER TABLE` was one transaction, so `ADD FOREIGN KEY`
+kept a read for every parent and failed at a few million rows, scans failed after 300 s, and a primary key was staged,
+validated again and then moved, by one thread. They now use the steps of the index build (`PendingChange`).
+
+- A check or foreign key is declared `NOT VALID`. The batches only read, so they never conflict. Equal definitions do not
+  identify a constraint, because it can be dropped and added again around an invalid row; it has an ID until it is validated.
+- `SET NOT NULL` validates a temporary check.
+- A primary key changes every row's key and every index entry. Writers maintain a second set of indexes, the batches copy
+  rows without lookups, and equal row counts on one snapshot prove uniqueness. Any other change to the table deletes the copy.
+
+| Rejected for the primary key | Reason |
+|---|---|
+| Stages that are written in place, for relations that no one else can see | Halves the writes, but keeps one thread, a lookup for each row and the conflict with every writer |
+| Unpublished twins in the table's list of indexes | Every reader of that list would have to skip them |
+
+The limit of 8 GiB for a transaction's writes refused the single `COPY` that a dump has for each table. It now applies to
+each statement that computes its rows, where it stops a runaway query.

@@ -39,8 +39,7 @@ record Scenario(
   }
 
   /** Stages most bulk loads while they run, and the largest other transactions at their commit. */
-  private static final TransactionLimits STAGING_LIMITS =
-      new TransactionLimits(150, 100, 1 << 20, 1 << 20);
+  private static final TransactionLimits STAGING_LIMITS = new TransactionLimits(150, 100, 1 << 20);
 
   /**
    * Draws sizes so small that purges, refreshes and copies of many chunks happen within seconds.

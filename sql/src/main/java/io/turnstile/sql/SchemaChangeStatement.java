@@ -1,6 +1,6 @@
 package io.turnstile.sql;
 
-import io.turnstile.sql.ddl.OnlineIndexBuild;
+import io.turnstile.sql.ddl.OnlineSchemaChange;
 import io.turnstile.sql.ddl.SchemaChanges;
 import io.turnstile.sql.ddl.SchemaEditor;
 import io.turnstile.sql.expression.EngineServices;
@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A DDL statement. It is transactional, unless it runs as an online index build. */
+/** A DDL statement. It is transactional, unless it runs as an {@link OnlineSchemaChange}. */
 final class SchemaChangeStatement implements SqlStatement {
 
   private final SchemaStatement statement;
@@ -91,12 +91,11 @@ final class SchemaChangeStatement implements SqlStatement {
 
   @Override
   public boolean canRunOnline() {
-    return statement instanceof SchemaStatement.CreateIndex;
+    return OnlineSchemaChange.canRun(statement);
   }
 
   @Override
   public String executeOnline(ExecutionContext context) {
-    new OnlineIndexBuild((SchemaStatement.CreateIndex) statement, context, services).run();
-    return "CREATE INDEX";
+    return new OnlineSchemaChange(context, services).executeStatement(statement);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConcurrentSchemaChangeTest {
@@ -60,6 +62,90 @@ class ConcurrentSchemaChangeTest {
         });
     database.query("CREATE UNIQUE INDEX by_v ON t (v)");
     assertIndexMatchesTable();
+  }
+
+  @Test
+  void primaryKeyContainsTheWritesThatCommitDuringItsAddition() {
+    database.query("CREATE TABLE expected (id int PRIMARY KEY, v int)");
+    database.query("INSERT INTO expected TABLE t");
+    database.query("ALTER TABLE t DROP CONSTRAINT t_pkey");
+    database.query("CREATE INDEX by_v ON t (v)");
+    // Reserves row IDs now, because that commit would wait for the listener.
+    otherNode.query("INSERT INTO t SELECT 0, 0 FROM generate_series(1, 200)");
+    otherNode.query("DELETE FROM t WHERE id = 0");
+    var random = new Random(1);
+    interleave(
+        commitIndex ->
+            List.of(
+                    "UPDATE %s SET v = -v WHERE id = " + random.nextInt(20000),
+                    "DELETE FROM %s WHERE id = " + random.nextInt(20000),
+                    "UPDATE %s SET id = -id WHERE id = " + random.nextInt(20000),
+                    "INSERT INTO %s VALUES (100000 + " + commitIndex + ", 1)")
+                .forEach(
+                    write ->
+                        List.of("t", "expected")
+                            .forEach(name -> otherNode.query(write.formatted(name)))));
+    database.query("ALTER TABLE t ADD PRIMARY KEY (id)");
+    interleave(_ -> {});
+    assertThat(database.query("EXPLAIN SELECT v FROM t WHERE id = 1")).contains("t_pkey");
+    assertThat(database.query("TABLE t ORDER BY id"))
+        .contains("100003,1")
+        .isEqualTo(database.query("TABLE expected ORDER BY id"));
+    assertIndexMatchesTable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE t ADD n int", "ALTER TABLE t RENAME TO u"})
+  void primaryKeyThatAnotherChangeEndsLeavesNoEntries(String change) {
+    database.query("ALTER TABLE t DROP CONSTRAINT t_pkey");
+    long keyCount = transactionManager.countStoredKeys();
+    interleave(
+        commitIndex -> {
+          if (commitIndex == 4) {
+            otherNode.query(change);
+          }
+        });
+    assertThat(database.tryExecute("ALTER TABLE t ADD PRIMARY KEY (id)").sqlState())
+        .isEqualTo("40001");
+    assertThat(transactionManager.countStoredKeys()).isEqualTo(keyCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ADD CHECK (v > 0), 0",
+    "ALTER v SET NOT NULL, NULL",
+    "ADD FOREIGN KEY (v) REFERENCES t, 0"
+  })
+  void constraintIsValidatedWhileRowsChangeAndEnforcedMeanwhile(
+      String action, String invalidValue) {
+    List<String> states = new ArrayList<>();
+    interleave(
+        commitIndex -> {
+          otherNode.query("UPDATE t SET v = v + 1 WHERE id = 1");
+          if (commitIndex > 0) {
+            states.add(
+                otherNode.tryExecute("INSERT INTO t VALUES (-1, " + invalidValue + ")").sqlState());
+          }
+        });
+    database.query("ALTER TABLE t " + action);
+    assertThat(states).isNotEmpty().allMatch(state -> state.startsWith("23"));
+  }
+
+  @Test
+  void validationDoesNotApplyToAConstraintThatWasAddedAgain() {
+    otherNode.query("ALTER TABLE t ADD CONSTRAINT k CHECK (v > 0) NOT VALID");
+    interleave(
+        commitIndex -> {
+          if (commitIndex == 0) {
+            otherNode.query("ALTER TABLE t DROP CONSTRAINT k");
+            otherNode.query("UPDATE t SET v = 0 WHERE id = 1");
+            otherNode.query("ALTER TABLE t ADD CONSTRAINT k CHECK (v > 0) NOT VALID");
+          }
+        });
+    assertThat(database.tryExecute("ALTER TABLE t VALIDATE CONSTRAINT k").sqlState())
+        .isEqualTo("40001");
+    assertThat(database.query("SELECT convalidated FROM pg_constraint WHERE conname = 'k'"))
+        .isEqualTo("f");
   }
 
   @Test

@@ -143,6 +143,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
     private final NavigableMap<byte[], Optional<byte[]>> writes =
         new TreeMap<>(Arrays::compareUnsigned);
     private final List<Write> undoLog = new ArrayList<>();
+
+    /** By the size of {@link #undoLog}. They also delete the keys of concurrent commits. */
+    private final NavigableMap<Integer, KeyRange> rangeDeletions = new TreeMap<>();
+
     private final List<AtomicReference<KeyRange>> reads = new ArrayList<>();
     private final Freshness freshness;
     private long snapshot;
@@ -260,7 +264,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public void deleteRange(KeyRange range) {
-      reads.add(new AtomicReference<>(range));
+      rangeDeletions.put(undoLog.size(), range);
+      // The start is deleted even if absent, so that a rollback can tell this call from a later
+      // one.
+      delete(range.start());
       readRange(range).keySet().forEach(this::delete);
     }
 
@@ -271,6 +278,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public void rollbackTo(Savepoint savepoint) {
+      rangeDeletions.tailMap(((Mark) savepoint).writeCount()).clear();
       while (undoLog.size() > ((Mark) savepoint).writeCount) {
         Write write = undoLog.removeLast();
         writes.compute(write.key, (_, _) -> write.previousValue);
@@ -461,6 +469,14 @@ public final class InMemoryTransactionManager implements TransactionManager {
         if (hasChangedRead()) {
           return createFailure(TransactionException.Reason.CONFLICT);
         }
+        rangeDeletions
+            .values()
+            .forEach(
+                range ->
+                    versions
+                        .subMap(range.start(), range.end())
+                        .keySet()
+                        .forEach(key -> writes.putIfAbsent(key, Optional.empty())));
         writes.forEach(
             (key, value) ->
                 versions.put(

@@ -6,11 +6,9 @@ package io.turnstile.transaction;
  * @param stagingThresholdBytes a statement or commit that writes more is staged in chunks
  * @param chunkBytes the size of one staged record
  * @param maxBufferedBytes the limit on the writes that are not staged
- * @param maxStagedBytes the limit on the writes that are staged
  */
-public record TransactionLimits(
-    long stagingThresholdBytes, int chunkBytes, long maxBufferedBytes, long maxStagedBytes) {
+public record TransactionLimits(long stagingThresholdBytes, int chunkBytes, long maxBufferedBytes) {
   /** The buffer has room for 64 MiB behind savepoints, and for one bulk statement after them. */
   public static final TransactionLimits DEFAULT =
-      new TransactionLimits(8L << 20, 256 << 10, 80L << 20, 8L << 30);
+      new TransactionLimits(8L << 20, 256 << 10, 80L << 20);
 }

@@ -92,7 +92,7 @@ final class SerializabilityTest {
             seed,
             NODE_COUNT,
             seed % 2 == 0 ? 8 : 1024,
-            shouldStage ? new TransactionLimits(20, 16, 1000, 1000) : TransactionLimits.DEFAULT);
+            shouldStage ? new TransactionLimits(20, 16, 1000) : TransactionLimits.DEFAULT);
     random = cluster.simulation.getRandom();
     cluster.links.setResetProbability(seed % 3 == 0 ? 0 : 0.01);
     cluster.nodes.get(2).applyLagMicros = seed % 5 == 0 ? 30_000 : 0;

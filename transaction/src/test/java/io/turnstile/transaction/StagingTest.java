@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class StagingTest {
   private static final int ROW_COUNT = 500;
-  static final TransactionLimits LIMITS = new TransactionLimits(400, 100, 2000, 20_000);
+  static final TransactionLimits LIMITS = new TransactionLimits(400, 100, 2000);
 
   private final TestCluster cluster = new TestCluster(1, 3, 1024, LIMITS, 1 << 20);
   private final Simulation simulation = cluster.simulation;
@@ -170,11 +170,6 @@ final class StagingTest {
     CompletableFuture<?> commit = load.commit();
     cluster.nodes.get(1).replica.closeShard();
     cluster.assertFails(commit, Reason.NOT_SERVING);
-  }
-
-  @Test
-  void refusesALoadAboveTheLimit() {
-    assertThatThrownBy(() -> loadRows(1, 0, 10 * ROW_COUNT)).hasMessageContaining("maxBytes=20000");
   }
 
   @Test

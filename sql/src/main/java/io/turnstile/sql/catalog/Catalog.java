@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +149,11 @@ public final class Catalog {
   }
 
   public void putEntry(CatalogEntry entry) {
+    deletePendingIndexes(
+        entry.name(),
+        entry instanceof TableDefinition table
+            ? Stream.concat(table.indexes().stream(), table.pendingIndexes().stream()).toList()
+            : List.of());
     var value = new BinaryWriter(256);
     value.writeByte(FORMAT_VERSION);
     ENTRY_CODEC.write(entry, value);
@@ -155,7 +161,21 @@ public final class Catalog {
   }
 
   public void deleteEntry(String name) {
+    deletePendingIndexes(name, List.of());
     transaction.delete(encodeKey(name));
+  }
+
+  public void deleteIndexEntries(IndexDefinition index) {
+    transaction.deleteRange(index.getKeyRange());
+  }
+
+  /** Any other change to a table ends the online addition of its primary key. */
+  private void deletePendingIndexes(String tableName, List<IndexDefinition> retainedIndexes) {
+    if (findEntry(tableName) instanceof TableDefinition table) {
+      table.pendingIndexes().stream()
+          .filter(index -> !retainedIndexes.contains(index))
+          .forEach(this::deleteIndexEntries);
+    }
   }
 
   private static byte[] encodeKey(String name) {
@@ -169,13 +189,18 @@ public final class Catalog {
     int version = input.readUnsignedByte();
     if (version == 1 || version == 2) {
       return keepAsciiCaseMapping(
-          version == 1 ? VERSION_1_CODEC.read(input).upgrade() : ENTRY_CODEC.read(input));
+          version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodeVersion2(value));
     }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);
     }
     return ENTRY_CODEC.read(input);
+  }
+
+  /** A table of version 2 lacks its last two lists. An empty list is one zero byte. */
+  private static CatalogEntry decodeVersion2(byte[] value) {
+    return ENTRY_CODEC.decode(Arrays.copyOfRange(value, 1, value.length + 2));
   }
 
   /** Before version 3 only ASCII had a case. Index entries and checked rows depend on that. */

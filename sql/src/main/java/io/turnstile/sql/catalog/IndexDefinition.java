@@ -1,5 +1,7 @@
 package io.turnstile.sql.catalog;
 
+import io.turnstile.log.KeyLayout;
+import io.turnstile.log.KeyRange;
 import java.util.List;
 import java.util.Optional;
 
@@ -67,6 +69,10 @@ public record IndexDefinition(
 
   public ColumnOptions getColumnOptions(int position) {
     return columnOptions.isEmpty() ? ColumnOptions.DEFAULTS : columnOptions.get(position);
+  }
+
+  public KeyRange getKeyRange() {
+    return KeyRange.ofPrefix(KeyLayout.startKey(relationId).toByteArray());
   }
 
   public long getOid() {

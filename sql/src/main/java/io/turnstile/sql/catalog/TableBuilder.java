@@ -12,9 +12,13 @@ public record TableBuilder(
     List<TableDefinition.Check> checks,
     List<TableDefinition.ForeignKey> foreignKeys,
     List<String> referencingTableNames,
-    List<Comment> comments) {
+    List<Comment> comments,
+    List<TableDefinition.UnvalidatedConstraint> unvalidatedConstraints) {
 
-  /** Returns {@code table} after {@code change}, without the comments on what that removed. */
+  /**
+   * Returns {@code table} after {@code change}, without the comments on what that removed, and
+   * without pending indexes.
+   */
   public static TableDefinition modify(TableDefinition table, Consumer<TableBuilder> change) {
     var builder =
         new TableBuilder(
@@ -23,7 +27,8 @@ public record TableBuilder(
             new ArrayList<>(table.checks()),
             new ArrayList<>(table.foreignKeys()),
             new ArrayList<>(table.referencingTableNames()),
-            new ArrayList<>(table.comments()));
+            new ArrayList<>(table.comments()),
+            new ArrayList<>(table.unvalidatedConstraints()));
     change.accept(builder);
     var result =
         new TableDefinition(
@@ -34,9 +39,18 @@ public record TableBuilder(
             List.copyOf(builder.checks),
             List.copyOf(builder.foreignKeys),
             builder.referencingTableNames.stream().distinct().toList(),
+            List.of(),
+            builder.unvalidatedConstraints.stream()
+                .filter(constraint -> builder.hasCheckOrForeignKey(constraint.name()))
+                .toList(),
             List.of());
     return result.withComments(
         builder.comments.stream().filter(comment -> hasTarget(result, comment)).toList());
+  }
+
+  private boolean hasCheckOrForeignKey(String name) {
+    return checks.stream().anyMatch(check -> check.name().equals(name))
+        || foreignKeys.stream().anyMatch(key -> key.name().equals(name));
   }
 
   private static boolean hasTarget(TableDefinition table, Comment comment) {
@@ -46,6 +60,15 @@ public record TableBuilder(
       case INDEX -> table.findIndex(comment.targetName()).isPresent();
       case CONSTRAINT -> table.hasConstraint(comment.targetName());
     };
+  }
+
+  /** Replaces the hidden key with {@code index}. */
+  public void setPrimaryKey(IndexDefinition index) {
+    columns.replaceAll(
+        column -> column.kind() == ColumnDefinition.Kind.ROW_ID ? column.toDropped() : column);
+    index.columnIndexes().forEach(i -> columns.set(i, columns.get(i).withNotNull(true)));
+    indexes.removeIf(IndexDefinition::isPrimary);
+    indexes.addFirst(index);
   }
 
   /** Removes a secondary index, and the hidden columns of its expressions. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +17,8 @@ import java.util.stream.IntStream;
  * @param columns all columns, hidden and dropped ones included
  * @param indexes the primary key or hidden key, then the secondary indexes
  * @param referencingTableNames the tables with a foreign key to this one
+ * @param unvalidatedConstraints the checks and foreign keys that older rows may violate
+ * @param pendingIndexes while a primary key is added online, what will replace {@code indexes}
  */
 public record TableDefinition(
     String name,
@@ -25,7 +28,9 @@ public record TableDefinition(
     List<Check> checks,
     List<ForeignKey> foreignKeys,
     List<String> referencingTableNames,
-    List<Comment> comments)
+    List<Comment> comments,
+    List<UnvalidatedConstraint> unvalidatedConstraints,
+    List<IndexDefinition> pendingIndexes)
     implements CatalogEntry, SchemaObject {
   /** A {@code CHECK} constraint; {@code expression} is SQL text. */
   public record Check(String name, String expression) {
@@ -55,20 +60,90 @@ public record TableDefinition(
     }
   }
 
+  /**
+   * {@code id} distinguishes a constraint from one that was dropped and added again during its
+   * validation.
+   */
+  public record UnvalidatedConstraint(String name, long id) {}
+
   public static TableDefinition createEmpty(String name, long id) {
     return new TableDefinition(
-        name, id, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+        name, id, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+        List.of());
   }
 
   public TableDefinition withName(String newName) {
     return new TableDefinition(
-        newName, id, columns, indexes, checks, foreignKeys, referencingTableNames, comments);
+        newName,
+        id,
+        columns,
+        indexes,
+        checks,
+        foreignKeys,
+        referencingTableNames,
+        comments,
+        unvalidatedConstraints,
+        pendingIndexes);
   }
 
   @Override
   public TableDefinition withComments(List<Comment> newComments) {
     return new TableDefinition(
-        name, id, columns, indexes, checks, foreignKeys, referencingTableNames, newComments);
+        name,
+        id,
+        columns,
+        indexes,
+        checks,
+        foreignKeys,
+        referencingTableNames,
+        newComments,
+        unvalidatedConstraints,
+        pendingIndexes);
+  }
+
+  public TableDefinition withPendingIndexes(List<IndexDefinition> newIndexes) {
+    return new TableDefinition(
+        name,
+        id,
+        columns,
+        indexes,
+        checks,
+        foreignKeys,
+        referencingTableNames,
+        comments,
+        unvalidatedConstraints,
+        newIndexes);
+  }
+
+  /** Returns the table as it will be with its {@link #pendingIndexes}, which must not be empty. */
+  public TableDefinition getPendingTable() {
+    return TableBuilder.modify(
+        this,
+        builder -> {
+          builder.setPrimaryKey(pendingIndexes.getFirst());
+          builder.indexes().clear();
+          builder.indexes().addAll(pendingIndexes);
+        });
+  }
+
+  public boolean isValidated(String constraintName) {
+    return findUnvalidated(constraintName).isEmpty();
+  }
+
+  public Optional<UnvalidatedConstraint> findUnvalidated(String constraintName) {
+    return unvalidatedConstraints.stream()
+        .filter(constraint -> constraint.name.equals(constraintName))
+        .findAny();
+  }
+
+  /** Returns the table with only those checks and foreign keys whose name {@code isRetained}. */
+  public TableDefinition retainConstraints(Predicate<String> isRetained) {
+    return TableBuilder.modify(
+        this,
+        builder -> {
+          builder.checks().removeIf(check -> !isRetained.test(check.name));
+          builder.foreignKeys().removeIf(key -> !isRetained.test(key.name));
+        });
   }
 
   public Optional<IndexDefinition> findIndex(String indexName) {

@@ -31,6 +31,8 @@ public sealed interface Version1Entry
           checks,
           foreignKeys.stream().map(ForeignKey::upgrade).toList(),
           referencingTableNames,
+          List.of(),
+          List.of(),
           List.of());
     }
   }

@@ -15,6 +15,7 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.NameUse;
+import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
 import io.turnstile.sql.parser.SchemaStatement.AddIdentity;
 import io.turnstile.sql.parser.SchemaStatement.DropColumn;
@@ -244,9 +245,24 @@ final class ColumnChanges {
         editor.modifyTable(
             table.name(),
             builder -> builder.columns().set(columnIndex, column.withNotNull(set.isNotNull())));
-    if (set.isNotNull() && !column.isNotNull()) {
+    if (set.isNotNull() && canHaveNulls(table, column)) {
       editor.visitRows(changedTable, (writer, frame, _, row) -> writer.checkRow(frame, row));
     }
+  }
+
+  /**
+   * Returns false for {@code NOT NULL}, and with a validated {@code CHECK (column IS NOT NULL)}.
+   */
+  static boolean canHaveNulls(TableDefinition table, ColumnDefinition column) {
+    var test =
+        new ExpressionSyntax.NullTest(
+            new ExpressionSyntax.ColumnReference(null, column.name()), true);
+    return !column.isNotNull()
+        && table.checks().stream()
+            .noneMatch(
+                check ->
+                    table.isValidated(check.name())
+                        && Parser.parseExpression(check.expression()).equals(test));
   }
 
   private static ColumnDefinition requireNoIdentity(TableDefinition table, int columnIndex) {

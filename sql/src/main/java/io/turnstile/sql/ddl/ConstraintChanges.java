@@ -10,7 +10,10 @@ import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableDefinition.ForeignKey;
 import io.turnstile.sql.encoding.KeyCodec;
+import io.turnstile.sql.executor.TableWriter;
+import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.NameUse;
+import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
 import io.turnstile.sql.parser.SchemaStatement.AddUnique;
@@ -24,7 +27,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds and drops constraints. A new constraint is checked against the rows in the transaction. */
+/** Adds, validates and drops constraints within one transaction. */
 final class ConstraintChanges {
   private final SchemaEditor editor;
   private final Catalog catalog;
@@ -56,21 +59,7 @@ final class ConstraintChanges {
 
   /** Returns {@code table} with a primary key in place of its hidden key. */
   TableDefinition setPrimaryKey(TableDefinition table, AddUnique add) {
-    IndexDefinition index = defineKey(table, add);
-    return TableBuilder.modify(
-        table,
-        builder -> {
-          builder
-              .columns()
-              .replaceAll(
-                  column ->
-                      column.kind() == ColumnDefinition.Kind.ROW_ID ? column.toDropped() : column);
-          index
-              .columnIndexes()
-              .forEach(i -> builder.columns().set(i, table.columns().get(i).withNotNull(true)));
-          builder.indexes().removeIf(IndexDefinition::isPrimary);
-          builder.indexes().addFirst(index);
-        });
+    return TableBuilder.modify(table, builder -> builder.setPrimaryKey(defineKey(table, add)));
   }
 
   private IndexDefinition defineKey(TableDefinition table, AddUnique add) {
@@ -91,11 +80,19 @@ final class ConstraintChanges {
             List.of());
   }
 
+  /** Adds the write-only index of a unique constraint. */
+  IndexDefinition declareUnique(TableDefinition table, AddUnique add) {
+    if (add.name() != null) {
+      new IndexChanges(editor).dropUnfinishedIndex(table, add.name());
+    }
+    IndexDefinition index = defineKey(catalog.getTable(table.name()), add);
+    editor.modifyTable(table.name(), builder -> builder.indexes().add(index));
+    return index;
+  }
+
   void addUnique(TableDefinition table, AddUnique add) {
     if (!add.isPrimary()) {
-      IndexDefinition index = defineKey(table, add);
-      editor.modifyTable(table.name(), builder -> builder.indexes().add(index));
-      new IndexChanges(editor).buildIndex(table.name(), index);
+      new IndexChanges(editor).buildIndex(table.name(), declareUnique(table, add));
     } else if (table.getPrimaryIndex().kind() == Kind.ROW_ID) {
       editor.rewriteTable(table, setPrimaryKey(table, add));
     } else {
@@ -105,18 +102,62 @@ final class ConstraintChanges {
     }
   }
 
-  void addCheck(TableDefinition table, AddCheck add) {
+  /** Adds a check or a foreign key that is not validated, and returns its name. */
+  String declareConstraint(TableDefinition table, SchemaStatement.TableAction action) {
+    String name =
+        action instanceof AddCheck add
+            ? addCheck(table, add)
+            : addForeignKey(table, (AddForeignKey) action);
+    editor.modifyTable(
+        table.name(),
+        builder ->
+            builder
+                .unvalidatedConstraints()
+                .add(new TableDefinition.UnvalidatedConstraint(name, editor.allocateId())));
+    return name;
+  }
+
+  void validateConstraint(String tableName, String name) {
+    TableDefinition table = catalog.getTable(tableName);
+    requireConstraint(table, name);
+    if (table.findIndex(name).filter(IndexDefinition::isConstraint).isPresent()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "constraint \"%s\" of relation \"%s\" is not a foreign key or check constraint"
+              .formatted(name, tableName));
+    }
+    if (!table.isValidated(name)) {
+      editor.visitRows(
+          markValidated(tableName, name).retainConstraints(name::equals),
+          ConstraintChanges::validateRow);
+    }
+  }
+
+  TableDefinition markValidated(String tableName, String name) {
+    return editor.modifyTable(
+        tableName,
+        builder ->
+            builder
+                .unvalidatedConstraints()
+                .removeIf(constraint -> constraint.name().equals(name)));
+  }
+
+  static void validateRow(TableWriter writer, Frame frame, byte[] key, @Nullable Object[] row) {
+    writer.checkRow(frame, row);
+    writer.getForeignKeys().checkReferences(frame, key, row);
+  }
+
+  private String addCheck(TableDefinition table, AddCheck add) {
     String text = editor.getResolver().resolveCheck(table, add.expression());
     List<String> columnNames = StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN);
     String name =
         resolveName(table, add.name(), columnNames.size() == 1 ? columnNames : List.of(), "check");
-    editor.visitRows(
-        editor.modifyTable(
-            table.name(), builder -> builder.checks().add(new TableDefinition.Check(name, text))),
-        (writer, frame, _, row) -> writer.checkRow(frame, row));
+    editor.modifyTable(
+        table.name(), builder -> builder.checks().add(new TableDefinition.Check(name, text)));
+    return name;
   }
 
-  void addForeignKey(TableDefinition table, AddForeignKey add) {
+  private String addForeignKey(TableDefinition table, AddForeignKey add) {
     TableDefinition referencedTable = catalog.getTable(add.referencedTableName());
     List<Integer> columnIndexes = table.getColumnIndexes(add.columnNames());
     List<Integer> referencedIndexes = resolveReferencedColumns(referencedTable, add);
@@ -134,14 +175,8 @@ final class ConstraintChanges {
     requireCompatibleTypes(table, foreignKey);
     editor.modifyTable(
         referencedTable.name(), builder -> builder.referencingTableNames().add(table.name()));
-    checkReferences(
-        editor.modifyTable(table.name(), builder -> builder.foreignKeys().add(foreignKey)));
-  }
-
-  private void checkReferences(TableDefinition table) {
-    editor.visitRows(
-        table,
-        (writer, frame, key, row) -> writer.getForeignKeys().checkReferences(frame, key, row));
+    editor.modifyTable(table.name(), builder -> builder.foreignKeys().add(foreignKey));
+    return name;
   }
 
   /** Checks the rows of the tables that refer to a column whose values were converted. */
@@ -153,7 +188,7 @@ final class ConstraintChanges {
                 listReferences(other, table)
                     .anyMatch(
                         foreignKey -> foreignKey.referencedColumnIndexes().contains(columnIndex)))
-        .forEach(this::checkReferences);
+        .forEach(other -> editor.visitRows(other, ConstraintChanges::validateRow));
   }
 
   void requireCompatibleForeignKeys(TableDefinition table) {

@@ -177,9 +177,7 @@ final class IndexChanges {
                     .map(key -> StoredText.deriveIndexColumnName(key.text()))
                     .toList(),
                 "idx");
-    table.indexes().stream()
-        .filter(index -> !index.isPublished() && index.name().equals(name))
-        .forEach(index -> dropIndex(table.name(), index, false));
+    dropUnfinishedIndex(table, name);
     if (!editor.checkNameIsFree(name, create.isIfNotExists())) {
       return null;
     }
@@ -278,7 +276,7 @@ final class IndexChanges {
       TableDefinition table = catalog.getTable(tableName);
       editor.rewriteTable(table, constraints.addRowId(table));
     } else {
-      editor.deleteEntries(index);
+      catalog.deleteIndexEntries(index);
       editor.modifyTable(tableName, builder -> builder.removeIndex(index));
     }
   }
@@ -288,5 +286,13 @@ final class IndexChanges {
     catalog.getTable(tableName).indexes().stream()
         .filter(index -> !index.isPublished())
         .forEach(index -> dropIndex(tableName, index, false));
+  }
+
+  /** Drops the index {@code name}, if a failed build left it. */
+  void dropUnfinishedIndex(TableDefinition table, String name) {
+    table
+        .findIndex(name)
+        .filter(index -> !index.isPublished())
+        .ifPresent(index -> dropIndex(table.name(), index, false));
   }
 }

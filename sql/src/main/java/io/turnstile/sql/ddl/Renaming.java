@@ -168,6 +168,13 @@ final class Renaming {
                       key.name().equals(name)
                           ? key.withNames(newName, key.referencedTableName())
                           : key);
+          builder
+              .unvalidatedConstraints()
+              .replaceAll(
+                  constraint ->
+                      constraint.name().equals(name)
+                          ? new TableDefinition.UnvalidatedConstraint(newName, constraint.id())
+                          : constraint);
           builder.renameCommentTarget(Comment.Target.CONSTRAINT, name, newName);
         });
   }

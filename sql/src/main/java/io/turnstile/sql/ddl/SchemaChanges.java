@@ -46,7 +46,7 @@ public final class SchemaChanges {
     return getCommandTag(statement);
   }
 
-  private static String getCommandTag(SchemaStatement statement) {
+  static String getCommandTag(SchemaStatement statement) {
     return switch (statement) {
       case CreateTable _ -> "CREATE TABLE";
       case AlterTable _ -> "ALTER TABLE";

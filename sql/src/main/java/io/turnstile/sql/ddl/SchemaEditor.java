@@ -1,7 +1,5 @@
 package io.turnstile.sql.ddl;
 
-import io.turnstile.log.KeyLayout;
-import io.turnstile.log.KeyRange;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -199,18 +197,29 @@ public final class SchemaEditor {
     }
   }
 
+  long countEntries(IndexDefinition index) {
+    long entryCount = 0;
+    try (KeyValueIterator iterator = transaction.scan(index.getKeyRange(), false)) {
+      for (; iterator.advance(); entryCount++) {
+        context.checkCancellation();
+      }
+    }
+    return entryCount;
+  }
+
   /** Visits the rows of {@code table} and then runs the deferred checks. */
   void visitRows(TableDefinition table, RowVisitor visitor) {
     visitRows(table, table, new TablePlanner(catalog), visitor);
   }
 
-  private void visitRows(
+  void visitRows(
       TableDefinition storedTable,
       TableDefinition writtenTable,
       TablePlanner planner,
       RowVisitor visitor) {
     var codec = new RowCodec(storedTable);
-    TableWriter writer = planner.createWriter(writtenTable, false);
+    TableWriter writer =
+        planner.createWriter(writtenTable.retainConstraints(writtenTable::isValidated), false);
     try (Frame frame = createFrame(planner);
         KeyValueIterator iterator = transaction.scan(codec.getPrimaryIndex().getRange(), false)) {
       while (iterator.advance()) {
@@ -257,7 +266,7 @@ public final class SchemaEditor {
           writer.checkRow(frame, row);
           writer.insertRow(frame, row);
         });
-    oldTable.indexes().forEach(this::deleteEntries);
+    oldTable.indexes().forEach(catalog::deleteIndexEntries);
   }
 
   /** Stores {@code table} without rows. An unfinished index is dropped, which ends its build. */
@@ -276,11 +285,6 @@ public final class SchemaEditor {
             });
     catalog.putEntry(newTable);
     return newTable;
-  }
-
-  void deleteEntries(IndexDefinition index) {
-    transaction.deleteRange(
-        KeyRange.ofPrefix(KeyLayout.startKey(index.relationId()).toByteArray()));
   }
 
   /** Fails unless {@code CASCADE} allows dropping {@code dependent} along with {@code dropped}. */

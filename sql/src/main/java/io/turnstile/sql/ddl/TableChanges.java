@@ -8,6 +8,7 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
+import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
 import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
@@ -156,6 +157,7 @@ final class TableChanges {
       case SetNotNull set when !set.isNotNull() -> 0;
       case SetType _ -> 1;
       case AddColumn _ -> 2;
+      case SchemaStatement.ValidateConstraint _ -> 4;
       default -> 3;
     };
   }
@@ -177,8 +179,12 @@ final class TableChanges {
       case RenameColumn rename -> new Renaming(editor).renameColumn(table, rename);
       case RenameConstraint rename -> new Renaming(editor).renameConstraint(table, rename);
       case AddUnique add -> constraints.addUnique(table, add);
-      case AddCheck add -> constraints.addCheck(table, add);
-      case AddForeignKey add -> constraints.addForeignKey(table, add);
+      case AddCheck _, AddForeignKey _ ->
+          constraints.validateConstraint(tableName, constraints.declareConstraint(table, action));
+      case SchemaStatement.AddUnvalidated add ->
+          constraints.declareConstraint(table, add.constraint());
+      case SchemaStatement.ValidateConstraint validate ->
+          constraints.validateConstraint(tableName, validate.name());
       case DropConstraint drop -> constraints.dropConstraint(table, drop);
       case CopyColumns _, SetType _ ->
           throw new IllegalArgumentException("action=" + action + " cannot be applied on its own");
@@ -203,7 +209,7 @@ final class TableChanges {
         }
       }
       // New relation IDs make every concurrent user of the table conflict on its definition.
-      table.indexes().forEach(editor::deleteEntries);
+      table.indexes().forEach(catalog::deleteIndexEntries);
       editor.assignNewRelationIds(table);
       if (truncate.shouldRestartIdentity()) {
         table
@@ -226,7 +232,7 @@ final class TableChanges {
       TableDefinition table = catalog.getTable(name);
       constraints.dropReferences(table, _ -> true, isCascade, "table " + name);
       for (IndexDefinition index : table.indexes()) {
-        editor.deleteEntries(index);
+        catalog.deleteIndexEntries(index);
         if (index.kind() != IndexDefinition.Kind.ROW_ID) {
           catalog.deleteEntry(index.name());
         }

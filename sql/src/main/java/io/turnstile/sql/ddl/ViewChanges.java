@@ -4,6 +4,7 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
@@ -82,12 +83,16 @@ final class ViewChanges {
    */
   void preserveReaders(String name, Runnable change) {
     Map<String, ViewAnalyzer.Result> oldQueries = new TreeMap<>();
-    for (String viewName : findReaders(name, _ -> true)) {
-      var view = (ViewDefinition) catalog.getRelation(viewName);
+    // A concurrently created view has resolved text, so this scan need not conflict with every
+    // schema change.
+    for (CatalogEntry entry : catalog.inspectEntries()) {
+      if (!(entry instanceof ViewDefinition view) || view.findDependency(name).isEmpty()) {
+        continue;
+      }
       analyzeView(view)
           .ifPresent(
               query -> {
-                oldQueries.put(viewName, query);
+                oldQueries.put(view.name(), query);
                 if (!query.text().equals(view.queryText())) {
                   catalog.putEntry(view.withQueryText(query.text()));
                 }

@@ -40,19 +40,24 @@ public final class TableWriter {
   private final List<BoundIndex> indexes;
   private final List<BoundIndex> secondaryIndexes;
   private final ForeignKeyEnforcer foreignKeys;
+  private final @Nullable TableWriter pendingWriter;
 
   /**
    * Creates a writer.
    *
    * @param firstConstraintSlot where a row is placed to evaluate checks and index predicates
    * @param indexes in the order of {@link TableDefinition#indexes}
+   * @param pendingWriter the writer of {@link TableDefinition#getPendingTable}, which gets a copy
+   *     of every change
    */
   public TableWriter(
       TableDefinition table,
       int firstConstraintSlot,
       List<BoundCheck> checks,
       List<BoundIndex> indexes,
-      ForeignKeyEnforcer foreignKeys) {
+      ForeignKeyEnforcer foreignKeys,
+      @Nullable TableWriter pendingWriter) {
+    this.pendingWriter = pendingWriter;
     this.table = table;
     this.codec = new RowCodec(table);
     this.firstConstraintSlot = firstConstraintSlot;
@@ -104,6 +109,7 @@ public final class TableWriter {
     for (BoundIndex index : secondaryIndexes) {
       addIndexEntry(frame, index, row);
     }
+    updatePendingTable(frame, null, row);
     foreignKeys.checkReferences(frame, key, row);
   }
 
@@ -124,12 +130,19 @@ public final class TableWriter {
         addIndexEntry(frame, index, newRow);
       }
     }
+    updatePendingTable(frame, oldRow, newRow);
     foreignKeys.handleRemovedKeys(frame, oldRow, newRow);
     foreignKeys.checkUpdatedReferences(
         frame, newKey, !Arrays.equals(oldKey, newKey), oldRow, newRow);
   }
 
   void deleteRow(Frame frame, byte[] key, @Nullable Object[] row) {
+    deleteEntries(frame, key, row);
+    updatePendingTable(frame, row, null);
+    foreignKeys.handleRemovedKeys(frame, row, null);
+  }
+
+  private void deleteEntries(Frame frame, byte[] key, @Nullable Object[] row) {
     frame.getWrites().delete(key);
     for (BoundIndex index : secondaryIndexes) {
       byte[] entry = encodeEntry(frame, index, row);
@@ -137,7 +150,30 @@ public final class TableWriter {
         frame.getWrites().delete(entry);
       }
     }
-    foreignKeys.handleRemovedKeys(frame, row, null);
+  }
+
+  private void updatePendingTable(
+      Frame frame, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+    if (pendingWriter == null) {
+      return;
+    }
+    IndexCodec primaryKey = pendingWriter.codec.getPrimaryIndex();
+    if (oldRow != null) {
+      pendingWriter.deleteEntries(frame, primaryKey.encodeKey(oldRow), oldRow);
+    }
+    if (newRow != null) {
+      pendingWriter.requireUnusedKey(frame, primaryKey.encodeKey(newRow), newRow);
+      pendingWriter.copyRow(frame, newRow);
+    }
+  }
+
+  /**
+   * Checks and writes {@code row} and its index entries, regardless of uniqueness and references.
+   */
+  public void copyRow(Frame frame, @Nullable Object[] row) {
+    checkRow(frame, row);
+    putRow(frame, codec.getPrimaryIndex().encodeKey(row), row);
+    secondaryIndexes.forEach(index -> putIndexEntry(frame, index, row));
   }
 
   private void addIndexEntry(Frame frame, BoundIndex index, @Nullable Object[] row) {

@@ -2,6 +2,8 @@ package io.turnstile.sql.expression;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.util.Arrays;
@@ -18,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer {
   private static final int ENTRY_OVERHEAD_BYTES = 96;
 
+  /** Keeps a runaway query from filling every node's disk. */
+  private static final long MAX_WRITTEN_BYTES = 8L << 30;
+
   private final Transaction transaction;
   private final ExecutionContext context;
   private final boolean isDeferred;
   private final LongConsumer memoryAccount;
   private final TreeMap<byte[], Optional<byte[]>> pending = new TreeMap<>(Arrays::compareUnsigned);
+  private long remainingBytes = MAX_WRITTEN_BYTES;
 
   WriteBuffer(
       Transaction transaction,
@@ -33,6 +39,11 @@ public final class WriteBuffer {
     this.transaction = transaction;
     this.isDeferred = isDeferred;
     this.memoryAccount = memoryAccount;
+  }
+
+  /** For {@code COPY} and schema changes, whose writes are bounded by their input. */
+  public void removeSizeLimit() {
+    remainingBytes = Long.MAX_VALUE;
   }
 
   public byte @Nullable [] get(byte[] key) {
@@ -97,6 +108,13 @@ public final class WriteBuffer {
 
   private void writeThrough(byte[] key, Optional<byte[]> value) {
     if (value.isPresent()) {
+      remainingBytes -= key.length + value.get().length;
+      if (remainingBytes < 0) {
+        throw new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the statement's writes exceed maxBytes=" + MAX_WRITTEN_BYTES)
+            .withHint("Split the statement, or use COPY.");
+      }
       transaction.put(key, value.get());
     } else {
       transaction.delete(key);

@@ -150,6 +150,11 @@ public sealed interface SchemaStatement extends Statement {
       Deferral deferral)
       implements TableAction {}
 
+  /** An {@link AddCheck} or {@link AddForeignKey} with {@code NOT VALID}. */
+  record AddUnvalidated(TableAction constraint) implements TableAction {}
+
+  record ValidateConstraint(String name) implements TableAction {}
+
   record DropColumn(String name, boolean isIfExists, boolean isCascade) implements TableAction {}
 
   record DropConstraint(String name, boolean isIfExists, boolean isCascade)

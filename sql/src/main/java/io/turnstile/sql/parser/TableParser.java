@@ -60,13 +60,21 @@ final class TableParser {
       tokens.refuse("LIKE", "including", "excluding");
       return new CopyColumns(tableName);
     }
-    return parseColumnOrConstraint(false);
+    TableAction element = parseColumnOrConstraint(false);
+    // A new table has no rows, so its constraints are valid.
+    return element instanceof SchemaStatement.AddUnvalidated add ? add.constraint() : element;
   }
 
   private TableAction parseColumnOrConstraint(boolean isIfNotExists) {
     tokens.refuse("", "exclude (", "exclude using");
     if (tokens.isAtAny("constraint", "primary", "unique", "check", "foreign")) {
-      return parseConstraint(parseConstraintName(), null);
+      TableAction constraint = parseConstraint(parseConstraintName(), null);
+      if (constraint instanceof AddUnique) {
+        tokens.refuse("a key with", "not valid");
+      }
+      return tokens.accept("not", "valid")
+          ? new SchemaStatement.AddUnvalidated(constraint)
+          : constraint;
     }
     return parseColumn(isIfNotExists);
   }
@@ -161,7 +169,7 @@ final class TableParser {
     if (parseDeferral() != Deferral.NOT_DEFERRABLE) {
       throw SqlException.createUnsupported("a deferrable constraint other than a foreign key");
     }
-    tokens.refuse("", "not valid", "no inherit", "include", "using index");
+    tokens.refuse("", "no inherit", "include", "using index");
     return constraint;
   }
 
@@ -303,6 +311,8 @@ final class TableParser {
       tokens.accept("column");
       boolean isIfExists = tokens.accept("if", "exists");
       return new DropColumn(tokens.parseIdentifier(), isIfExists, tokens.parseCascade());
+    } else if (tokens.accept("validate", "constraint")) {
+      return new SchemaStatement.ValidateConstraint(tokens.parseIdentifier());
     } else if (!tokens.accept("alter")) {
       throw tokens.createUnsupportedKeyword("ALTER TABLE");
     }

@@ -45,7 +45,10 @@ public final class TablePlanner {
       ExecutionContext context,
       EngineServices services,
       DeferredActions deferredActions) {
-    return new Frame(state.getSlotCount(), transaction, context, services, false, deferredActions);
+    var frame =
+        new Frame(state.getSlotCount(), transaction, context, services, false, deferredActions);
+    frame.getWrites().removeSizeLimit();
+    return frame;
   }
 
   public Expression bindDefault(ColumnDefinition column) {
@@ -139,6 +142,12 @@ public final class TablePlanner {
         source.getFirstSlot(),
         checks,
         indexes,
-        new ForeignKeyEnforcer(table, state.getCatalog(), canRemoveKeys));
+        new ForeignKeyEnforcer(table, state.getCatalog(), canRemoveKeys),
+        table.pendingIndexes().isEmpty() ? null : createPendingWriter(table));
+  }
+
+  /** Creates the writer that copies rows to {@link TableDefinition#getPendingTable}. */
+  private TableWriter createPendingWriter(TableDefinition table) {
+    return createWriter(table.getPendingTable().retainConstraints(_ -> false), false);
   }
 }

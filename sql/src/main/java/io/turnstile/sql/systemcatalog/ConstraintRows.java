@@ -19,7 +19,7 @@ final class ConstraintRows {
               .set("oid", constraint.oid())
               .set("conname", constraint.getName())
               .set("connamespace", ServerRows.PUBLIC_SCHEMA_OID)
-              .set("convalidated", true)
+              .set("convalidated", table.isValidated(constraint.getName()))
               .set("conrelid", table.getOid())
               .set("conislocal", true)
               .set("connoinherit", !(constraint instanceof ConstraintEntry.Check))

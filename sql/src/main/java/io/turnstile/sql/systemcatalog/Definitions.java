@@ -144,38 +144,40 @@ final class Definitions {
 
   String formatConstraint(ConstraintEntry constraint, boolean isPretty) {
     TableDefinition table = constraint.table();
-    return switch (constraint) {
-      case ConstraintEntry.Key key ->
-          (key.index().isPrimary() ? "PRIMARY KEY " : "UNIQUE ")
-              + formatColumns(table, key.index().columnIndexes());
-      case ConstraintEntry.Check check ->
-          "CHECK ("
-              + formatExpression(
-                  addParentheses(
-                      resolveTable(table)
-                          .checks()
-                          .get(table.checks().indexOf(check.check()))
-                          .expression()),
-                  isPretty)
-              + ")";
-      case ConstraintEntry.Reference(
-              long _,
-              TableDefinition _,
-              TableDefinition.ForeignKey key,
-              TableDefinition referencedTable) ->
-          "FOREIGN KEY "
-              + formatColumns(table, key.columnIndexes())
-              + " REFERENCES "
-              + formatName(QualifiedName.PUBLIC_SCHEMA, referencedTable.name())
-              + formatColumns(referencedTable, key.referencedColumnIndexes())
-              + formatAction("UPDATE", key.onUpdate())
-              + formatAction("DELETE", key.onDelete())
-              + switch (key.deferral()) {
-                case NOT_DEFERRABLE -> "";
-                case INITIALLY_IMMEDIATE -> " DEFERRABLE";
-                case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
-              };
-    };
+    String definition =
+        switch (constraint) {
+          case ConstraintEntry.Key key ->
+              (key.index().isPrimary() ? "PRIMARY KEY " : "UNIQUE ")
+                  + formatColumns(table, key.index().columnIndexes());
+          case ConstraintEntry.Check check ->
+              "CHECK ("
+                  + formatExpression(
+                      addParentheses(
+                          resolveTable(table)
+                              .checks()
+                              .get(table.checks().indexOf(check.check()))
+                              .expression()),
+                      isPretty)
+                  + ")";
+          case ConstraintEntry.Reference(
+                  long _,
+                  TableDefinition _,
+                  TableDefinition.ForeignKey key,
+                  TableDefinition referencedTable) ->
+              "FOREIGN KEY "
+                  + formatColumns(table, key.columnIndexes())
+                  + " REFERENCES "
+                  + formatName(QualifiedName.PUBLIC_SCHEMA, referencedTable.name())
+                  + formatColumns(referencedTable, key.referencedColumnIndexes())
+                  + formatAction("UPDATE", key.onUpdate())
+                  + formatAction("DELETE", key.onDelete())
+                  + switch (key.deferral()) {
+                    case NOT_DEFERRABLE -> "";
+                    case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+                    case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+                  };
+        };
+    return table.isValidated(constraint.getName()) ? definition : definition + " NOT VALID";
   }
 
   private static String formatAction(String event, ReferentialAction action) {

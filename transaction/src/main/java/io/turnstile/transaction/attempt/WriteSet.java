@@ -315,12 +315,7 @@ final class WriteSet implements AutoCloseable {
 
   private void stageLayer(
       int index, int fromVersion, boolean canContinue, int fromReadIndex, long snapshotPosition) {
-    if (stageWriters.stream().mapToLong(StageWriter::getStagedBytes).sum()
-        > limits.maxStagedBytes()) {
-      throw new TransactionException(
-          Reason.LIMIT_EXCEEDED,
-          "the transaction's bulk writes exceed maxBytes=" + limits.maxStagedBytes());
-    }
+
     // Open iterators keep the old buffer, so it is replaced and not truncated.
     Layer layer = layers.get(index);
     long previousHeapBytes = estimateHeapBytes() + reads.estimateHeapBytes();

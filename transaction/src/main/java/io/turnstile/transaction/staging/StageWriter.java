@@ -45,7 +45,7 @@ public final class StageWriter implements AutoCloseable {
 
   private VersionedWrites flushingWrites = new VersionedWrites();
   private @Nullable Snapshot flushedSnapshot;
-  private long stagedBytes;
+
   private boolean isClosed;
 
   /** Creates a writer that adds its stages to {@code ownStageIds}, a thread-safe set. */
@@ -53,10 +53,6 @@ public final class StageWriter implements AutoCloseable {
     this.lockedRelationIds = lockedRelationIds;
     this.services = services;
     this.ownStageIds = ownStageIds;
-  }
-
-  public long getStagedBytes() {
-    return stagedBytes;
   }
 
   public Collection<Stage> getStages() {
@@ -75,7 +71,7 @@ public final class StageWriter implements AutoCloseable {
   public synchronized CompletableFuture<Long> flush(
       VersionedWrites writes, List<ReadSet.PrefixRead> reads, long minimumPosition) {
     flushingWrites = writes;
-    stagedBytes += writes.getSizeBytes();
+
     List<Stage> newStages = new ArrayList<>();
     var flush =
         new StageFlush(

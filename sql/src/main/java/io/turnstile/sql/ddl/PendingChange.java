@@ -1,0 +1,24 @@
+package io.turnstile.sql.ddl;
+
+import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.executor.TableWriter;
+import io.turnstile.sql.expression.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** A declared change that writers already maintain, and that the table's older rows still lack. */
+interface PendingChange {
+  /** Returns false if another schema change has removed or altered this one in {@code table}. */
+  boolean isDeclaredIn(TableDefinition table);
+
+  /** Returns the definition whose writer {@link #processRow} receives. */
+  TableDefinition getWrittenTable(TableDefinition table);
+
+  void processRow(TableWriter writer, Frame frame, byte[] key, @Nullable Object[] row);
+
+  /** Checks, without writing, what only a snapshot with all processed rows can show. */
+  default void verifyRows(SchemaEditor editor, TableDefinition table) {}
+
+  void publishChange(SchemaEditor editor, TableDefinition table);
+
+  void removeDeclaration(SchemaEditor editor, TableDefinition table);
+}
