@@ -53,7 +53,7 @@ final class ElectionTest {
     EntryId lastEntry = EntryId.getLast(voter.log.getState());
     var first = new VoteRequest(voter.nodeId, 8, VoteKind.VOTE, 50, lastEntry);
     assertThat(cluster.callNode(voter.nodeId, ConsensusProtocol.VOTE, first).isGranted()).isTrue();
-    assertThat(VoteFile.read(voter.disk, TestNode.CONSENSUS_DIRECTORY).candidateNodeId())
+    assertThat(new VoteFile(voter.disk, TestNode.CONSENSUS_DIRECTORY).read().candidateNodeId())
         .isEqualTo(8);
     var second = new VoteRequest(voter.nodeId, 9, VoteKind.VOTE, 50, lastEntry);
     assertThat(cluster.callNode(voter.nodeId, ConsensusProtocol.VOTE, second).isGranted())

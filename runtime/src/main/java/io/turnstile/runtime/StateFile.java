@@ -60,11 +60,25 @@ public record StateFile<T>(Disk disk, Path path, int formatVersion, Codec<T> cod
   }
 
   public void write(T value) {
+    disk.writeAtomically(path, encodeContents(value));
+  }
+
+  /** Writes an existing file in place. That needs no free space, but a crash can damage it. */
+  public void overwrite(T value) {
+    byte[] contents = encodeContents(value);
+    try (DiskFile file = disk.openForWriting(path)) {
+      file.writeFully(ByteBuffer.wrap(contents), 0);
+      file.truncate(contents.length);
+      file.sync();
+    }
+  }
+
+  private byte[] encodeContents(T value) {
     var writer = new BinaryWriter(256);
     writer.writeInt(formatVersion);
     codec.write(value, writer);
     writer.writeInt(computeChecksum(writer.toByteArray(), writer.getSizeBytes()));
-    disk.writeAtomically(path, writer.toByteArray());
+    return writer.toByteArray();
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

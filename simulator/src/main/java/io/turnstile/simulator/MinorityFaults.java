@@ -1,5 +1,6 @@
 package io.turnstile.simulator;
 
+import io.turnstile.consensus.core.Quorums;
 import io.turnstile.testing.InvariantViolation;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.SimulatedDisk;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +27,11 @@ final class MinorityFaults {
     KILL,
     PAUSE,
     FULL_DISK,
-    /** The node takes no entries, but still stores its term, and so counts in a poll. */
+
     LOW_DISK_SPACE,
     WRITE_ERRORS,
     LOG_WRITE_ERRORS,
     SLOW_DISK,
-
     SLOW_MACHINE,
     INBOUND_PACKET_LOSS,
     OUTBOUND_PACKET_LOSS,
@@ -73,13 +74,55 @@ final class MinorityFaults {
     List<Integer> voterNodeIds = cluster.getRaftChecker().getCommittedVoterNodeIds();
     List<SimulatedNode> voters = new ArrayList<>(cluster.getNodes());
     voters.removeIf(node -> !voterNodeIds.contains(node.getLastNodeId()));
+    Disruption disruption = Disruption.NONE;
+    if (voters.size() == 3 && cluster.getNodes().size() == 4 && simulation.drawChance(0.3)) {
+      killLeaderDuringReplacement(voters);
+    } else {
+      disruption = injectRandomFaults(voters);
+    }
+    for (int i = 0; i < PROGRESS_CHECK_COUNT; i++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      checkProgress(disruption);
+    }
+    cluster.getLinks().unblockAll();
+    for (SimulatedNode node : faults.keySet()) {
+      node.killProcess();
+      node.getDisk().setFull(false);
+      node.getDisk().clearErrors();
+      node.startProcess();
+    }
+  }
+
+  /** The leader dies once a follower has the change that removes a dead voter from four. */
+  private void killLeaderDuringReplacement(List<SimulatedNode> voters) {
+    SimulatedNode first = simulation.drawElement(voters);
+    faults.put(first, Fault.KILL);
+    injectFault(first, Fault.KILL);
+    simulation.runUntil(
+        () ->
+            cluster.listRunningNodes().stream()
+                    .filter(
+                        node ->
+                            !Quorums.contains(
+                                node.getCore().getChangeLog().getState().voters(),
+                                first.getLastNodeId()))
+                    .count()
+                > 1,
+        PROGRESS_TIMEOUT);
+    faults.put(getLeader(), Fault.KILL);
+    injectFault(getLeader(), Fault.KILL);
+  }
+
+  private Disruption injectRandomFaults(List<SimulatedNode> voters) {
     drawFault(simulation.drawChance(0.6) ? getLeader() : simulation.drawElement(voters));
     if (voters.size() == 5 && simulation.drawChance(0.2)) {
       drawFault(simulation.drawElement(cluster.getNodes()));
     }
-    // A poll needs four of five voters, or all of three.
+    // A poll needs answers from four of five voters, or from all of three.
     long silentCount =
-        faults.values().stream().filter(fault -> fault != Fault.LOW_DISK_SPACE).count();
+        faults.values().stream()
+            .filter(fault -> fault != Fault.FULL_DISK && fault != Fault.LOW_DISK_SPACE)
+            .count();
     Disruption disruption =
         simulation.drawElement(
             silentCount <= (voters.size() == 5 ? 1 : 0)
@@ -93,17 +136,7 @@ final class MinorityFaults {
       disruptNodes(disruption, cluster.getNodes());
       faults.forEach(this::injectFault);
     }
-    for (int i = 0; i < PROGRESS_CHECK_COUNT; i++) {
-      simulation.runFor(Duration.ofSeconds(1));
-      checkProgress(disruption);
-    }
-    cluster.getLinks().unblockAll();
-    for (SimulatedNode node : faults.keySet()) {
-      node.killProcess();
-      node.getDisk().setFull(false);
-      node.getDisk().clearErrors();
-      node.startProcess();
-    }
+    return disruption;
   }
 
   private void drawFault(SimulatedNode node) {
@@ -178,7 +211,7 @@ final class MinorityFaults {
       case RESTART_OF_ALL_WITH_LEADER_LAST -> restartWithLeaderLast(nodes, leader);
       case RESTART_OF_ALL_ON_SLOW_DISKS -> {
         restartWithLeaderLast(nodes, leader);
-        // Replacing the vote file takes two fsync calls.
+
         nodes.forEach(
             node -> node.getProcess().setTaskDelay("consensus-vote-writer", Duration.ofSeconds(1)));
       }
@@ -228,8 +261,13 @@ final class MinorityFaults {
         && getLeader().haveAllClientsCommittedSince(startNanos);
   }
 
+  /** The last node to commit can be a follower whose origin has counted the majority. */
   private SimulatedNode getLeader() {
-    return cluster.getRaftChecker().findLastLeader().orElseThrow();
+    return cluster.listRunningNodes().stream()
+        .filter(node -> node.getCore().getConsensus().getStatus().isLeader())
+        .max(Comparator.comparingLong(node -> node.getCore().getConsensus().getStatus().term()))
+        .or(cluster.getRaftChecker()::findLastLeader)
+        .orElseThrow();
   }
 
   private List<SimulatedNode> listHealthyNodes() {

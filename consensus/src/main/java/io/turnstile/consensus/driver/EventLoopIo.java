@@ -39,7 +39,7 @@ final class EventLoopIo implements RaftIo {
   private final EventLoop loop;
   private final ConsensusLog log;
   private final MembershipView membershipView;
-  private final Path directory;
+  private final VoteFile voteFile;
   private final Runnable onLogFlushed;
   private final Executor logWriter;
   private final Executor voteWriter;
@@ -70,7 +70,7 @@ final class EventLoopIo implements RaftIo {
     this.loop = loop;
     this.log = log;
     this.membershipView = membershipView;
-    this.directory = directory;
+    voteFile = new VoteFile(environment.getDisk(), directory);
     this.onLogFlushed = onLogFlushed;
     logWriter = environment.createWorkerPool("consensus-log-writer", 1);
     voteWriter = environment.createWorkerPool("consensus-vote-writer", 1);
@@ -108,7 +108,7 @@ final class EventLoopIo implements RaftIo {
     loop.onCompletion(call(peer, method, request, timeout), onResponse, onFailure);
   }
 
-  /** The vote read at a start is written again, because its rename may not have been synced. */
+  /** The vote read at a start is written again, because it may not have been synced. */
   @Override
   public void saveVote(Vote vote, Runnable onDurable, Consumer<Throwable> onFailure) {
     if (vote.equals(durableVote)) {
@@ -162,8 +162,7 @@ final class EventLoopIo implements RaftIo {
     writingWaiters = queuedWaiters;
     queuedWaiters = new ArrayList<>();
     loop.onCompletion(
-        CompletableFuture.runAsync(
-            () -> VoteFile.write(environment.getDisk(), directory, vote), voteWriter),
+        CompletableFuture.runAsync(() -> voteFile.write(vote), voteWriter),
         _ -> {
           durableVote = vote;
           hasVoteWriteFailed = false;
@@ -171,7 +170,7 @@ final class EventLoopIo implements RaftIo {
         },
         failure -> {
           if (!hasVoteWriteFailed) {
-            logger.error("Cannot store term={} in directory={}", vote.term(), directory, failure);
+            logger.error("Cannot store term={}", vote.term(), failure);
           }
           hasVoteWriteFailed = true;
           finishVoteWrite(waiter -> waiter.onFailure().accept(failure));

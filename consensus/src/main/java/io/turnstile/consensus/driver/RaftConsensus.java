@@ -125,7 +125,7 @@ public final class RaftConsensus implements Consensus {
    * precedes {@link #start}. The log stays valid, since none of it belongs to a node ID.
    */
   public void discardVoterState() {
-    VoteFile.delete(environment.getDisk(), directory);
+    new VoteFile(environment.getDisk(), directory).delete();
   }
 
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */
@@ -141,7 +141,12 @@ public final class RaftConsensus implements Consensus {
             () -> getParts().node().onLogFlushed());
     var node =
         new RaftNode(
-            nodeId, VoteFile.read(environment.getDisk(), directory), log, io, tuning, listener);
+            nodeId,
+            new VoteFile(environment.getDisk(), directory).read(),
+            log,
+            io,
+            tuning,
+            listener);
     if (isBootstrapped) {
       node.getGate().openAtCommittedEntry(EntryId.getLast(log.getState()));
     }

@@ -60,7 +60,7 @@ public final class RatisMigration {
     // apply only while the log ends at this cursor.
     log.initializeVoters(end.cursor(), end.voters());
     log.sync();
-    VoteFile.write(disk, directory, end.vote());
+    new VoteFile(disk, directory).write(end.vote());
     LogState state = log.getState();
     if (state.last().position().isBefore(base.cursor().position())) {
       logger.warn(

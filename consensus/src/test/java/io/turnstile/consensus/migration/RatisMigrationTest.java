@@ -142,7 +142,7 @@ class RatisMigrationTest {
     migrateAndLosePower();
     assertLog(getCursor(4), getCursor(7), VOTERS);
     assertThat(log.getState().lastTerm()).isEqualTo(2);
-    assertThat(VoteFile.read(disk, DIRECTORY)).isEqualTo(new Vote(5, 3));
+    assertThat(new VoteFile(disk, DIRECTORY).read()).isEqualTo(new Vote(5, 3));
   }
 
   @Test
@@ -157,7 +157,7 @@ class RatisMigrationTest {
     ratis.writeOpenSegment();
     migrateAndLosePower();
     assertLog(getCursor(4), replacement.getEndCursor(), createVoters(1, 2, 3, 4));
-    assertThat(VoteFile.read(disk, DIRECTORY)).isEqualTo(new Vote(6, 0));
+    assertThat(new VoteFile(disk, DIRECTORY).read()).isEqualTo(new Vote(6, 0));
   }
 
   @Test
@@ -167,7 +167,7 @@ class RatisMigrationTest {
     ratis.writeOpenSegment();
     migrateAndLosePower();
     assertLog(getCursor(8), getCursor(8), List.of());
-    assertThat(VoteFile.read(disk, DIRECTORY)).isEqualTo(new Vote(5, 3));
+    assertThat(new VoteFile(disk, DIRECTORY).read()).isEqualTo(new Vote(5, 3));
   }
 
   @Test
@@ -263,7 +263,7 @@ class RatisMigrationTest {
   void damagedVoteKeepsTheLastEntrysTerm() {
     ratis.writeVote("term=5\nvot");
     migrateAndLosePower();
-    assertThat(VoteFile.read(disk, DIRECTORY)).isEqualTo(new Vote(2, 0));
+    assertThat(new VoteFile(disk, DIRECTORY).read()).isEqualTo(new Vote(2, 0));
   }
 
   @Test
@@ -291,7 +291,9 @@ class RatisMigrationTest {
       restartProcess();
       migrateAndLosePower();
       assertLog(getCursor(4), getCursor(40), VOTERS);
-      assertThat(VoteFile.read(disk, DIRECTORY)).as("seed=%d", seed).isEqualTo(new Vote(5, 3));
+      assertThat(new VoteFile(disk, DIRECTORY).read())
+          .as("seed=%d", seed)
+          .isEqualTo(new Vote(5, 3));
     }
     assertThat(seed / 8).as("operation count").isGreaterThan(15);
   }

@@ -34,6 +34,26 @@ public enum Defect {
   /** The read index omits the commits that only their origins know to be committed. */
   READ_INDEX_WITHOUT_EARLY_REPLIES,
 
+  /** A leader counts as reachable although no follower's probe arrives. */
+  NO_LEADER_PROBES,
+  /** Voters support a candidate that they cannot connect to. */
+  VOTE_FOR_UNREACHABLE_CANDIDATE,
+  /** A voter that takes no entries still votes. */
+  VOTE_WITH_FAULTY_DISK,
+  /** Storing a term needs free disk space. */
+  VOTE_IN_NEW_FILE,
+  /** No voter fetches the log that its recovery gate waits for. */
+  NO_SUFFIX_FETCH,
+  /** A voter whose log does not reach its gate's floor raises the terms at every poll. */
+  REPEATED_TERM_RAISE,
+  /** A fence must commit within the timeout of other calls. */
+  SHORT_FENCE_TIMEOUT,
+  /** A gate stays closed for as long as the open voters seem able to elect a leader. */
+  UNBOUNDED_WAIT_FOR_ELECTION,
+  /** A dead leader does not count as a holder of its own change of voters. */
+  UNCOUNTED_PREDECESSOR,
+  /** One member that cannot open connections fails the address check of every starting node. */
+  ADDRESS_CHECK_BY_HOLDERS_ONLY,
   /** Voters acknowledge appends without fsync. */
   NO_FSYNC,
   /** A restarted voter votes immediately. */
@@ -131,7 +151,8 @@ public enum Defect {
           List.of(replace("QuorumCommits", "&& entry.term() == term", ""));
       case READ_INDEX_WITHOUT_EARLY_REPLIES ->
           List.of(replace("QuorumReads", "report.earlyPosition() > report.position()", "false"));
-      case NO_VOTE_PERSISTENCE -> List.of(replace("VoteFile", "file.write(vote);", ""));
+      case NO_VOTE_PERSISTENCE ->
+          List.of(replace("VoteFile", "files.get(index).overwrite(vote);", ""));
       case EARLIER_TERM_COMMIT ->
           List.of(
               replace("Leader", "&& canCommit(position)", ""),
@@ -144,8 +165,42 @@ public enum Defect {
           List.of(
               replace("Leader", "&& requestedVoters.equals(committedVoters)", ""),
               replace("Leader", "checkSingleChange(newVoters);", ""),
-              replace("Leader", "if (!previousVoters.isEmpty()) {", "if (false) {"),
+              replace(
+                  "Leader",
+                  "if (!previousVoters.isEmpty()) { if (canCommit",
+                  "if (false) { if (canCommit"),
               replace("Leader", "return committedVoters;", "return requestedVoters;"));
+      case NO_LEADER_PROBES ->
+          List.of(replace("Leader", "::getUnprobedSinceTick", "::getUnansweredSinceTick"));
+      case VOTE_FOR_UNREACHABLE_CANDIDATE ->
+          List.of(replace("LeaderMonitor", "unreachableNodeIds.add(nodeId);", ""));
+      case VOTE_WITH_FAULTY_DISK ->
+          List.of(
+              replace(
+                  "Election",
+                  "node.getTerm() && node.findDiskProblem().isEmpty()",
+                  "node.getTerm()"),
+              replace("RaftNode", "&& findDiskProblem().isEmpty()", ""));
+      case VOTE_IN_NEW_FILE -> List.of(replace("VoteFile", ".overwrite(vote);", ".write(vote);"));
+      case NO_SUFFIX_FETCH -> List.of(replace("SuffixFetcher", "!batches.isEmpty()", "false"));
+      case REPEATED_TERM_RAISE ->
+          List.of(
+              replace(
+                  "GateOpener",
+                  ".map(RaftState::lastEntry)",
+                  ".filter(state -> !state.canCampaign()).map(RaftState::lastEntry)"));
+      case SHORT_FENCE_TIMEOUT ->
+          List.of(replace("GateOpener", "FENCE_TIMEOUT,", "ConsensusTuning.RPC,"));
+      case UNBOUNDED_WAIT_FOR_ELECTION ->
+          List.of(
+              replace(
+                  "GateOpener",
+                  "|| node.hasElapsed(lastLeaderTick,",
+                  "|| false && node.hasElapsed(lastLeaderTick,"));
+      case UNCOUNTED_PREDECESSOR ->
+          List.of(replace("Leader", "changeHolderNodeId = predecessorNodeId;", ""));
+      case ADDRESS_CHECK_BY_HOLDERS_ONLY ->
+          List.of(replace("AddressCheck", "listsMemberAt(holder, address)", "false"));
       case NO_FSYNC ->
           List.of(
               insertAfter(
