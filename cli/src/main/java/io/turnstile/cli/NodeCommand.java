@@ -244,7 +244,7 @@ final class NodeCommand {
                         "--data-dir", dataDirectory + " has no node ID"));
     spec.commandLine()
         .getOut()
-        .println("If node " + nodeId + " has been removed, its next start joins as a new replica.");
+        .println("The next start of the former node " + nodeId + " joins as a new replica.");
   }
 
   private static ClusterStatus fetchClusterStatus(NodeClient client, EndpointOptions endpoints) {

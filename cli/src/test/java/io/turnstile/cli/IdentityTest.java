@@ -7,6 +7,7 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.NodeStatus.MemberStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -199,6 +200,31 @@ final class IdentityTest {
     cluster.startNode(2);
     cluster.checkWrites(0, 1, 2);
     assertThat(cluster.listNodeIds(0)).containsExactly(1);
+  }
+
+  @Test
+  void replicaKeepsTheCommitsThatAConfirmedImageLacks() throws Exception {
+    cluster.start(1);
+    cluster.startNode(1);
+    cluster.checkWrites(1);
+    cluster.copyDirectory(0, 7);
+    cluster.checkWrites(0, 1);
+    cluster.stopNodes(1, 0);
+    Path dataDirectory = cluster.getNode(0).getDataDirectory();
+    Path image = cluster.getNode(7).getDataDirectory();
+    // As rsync does, this keeps the unchanged lock file.
+    Files.move(
+        dataDirectory.resolve("lock"), image.resolve("lock"), StandardCopyOption.REPLACE_EXISTING);
+    new SystemDisk().deleteRecursively(dataDirectory);
+    Files.move(image, dataDirectory);
+
+    cluster.startNode(0, "--join", cluster.formatSeeds(0, 1));
+    cluster.waitForReason(0, "may be an old image", cluster.formatSeeds(1));
+    assertThat(cluster.runCommand("node confirm-move", 0).exitCode()).isEqualTo(ExitCode.SUCCESS);
+    cluster.waitUntilServing(0);
+    cluster.startNode(1);
+
+    cluster.waitForRefusal(1, ExitCode.FAILURE, "that the sequencer lacks");
   }
 
   private void waitUntilPeerListsExist(int... nodeIndexes) throws Exception {

@@ -41,4 +41,12 @@ final class ReleaseContentsTest {
     }
     assertThat(matches).isEmpty();
   }
+
+  /** Replaced machines that all have the option cannot tell their start from the first one. */
+  @Test
+  void shippedConfigurationDoesNotOfferBootstrap() {
+    for (String name : List.of("turnstile.properties", "turnstile.service")) {
+      assertThat(Path.of("../deploy", name)).content().doesNotContainIgnoringCase("bootstrap");
+    }
+  }
 }

@@ -74,8 +74,9 @@ public interface Consensus {
   CompletableFuture<Void> confirmLeadership(long term);
 
   /**
-   * On the leader, replaces or removes a voter. Completes when the node no longer votes, or fails
-   * with {@link RefusedException} if it is the last voter.
+   * On the leader, replaces or removes a voter. Completes when the node no longer votes, or when it
+   * is one of two voters and keeps its vote because no operator has removed it. Fails with {@link
+   * RefusedException} if it is the last voter.
    */
   CompletableFuture<Void> demoteVoter(int nodeId);
 }

@@ -246,17 +246,6 @@ final class RecoveryGateTest {
     assertThat(cluster.hasCommitted(cluster.waitForLeader(), end)).isTrue();
   }
 
-  @Test
-  void onlyVoterWaitsOutTheGracePeriodForAnUnansweredSeed() {
-    var cluster = new TestCluster(1, 1);
-    cluster.seedNodeIds = List.of(1, 2);
-    cluster.stopNode(1);
-    cluster.startNode(1);
-    cluster.simulation.runFor(cluster.tuning.pollGracePeriod().minusMillis(100));
-    assertThat(cluster.getNode(1).getWaitReason()).contains("--join addresses=[node2:2]");
-    cluster.commitValue(100);
-  }
-
   /** The purged voter's answers keep the leader in office, but no fence can commit with it. */
   @Test
   void opensByAPollWhileTheLeaderCannotCommit() {

@@ -56,7 +56,6 @@ final class TestCluster {
   /** The position at which a member has started and begun to serve, if not 0. */
   final Map<Integer, LogPosition> startPositions = new HashMap<>();
 
-  List<Integer> seedNodeIds = List.of();
   List<Integer> voterNodeIds = List.of(1);
   LogPosition viewPosition = LogPosition.ZERO;
   boolean isTailEnabled = true;
@@ -191,13 +190,6 @@ final class TestCluster {
   boolean isLost(int senderNodeId, int targetNodeId, Object request) {
     return !isConnected(senderNodeId, targetNodeId)
         || requestFilter.isLost(senderNodeId, targetNodeId, request);
-  }
-
-  List<Address> listUnansweredSeeds(int nodeId) {
-    return seedNodeIds.stream()
-        .filter(seedId -> !nodes.containsKey(seedId) || !isConnected(nodeId, seedId))
-        .map(TestCluster::getAddress)
-        .toList();
   }
 
   Duration getAddedDelay(int nodeId) {

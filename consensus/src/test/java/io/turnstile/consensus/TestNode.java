@@ -195,8 +195,8 @@ final class TestNode implements Consensus.Listener {
             new Class<?>[] {MembershipView.class},
             (_, method, _) ->
                 switch (method.getName()) {
-                  case "getMembership" -> Optional.<Membership>of(cluster.getMembership(nodeId));
-                  case "listUnansweredSeeds" -> cluster.listUnansweredSeeds(nodeId);
+                  case "getMembership", "getCommittedMembership" ->
+                      Optional.<Membership>of(cluster.getMembership(nodeId));
                   case "refresh" -> CompletableFuture.completedFuture(false);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -1,6 +1,6 @@
 package io.turnstile.join;
 
-import io.turnstile.log.ChangeLog;
+import io.turnstile.log.ConsensusLog;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.replication.Tail;
 import io.turnstile.runtime.Environment;
@@ -12,7 +12,7 @@ import io.turnstile.transport.Network;
 public record JoinDependencies(
     Environment environment,
     Network network,
-    ChangeLog changeLog,
+    ConsensusLog changeLog,
     Store store,
     MembershipView membershipView,
     Tail tail,

@@ -7,8 +7,7 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * The complete membership view. Every change logs the whole view, so a node needs only the newest
- * one, from any source.
+ * The complete membership view. Every change logs the whole view.
  *
  * @param position the position of the record that holds this view
  * @param members in node ID order
@@ -36,11 +35,24 @@ public record Membership(
     return nodeId > 0 && nodeId < nextNodeId && findMember(nodeId).isEmpty();
   }
 
+  public boolean isNewerThan(Membership other) {
+    return AGE_ORDER.compare(this, other) > 0;
+  }
+
+  /**
+   * Returns whether the newer view {@code other} cannot be from the same history as a log that is
+   * committed through {@code logEnd} and whose last view is this one. A forced recovery excuses any
+   * difference.
+   */
+  public boolean contradicts(Membership other, LogPosition logEnd) {
+    return other.isNewerThan(this)
+        && Terms.getRecoveryCount(other.term) == Terms.getRecoveryCount(term)
+        && (!other.position.isAfter(logEnd) || other.nextNodeId < nextNodeId);
+  }
+
   /** Returns the newer of two views of one cluster, with the later address of each member. */
   public Membership merge(Membership other) {
-    return AGE_ORDER.compare(other, this) > 0
-        ? other.withMoves(listMoves())
-        : withMoves(other.listMoves());
+    return other.isNewerThan(this) ? other.withMoves(listMoves()) : withMoves(other.listMoves());
   }
 
   /** Returns the descriptors of the members that have changed their peer address. */

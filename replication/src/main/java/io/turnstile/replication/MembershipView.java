@@ -2,21 +2,29 @@ package io.turnstile.replication;
 
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Registration;
-import io.turnstile.transport.Address;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * The newest committed membership that this node knows, never older than its change log's end. The
- * address of a member that has moved can be newer than the committed one.
+ * A node's two views of the membership. What the node proposes derives only from its own committed
+ * log. A newer view from a peer is a hint: it routes calls, and can make the node wait or stop. In
+ * both, the address of a member that has moved can be newer than the committed one.
  */
 public interface MembershipView {
-  /** Returns empty until the node has created or contacted a cluster. */
+  /**
+   * Returns the newest known view, which can be a hint; empty until the node has created or
+   * contacted a cluster.
+   */
   Optional<Membership> getMembership();
 
-  /** Merges a committed view of this node's cluster into the known one, and persists the result. */
+  /** Returns the view at the end of this node's committed log, if it is known. */
+  Optional<Membership> getCommittedMembership();
+
+  /** Returns whether this node's committed log shows {@code hint} to be from another history. */
+  boolean isContradictedByLog(Membership hint);
+
+  /** Merges and persists a view of this node's cluster, unless the log contradicts it. */
   void offer(Membership membership);
 
   /**
@@ -26,9 +34,6 @@ public interface MembershipView {
    * @return whether any node answered with a view of this node's cluster
    */
   CompletableFuture<Boolean> refresh();
-
-  /** Returns the seed addresses that have not answered their last query, or were never asked. */
-  List<Address> listUnansweredSeeds();
 
   /** Calls {@code listener} serially after each change. It must return quickly. */
   Registration addListener(Consumer<Membership> listener);

@@ -1,6 +1,7 @@
 package io.turnstile.replication;
 
 import io.turnstile.log.ChangeLog;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
@@ -21,9 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -34,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The newest of three views: the one in its own file, the one in the change log, which survives a
- * crash with the log's end, and those that peers or callers offer.
+ * crash with the log's end, and those that peers or callers offer. The log overrides a view that it
+ * contradicts.
  */
 public final class PersistentMembershipView implements MembershipView {
   private static final Logger logger = LoggerFactory.getLogger(PersistentMembershipView.class);
@@ -57,7 +57,6 @@ public final class PersistentMembershipView implements MembershipView {
   private final List<Address> seeds;
   private final EventLoop eventLoop;
   private final List<Consumer<Membership>> listeners = new CopyOnWriteArrayList<>();
-  private final Set<Address> answeringAddresses = ConcurrentHashMap.newKeySet();
   private final Object fileLock = new Object();
 
   /** Replaced under this object's lock. */
@@ -65,6 +64,9 @@ public final class PersistentMembershipView implements MembershipView {
 
   /** The change log's view that {@code current} includes. */
   private volatile Optional<Membership> mergedLogView = Optional.empty();
+
+  /** The term of the last view that was reported as contradicted. Guarded by this object's lock. */
+  private long contradictedTerm;
 
   /** Guarded by {@code fileLock}. */
   private @Nullable Membership persisted;
@@ -104,7 +106,7 @@ public final class PersistentMembershipView implements MembershipView {
         changeLog.addListener(
             batch -> {
               if (batch.hasControlRecords()) {
-                view.adoptFromLog();
+                view.mergeFromLog();
               }
             });
     network.register(DESCRIBE, view.eventLoop, view::describe);
@@ -113,13 +115,34 @@ public final class PersistentMembershipView implements MembershipView {
 
   @Override
   public Optional<Membership> getMembership() {
-    adoptFromLog();
+    mergeFromLog();
     return current;
+  }
+
+  /** A log that has had no view since its reset starts from the stored one. */
+  @Override
+  public Optional<Membership> getCommittedMembership() {
+    Optional<Membership> known = getMembership();
+    List<NodeDescriptor> moves = known.map(Membership::listMoves).orElse(List.of());
+    return changeLog
+        .getLatestMembership()
+        .map(view -> view.withMoves(moves))
+        .or(() -> known.filter(view -> !view.position().isAfter(getLogEnd())));
+  }
+
+  @Override
+  public boolean isContradictedByLog(Membership hint) {
+    // Read first, so that the log's view is at least as new as logEnd.
+    LogPosition logEnd = getLogEnd();
+    return changeLog
+        .getLatestMembership()
+        .filter(view -> view.contradicts(hint, logEnd))
+        .isPresent();
   }
 
   @Override
   public void offer(Membership membership) {
-    adoptFromLog();
+    mergeFromLog();
     if (isOtherCluster(membership)) {
       throw new IllegalArgumentException(
           "the offered view has clusterId="
@@ -127,7 +150,7 @@ public final class PersistentMembershipView implements MembershipView {
               + "; expected "
               + current.orElseThrow().clusterId());
     }
-    if (adopt(membership)) {
+    if (mergeView(membership)) {
       persistIfPossible();
     }
   }
@@ -140,36 +163,58 @@ public final class PersistentMembershipView implements MembershipView {
   }
 
   @Override
-  public List<Address> listUnansweredSeeds() {
-    return seeds.stream().filter(seed -> !answeringAddresses.contains(seed)).toList();
-  }
-
-  @Override
   public Registration addListener(Consumer<Membership> listener) {
     listeners.add(listener);
     return () -> listeners.remove(listener);
   }
 
   private CompletableFuture<Description> describe(Moves moves) {
-    getMembership().ifPresent(known -> adopt(known.withMoves(moves.descriptors())));
+    getMembership().ifPresent(known -> mergeView(known.withMoves(moves.descriptors())));
     return CompletableFuture.completedFuture(new Description(current));
   }
 
-  private void adoptFromLog() {
+  private LogPosition getLogEnd() {
+    return changeLog.getBounds().map(bounds -> bounds.end().position()).orElse(LogPosition.ZERO);
+  }
+
+  /** Returns the log's view if the log has come to contradict the hint in {@code current}. */
+  private Optional<Membership> findCorrection() {
+    Membership known = current.orElse(null);
+    return changeLog
+        .getLatestMembership()
+        .filter(view -> known != null && known.isNewerThan(view) && isContradictedByLog(known));
+  }
+
+  private void mergeFromLog() {
     Optional<Membership> logView = changeLog.getLatestMembership();
-    if (!logView.equals(mergedLogView)) {
-      logView.ifPresent(this::adopt);
+    if (!logView.equals(mergedLogView) || findCorrection().isPresent()) {
+      logView.ifPresent(this::mergeView);
       mergedLogView = logView;
     }
   }
 
   /** Returns whether {@code membership} changed the view. */
-  private boolean adopt(Membership membership) {
+  private boolean mergeView(Membership membership) {
     synchronized (this) {
       if (isOtherCluster(membership)) {
         return false;
       }
-      Membership merged = current.map(known -> known.merge(membership)).orElse(membership);
+      if (isContradictedByLog(membership)) {
+        if (membership.term() != contradictedTerm) {
+          contradictedTerm = membership.term();
+          logger.error(
+              "Ignoring the view of sequencerNodeId={} at position={} in term={}: it contradicts this node's committed log, so that sequencer runs on an old disk",
+              membership.sequencerNodeId(),
+              membership.position(),
+              membership.term());
+        }
+        return false;
+      }
+      Membership merged =
+          findCorrection()
+              .or(() -> current)
+              .map(known -> known.merge(membership))
+              .orElse(membership);
       if (current.equals(Optional.of(merged))) {
         return false;
       }
@@ -227,19 +272,18 @@ public final class PersistentMembershipView implements MembershipView {
       eventLoop.onCompletion(
           network.call(address, DESCRIBE, moves, DESCRIBE_TIMEOUT),
           description -> {
-            description.membership().filter(view -> !isOtherCluster(view)).ifPresent(this::merge);
-            answeringAddresses.add(address);
+            description
+                .membership()
+                .filter(view -> !isOtherCluster(view))
+                .ifPresent(this::handleView);
             countAnswer();
           },
-          _ -> {
-            answeringAddresses.remove(address);
-            countAnswer();
-          });
+          _ -> countAnswer());
     }
 
-    void merge(Membership view) {
+    void handleView(Membership view) {
       hasView = true;
-      if (adopt(view)) {
+      if (mergeView(view)) {
         result.complete(true);
       }
     }

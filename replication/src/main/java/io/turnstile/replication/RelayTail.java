@@ -46,7 +46,7 @@ public final class RelayTail implements Tail {
   }
 
   @Override
-  public void start(int nodeId, Consumer<String> onTailLost) {
+  public void start(int nodeId, Consumer<Loss> onTailLost) {
     context
         .eventLoop()
         .execute(
@@ -57,9 +57,9 @@ public final class RelayTail implements Tail {
                   new TailFollower(
                       context,
                       nodeId,
-                      reason -> {
+                      loss -> {
                         closeFollower();
-                        onTailLost.accept(reason);
+                        onTailLost.accept(loss);
                       });
               follower = started;
               started.runTick();

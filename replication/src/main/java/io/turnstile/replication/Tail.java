@@ -6,13 +6,16 @@ import java.util.function.Consumer;
 
 /** Keeps the change log current from a subscription, unless consensus does so on a voter. */
 public interface Tail {
+  /** {@code hasDiverged} tells that the sequencer's log contradicts this node's committed log. */
+  record Loss(String reason, boolean hasDiverged) {}
+
   /**
    * Follows the log from the change log's end cursor. Can be called again after {@link #stop}.
    *
    * @param onTailLost receives the reason when no node can continue from that cursor, which stops
    *     the subscription; unreachable nodes alone never cause this
    */
-  void start(int nodeId, Consumer<String> onTailLost);
+  void start(int nodeId, Consumer<Loss> onTailLost);
 
   /** Completes when no further batch will be appended, so that the change log can be reset. */
   CompletableFuture<Void> stop();

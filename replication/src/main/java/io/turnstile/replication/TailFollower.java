@@ -10,6 +10,7 @@ import io.turnstile.replication.TailProtocol.Refusal;
 import io.turnstile.replication.UpstreamSearch.Outcome;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ final class TailFollower implements Subscription.Listener {
   private final TailContext context;
   private final BatchAppender appender;
   private final int nodeId;
-  private final Consumer<String> onTailLost;
+  private final Consumer<Tail.Loss> onTailLost;
   private final UpstreamPenalties penalties;
   private final LagMonitor lagMonitor;
   private final MoveBackoff backoff = new MoveBackoff();
@@ -59,7 +60,7 @@ final class TailFollower implements Subscription.Listener {
   private int silentTickCount;
   private int failedSearchCount;
 
-  TailFollower(TailContext context, int nodeId, Consumer<String> onTailLost) {
+  TailFollower(TailContext context, int nodeId, Consumer<Tail.Loss> onTailLost) {
     this.context = context;
     appender = context.appender();
     this.nodeId = nodeId;
@@ -248,7 +249,11 @@ final class TailFollower implements Subscription.Listener {
     }
     if (tickCount - firstRefusalTick
         >= (refused.isUnanimous() ? UNANIMOUS_REFUSAL_TICKS : PARTIAL_REFUSAL_TICKS)) {
-      onTailLost.accept(refused.reason());
+      Membership view = Objects.requireNonNull(membership);
+      Optional<Refusal> sequencerRefusal =
+          view.findMember(view.sequencerNodeId()).flatMap(penalties::findRefusal);
+      onTailLost.accept(
+          new Tail.Loss(refused.reason(), sequencerRefusal.equals(Optional.of(Refusal.DIVERGED))));
     }
   }
 

@@ -2,6 +2,7 @@ package io.turnstile.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
@@ -69,5 +70,32 @@ class PersistentMembershipViewTest {
     cluster.getNode(1).close();
     Files.write(directory.resolve("membership-1"), new byte[20]);
     assertThat(cluster.openNode(1, List.of()).view.getMembership()).contains(latest);
+  }
+
+  @Test
+  void committedLogOverridesAHintFromAnotherHistory() {
+    cluster.start(1, 0, 0);
+    MembershipView view = cluster.getNode(1).view;
+    Membership committed = cluster.commitMembership();
+
+    view.offer(createLaterTermView(committed, committed.position(), committed.nextNodeId()));
+    view.offer(
+        createLaterTermView(committed, committed.position().plus(9), committed.nextNodeId() - 1));
+    assertThat(view.getMembership()).contains(committed);
+
+    Membership hint =
+        createLaterTermView(committed, committed.position().plus(1), committed.nextNodeId());
+    view.offer(hint);
+    assertThat(view.getMembership()).contains(hint);
+    assertThat(view.getCommittedMembership()).contains(committed);
+
+    Membership next = cluster.commitMembership();
+    assertThat(view.getMembership()).contains(next);
+  }
+
+  private static Membership createLaterTermView(
+      Membership view, LogPosition position, int nextNodeId) {
+    return new Membership(
+        view.clusterId(), position, view.shardCount(), view.term() + 1, 2, nextNodeId, List.of());
   }
 }

@@ -128,7 +128,7 @@ public final class TailBenchmark {
               new Sample(
                   statistics.sentBytes(), statistics.subscriptionCount(), cpuMillis, drained));
         });
-    tail.start(nodeId, reason -> environment.halt(reason, null));
+    tail.start(nodeId, loss -> environment.halt(loss.reason(), null));
     System.out.write('\n');
     System.out.flush();
     var _ = System.in.readAllBytes();

@@ -140,7 +140,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     void startTail() {
-      tail.start(nodeId, lostReason::complete);
+      tail.start(nodeId, loss -> lostReason.complete(loss.reason()));
     }
 
     void pause() {

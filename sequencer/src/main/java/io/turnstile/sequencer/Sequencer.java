@@ -86,9 +86,9 @@ public final class Sequencer implements Consensus.Listener {
 
   @Override
   public void onLeadershipAcquired(long term, Cursor endCursor) {
-    Membership membership = membershipView.getMembership().orElseThrow();
+    Membership membership = membershipView.getCommittedMembership().orElse(null);
     // Otherwise a later term has committed a view, and consensus is about to report the loss.
-    if (!membership.position().isAfter(endCursor.position())) {
+    if (membership != null && !membership.position().isAfter(endCursor.position())) {
       logger.info("Sequencing term={} after position={}", term, endCursor.position());
       var newTerm = new LeaderTerm(dependencies, term, nodeId, endCursor, membership);
       leaderTerm = newTerm;

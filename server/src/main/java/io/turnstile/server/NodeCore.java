@@ -10,6 +10,7 @@ import io.turnstile.join.liveness.LivenessMonitor;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.replication.MembershipView;
@@ -199,6 +200,11 @@ public final class NodeCore {
     @Override
     public void onVoterStateObsolete() {
       consensus.discardVoterState();
+    }
+
+    @Override
+    public void requirePosition(LogPosition committedPosition) {
+      consensus.requirePosition(committedPosition);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.turnstile.server;
 import io.turnstile.join.identity.Machine;
 import io.turnstile.join.identity.OfflineIdentity;
 import io.turnstile.join.identity.PeerList;
+import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
@@ -19,37 +20,75 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The machine of a real process. Its state directory has one file for each peer address at which a
- * node with peers has run.
+ * node with peers has run, and one for each data directory.
  */
-record SystemMachine(SystemDisk disk, Path dataDirectory, Path stateDirectory, Address ownAddress)
+record SystemMachine(
+    SystemDisk disk,
+    Path dataDirectory,
+    Path stateDirectory,
+    Address ownAddress,
+    CommitMarkFile commitMark)
     implements Machine {
   private record Entry(String dataDirectory, PeerList peerList) {}
 
+  private record Version1(
+      String dataDirectory, UUID clusterId, List<Address> addresses, boolean hasVoter) {
+    Entry upgrade() {
+      return new Entry(dataDirectory, new PeerList(clusterId, addresses, LogPosition.ZERO));
+    }
+  }
+
   private static final Logger logger = LoggerFactory.getLogger(SystemMachine.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
+  SystemMachine(SystemDisk disk, Path dataDirectory, Path stateDirectory, Address ownAddress) {
+    this(
+        disk,
+        dataDirectory,
+        stateDirectory,
+        ownAddress,
+        new CommitMarkFile(stateDirectory, dataDirectory));
+  }
+
   /**
-   * Returns the boot ID with the device, inode and creation time of the lock file, or empty where
+   * Returns the boot ID with the device, inode and creation time of {@code file}, or empty where
    * the system has none. A file copy has another inode, and a volume snapshot or machine image has
    * another device or boot ID.
    */
-  @Override
-  public Optional<String> getDirectoryFingerprint() {
+  static Optional<String> readFingerprint(Path file) {
     try {
       String bootId = Files.readString(BOOT_ID_FILE).strip();
-      var lock = Files.readAttributes(dataDirectory.resolve("lock"), BasicFileAttributes.class);
-      return Optional.ofNullable(lock.fileKey())
-          .map(key -> bootId + " " + key + " " + lock.creationTime());
+      var attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      return Optional.ofNullable(attributes.fileKey())
+          .map(key -> bootId + " " + key + " " + attributes.creationTime());
     } catch (IOException e) {
       return Optional.empty();
     }
+  }
+
+  @Override
+  public Optional<String> getDirectoryFingerprint() {
+    return readFingerprint(dataDirectory.resolve("lock"));
+  }
+
+  @Override
+  public LogPosition readCommitMark() {
+    return commitMark.readMark();
+  }
+
+  @Override
+  public void writeCommitMark(LogPosition position) {
+    commitMark.writeMark(position);
   }
 
   /** A host name is no proof, because a clone of this machine can resolve it to itself. */
@@ -74,7 +113,7 @@ record SystemMachine(SystemDisk disk, Path dataDirectory, Path stateDirectory, A
             list -> {
               List<Address> addresses =
                   list.addresses().stream().filter(peer -> !isDataDeleted(peer)).toList();
-              return new PeerList(list.clusterId(), addresses, list.hasVoter());
+              return new PeerList(list.clusterId(), addresses, list.viewPosition());
             });
   }
 
@@ -111,7 +150,9 @@ record SystemMachine(SystemDisk disk, Path dataDirectory, Path stateDirectory, A
   private Optional<Entry> readEntry(Address address) {
     StateFile<Entry> file = getFile(address);
     try {
-      return file.read();
+      return file.readAnyVersion(
+          Function.identity(),
+          Map.of(1, reader -> Codec.derive(Version1.class).read(reader).upgrade()));
     } catch (MalformedDataException | UncheckedIOException e) {
       logger.warn("Ignoring path={} in --state-dir: {}", file.path(), e.getMessage());
       return Optional.empty();

@@ -2,16 +2,20 @@ package io.turnstile.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.join.identity.Machine;
 import io.turnstile.join.identity.PeerList;
+import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.transport.Address;
 import java.io.IOException;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,15 +56,36 @@ final class SystemMachineTest {
   }
 
   @Test
-  void writesTheBytesOfVersion1AndIgnoresADamagedFile() throws IOException {
+  void readsVersion1AndIgnoresADamagedFile() throws IOException {
     var machine = new SystemMachine(new SystemDisk(), Path.of("/d"), directory, OWN_ADDRESS);
-    machine.writePeerList(createList(REMOTE_PEER));
     Path file = directory.resolve("127.0.0.1-1.peers");
-    assertThat(HexFormat.of().formatHex(Files.readAllBytes(file)))
-        .isEqualTo("00000001022f640000000000000001000000000000000201036462330101dfd48150");
+    Files.write(
+        file,
+        HexFormat.of()
+            .parseHex("00000001022f640000000000000001000000000000000201036462330101dfd48150"));
+    assertThat(machine.readPeerList()).contains(createList(REMOTE_PEER));
 
     Files.writeString(file, "damaged contents");
     assertThat(machine.readPeerList()).isEmpty();
+  }
+
+  @Test
+  void commitMarkOutlastsTheProcessButNotACopy() throws IOException {
+    SystemMachine machine = createMachine("own", OWN_ADDRESS);
+    assertThat(machine.readCommitMark()).isEqualTo(Machine.UNKNOWN_COMMIT_MARK);
+    machine.writeCommitMark(new LogPosition(7));
+    assertThat(createMachine("own", LOCAL_PEER).readCommitMark()).isEqualTo(new LogPosition(7));
+
+    Path file;
+    try (Stream<Path> files = Files.list(machine.stateDirectory())) {
+      file = files.findFirst().orElseThrow();
+    }
+    assertThat(createMachine("another", OWN_ADDRESS).readCommitMark())
+        .isEqualTo(Machine.UNKNOWN_COMMIT_MARK);
+    Files.move(
+        Files.copy(file, directory.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(createMachine("own", OWN_ADDRESS).readCommitMark())
+        .isEqualTo(Machine.UNKNOWN_COMMIT_MARK);
   }
 
   @Test
@@ -84,6 +109,6 @@ final class SystemMachineTest {
   }
 
   private static PeerList createList(Address... addresses) {
-    return new PeerList(new UUID(1, 2), List.of(addresses), true);
+    return new PeerList(new UUID(1, 2), List.of(addresses), LogPosition.ZERO);
   }
 }

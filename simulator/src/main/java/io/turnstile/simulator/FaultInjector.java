@@ -1,5 +1,6 @@
 package io.turnstile.simulator;
 
+import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.SimulatedNetwork;
 import io.turnstile.testing.SimulatedProcess;
@@ -55,6 +56,8 @@ final class FaultInjector {
     LOST_MAJORITY,
     /** The node is paused beyond the retention, and another returns on a disk from before that. */
     PURGED_MAJORITY,
+    /** Two nodes return on old disks at once, while the cluster has five voters. */
+    TWO_OLD_DISKS,
     /** Replaces all partitions by one that leaves the node in a minority. */
     ISOLATION,
     ISOLATION_OF_FIRST_LEADER,
@@ -282,6 +285,7 @@ final class FaultInjector {
         diskFaults.changeAllAddresses();
         restoreService();
       }
+      case TWO_OLD_DISKS -> restoreTwoImages();
       case LOST_MAJORITY -> loseMajority(node);
       case PURGED_MAJORITY -> purgeLogOfTwoNodes(node);
       case ISOLATION, ISOLATION_OF_FIRST_LEADER, ISOLATION_OF_SECOND_LEADER -> isolateNode(node);
@@ -335,6 +339,48 @@ final class FaultInjector {
         diskFaults.saveOrRestoreImage(restoredNode);
       }
     }
+  }
+
+  /**
+   * No other fault may overlap, because a third voter that is unreachable would complete a
+   * majority.
+   */
+  private void restoreTwoImages() {
+    restoreService();
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    List<SimulatedNode> restoredNodes =
+        cluster.getNodes().stream()
+            .filter(SimulatedNode::hasImage)
+            .sorted(Comparator.comparingLong(SimulatedNode::getImageNanos))
+            .limit(2)
+            .toList();
+    if (restoredNodes.size() < 2 || !faultModel.canTwoVotersLoseData()) {
+      return;
+    }
+    simulation.countEvent("restoredImagePairs");
+    List<SimulatedNode> otherNodes =
+        cluster.getNodes().stream().filter(node -> !restoredNodes.contains(node)).toList();
+    for (SimulatedNode node : restoredNodes) {
+      node.markFaulted();
+      node.killProcess();
+      node.restoreImage(simulation.drawChance(0.5));
+      node.startProcess();
+    }
+    if (simulation.drawChance(0.6)) {
+      cluster.separateNodes(restoredNodes);
+      simulation.runFor(simulation.drawDuration(4000, 15_000));
+      cluster.getLinks().unblockAll();
+    } else if (cluster.getScenario().consensusTuning().equals(ConsensusTuning.DEFAULT)) {
+      // A shorter grace period would count a restarting voter as unreachable.
+      otherNodes.forEach(this::restartAtOnce);
+    }
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    operator.waitForAll(
+        node ->
+            node.isServing()
+                && !node.getCore().getChangeLog().getDurablePosition().isBefore(position),
+        "sync their logs");
   }
 
   private void restartAtOnce(SimulatedNode node) {
@@ -398,12 +444,7 @@ final class FaultInjector {
         (isInside ? side : rest).add(other);
       }
     }
-    for (SimulatedNode inside : side) {
-      for (SimulatedNode outside : rest) {
-        cluster.getLinks().blockDirection(inside.getHost(), outside.getHost());
-        cluster.getLinks().blockDirection(outside.getHost(), inside.getHost());
-      }
-    }
+    cluster.separateNodes(side);
     scheduleHealing(simulation.drawDuration(1000, 10_000));
     return rest;
   }

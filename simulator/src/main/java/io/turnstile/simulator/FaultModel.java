@@ -1,11 +1,12 @@
 package io.turnstile.simulator;
 
 import io.turnstile.log.LogPosition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits only the losses of data that the promises cover: one old or empty voter at a time, among
- * at least three. Every other fault is unrestricted.
+ * at least three, or two old ones among five. Every other fault is unrestricted.
  */
 final class FaultModel {
   /** The disk of {@code nodeId} forgot a state that may have included {@code position}. */
@@ -39,6 +40,18 @@ final class FaultModel {
     }
     cluster.getSimulation().countEvent("destructiveFaults");
     return true;
+  }
+
+  boolean canTwoVotersLoseData() {
+    List<Integer> voterNodeIds = cluster.getRaftChecker().getCommittedVoterNodeIds();
+    return !hasUnrepairedLoss()
+        && voterNodeIds.size() == 5
+        && voterNodeIds.equals(cluster.getRaftChecker().getProposedVoterNodeIds())
+        && voterNodeIds.stream().noneMatch(cluster::wasRemovalRequested)
+        && cluster.getNodes().stream()
+            .map(SimulatedNode::getHeldNodeId)
+            .toList()
+            .containsAll(voterNodeIds);
   }
 
   /** Returns whether a voter has neither caught up nor been replaced since it lost data. */

@@ -10,6 +10,7 @@ import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
 import io.turnstile.log.Terms;
 import io.turnstile.testing.Simulation;
 import java.util.ArrayDeque;
@@ -55,7 +56,7 @@ final class RaftChecker {
   private final Set<Integer> formerAndPresentVoterNodeIds = new HashSet<>();
   private List<Integer> committedVoterNodeIds = List.of();
   private List<Integer> proposedVoterNodeIds = List.of();
-  private List<Integer> listedVoterNodeIds = List.of();
+  private List<Member> committedMembers = List.of();
   private BiConsumer<Event, SimulatedNode> eventListener = (_, _) -> {};
   private @Nullable SimulatedNode lastLeader;
 
@@ -84,7 +85,7 @@ final class RaftChecker {
 
   /** Returns the voters of the last committed membership view, which {@code node list} prints. */
   List<Integer> getListedVoterNodeIds() {
-    return listedVoterNodeIds;
+    return committedMembers.stream().filter(Member::isVoter).map(Member::nodeId).toList();
   }
 
   boolean hasBeenVoter(int nodeId) {
@@ -215,20 +216,28 @@ final class RaftChecker {
       if (!model.isCommitted(batch.getEndCursor())) {
         model.commitBatch(batch);
         commitsByTerm.put(term, batch.getEndCursor());
-        committedVoterNodeIds =
+        committedMembers =
+            batch.findLastMembership().map(Membership::members).orElse(committedMembers);
+        List<Integer> voterNodeIds =
             batch.findLastVoters().map(Quorums::getNodeIds).orElse(committedVoterNodeIds);
-        listedVoterNodeIds =
-            batch
-                .findLastMembership()
-                .map(
-                    view ->
-                        view.members().stream()
-                            .filter(Member::isVoter)
-                            .map(Member::nodeId)
-                            .toList())
-                .orElse(listedVoterNodeIds);
+        if (voterNodeIds.size() == 1 && batch.getTerm() % Terms.RECOVERY_GAP != 0) {
+          checkOtherVotersWereRemoved(voterNodeIds.getFirst());
+        }
+        committedVoterNodeIds = voterNodeIds;
         lastLeader = node;
         eventListener.accept(Event.COMMIT, node);
+      }
+    }
+
+    private void checkOtherVotersWereRemoved(int lastVoterNodeId) {
+      for (Member member : committedMembers) {
+        simulation.checkInvariant(
+            member.nodeId() == lastVoterNodeId
+                || member.isLeaving()
+                || !committedVoterNodeIds.contains(member.nodeId()),
+            () ->
+                "durability: nodeId=%d is the only voter, although no operator has removed nodeId=%d"
+                    .formatted(lastVoterNodeId, member.nodeId()));
       }
     }
 

@@ -140,6 +140,9 @@ final class SeedRunner {
       cluster.getNodes().getFirst().saveImage();
     }
     cluster.addNodes(nodeCount - 1, clientsPerNode);
+    if (nodeCount >= 5 && simulation.drawChance(0.3)) {
+      saveImagesOfTwoVoters();
+    }
     operator.waitForAll(SimulatedNode::isServing, "serve");
     simulation.runFor(loadDuration);
   }
@@ -151,6 +154,17 @@ final class SeedRunner {
         () -> cluster.getRaftChecker().getCommittedVoterNodeIds().size() >= voterCount,
         () -> "the voters are not promoted");
     simulation.runFor(Duration.ofMillis(100));
+  }
+
+  /** A growing cluster has two voters for a moment. */
+  private void saveImagesOfTwoVoters() {
+    RaftChecker raft = cluster.getRaftChecker();
+    operator.waitUntil(
+        () -> raft.getCommittedVoterNodeIds().size() >= 2, () -> "no voter is promoted");
+    simulation.runFor(simulation.drawDuration(1, 100));
+    cluster.getNodes().stream()
+        .filter(node -> raft.getCommittedVoterNodeIds().contains(node.getHeldNodeId()))
+        .forEach(SimulatedNode::saveImage);
   }
 
   private static long sumSentBytes(List<SimulatedNode> nodes) {

@@ -114,6 +114,18 @@ final class SimulatedCluster {
     }
   }
 
+  /** Blocks both directions between {@code side} and all other nodes. */
+  void separateNodes(List<SimulatedNode> side) {
+    for (SimulatedNode inside : side) {
+      for (SimulatedNode outside : nodes) {
+        if (!side.contains(outside)) {
+          links.blockDirection(inside.getHost(), outside.getHost());
+          links.blockDirection(outside.getHost(), inside.getHost());
+        }
+      }
+    }
+  }
+
   void recordRemovalRequest(int nodeId) {
     removedNodeIds.add(nodeId);
   }

@@ -2,6 +2,7 @@ package io.turnstile.simulator;
 
 import io.turnstile.join.identity.Machine;
 import io.turnstile.join.identity.PeerList;
+import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ final class SimulatedMachine implements Machine {
   private final Simulation simulation;
   private final Set<String> hosts = new HashSet<>();
   private String directoryFingerprint = "";
+  private LogPosition commitMark = UNKNOWN_COMMIT_MARK;
   private Optional<PeerList> peerList = Optional.empty();
 
   SimulatedMachine(Simulation simulation, String host) {
@@ -35,6 +37,7 @@ final class SimulatedMachine implements Machine {
   }
 
   void changeFingerprint() {
+    commitMark = UNKNOWN_COMMIT_MARK;
     directoryFingerprint = Long.toHexString(simulation.getRandom().nextLong());
   }
 
@@ -67,5 +70,15 @@ final class SimulatedMachine implements Machine {
   @Override
   public String describePeerListFile() {
     return "the simulated peer list";
+  }
+
+  @Override
+  public LogPosition readCommitMark() {
+    return commitMark;
+  }
+
+  @Override
+  public void writeCommitMark(LogPosition position) {
+    commitMark = position;
   }
 }

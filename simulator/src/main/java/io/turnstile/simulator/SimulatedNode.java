@@ -37,7 +37,7 @@ final class SimulatedNode {
       List<SimulatedClient> clients,
       List<Address> seedAddresses) {}
 
-  private record Image(SimulatedDisk disk, Optional<PeerList> peerList) {}
+  private record Image(SimulatedDisk disk, Optional<PeerList> peerList, long savedNanos) {}
 
   static final Path DATA_DIRECTORY = Path.of("/data");
 
@@ -187,11 +187,13 @@ final class SimulatedNode {
   }
 
   void saveImage() {
-    if (getHeldNodeId() != 0
-        && isServing()
-        && getCore().getChangeLog().getState().committedVoters().size() != 2) {
-      image = new Image(disk.copyDisk(), machine.readPeerList());
+    if (getHeldNodeId() != 0 && isServing()) {
+      image = new Image(disk.copyDisk(), machine.readPeerList(), simulation.getNowNanos());
     }
+  }
+
+  long getImageNanos() {
+    return Objects.requireNonNull(image).savedNanos();
   }
 
   void deleteImage() {

@@ -2,6 +2,7 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.join.identity.OfflineIdentity;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,41 @@ final class IdentitySimulationTest {
     operator.waitForAll(SimulatedNode::isServing, "serve");
 
     assertThat(cluster.getNodes()).map(SimulatedNode::getHeldNodeId).startsWith(1).endsWith(4);
+  }
+
+  /** The other machines have kept their peer lists, which name a replica that is stopped. */
+  @Test
+  void replacementBootstrapMachineWaitsWhileAWipedSeedKnowsOfACluster() {
+    firstNode.startProcess();
+    cluster.addNodes(1, 0);
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.retireNode(cluster.getNodes().getLast());
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    firstNode.restoreImage(/* isWholeMachine= */ true);
+    cluster.getNodes().forEach(SimulatedNode::wipeDisk);
+
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    simulation.runFor(ISOLATION_TIME);
+
+    assertThat(firstNode.describeState())
+        .contains("reports that this --data-dir belonged to clusterId=");
+  }
+
+  @Test
+  void nodeThatMissedItsRemovalRejoinsAStoppedCluster() {
+    SimulatedNode secondNode = cluster.getNodes().get(1);
+    simulation.await(secondNode.runCommand(core -> core.getSequencerClient().removeNode(1)));
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    OfflineIdentity.requestRejoin(firstNode.getDisk(), SimulatedNode.DATA_DIRECTORY);
+
+    firstNode.startProcess();
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    assertThat(firstNode.getHeldNodeId()).isEqualTo(4);
   }
 
   private void checkFirstNodeWaitsInIsolation(String expectedReason) {

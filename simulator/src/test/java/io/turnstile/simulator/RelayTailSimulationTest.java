@@ -75,7 +75,7 @@ class RelayTailSimulationTest {
                   maxLagNanos = Math.max(maxLagNanos, simulation.getNowNanos() - batch.getTerm()));
       tail.start(
           member.nodeId(),
-          reason -> simulation.reportViolation(host + " lost the tail: " + reason, null));
+          loss -> simulation.reportViolation(host + " lost the tail: " + loss, null));
     }
 
     <T> CompletableFuture<T> transfer(Codec<T> codec, T response) {

@@ -121,6 +121,10 @@ final class TestReplica {
     };
   }
 
+  Optional<Membership> getCommittedMembership() {
+    return getMembership();
+  }
+
   Optional<Membership> getMembership() {
     return Optional.of(membership);
   }

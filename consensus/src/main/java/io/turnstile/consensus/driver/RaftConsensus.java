@@ -74,6 +74,7 @@ public final class RaftConsensus implements Consensus {
   private final Path directory;
   private final ConsensusTuning tuning;
   private volatile boolean isBootstrapped;
+  private volatile LogPosition requiredPosition = LogPosition.ZERO;
   private volatile IntSupplier clientCount = () -> 0;
   private volatile @Nullable Parts parts;
   private volatile ConsensusStatus status = ConsensusStatus.INITIAL;
@@ -128,6 +129,14 @@ public final class RaftConsensus implements Consensus {
     new VoteFile(environment.getDisk(), directory).delete();
   }
 
+  /**
+   * Lets no poll open the recovery gate until a voter's log reaches {@code committedPosition}.
+   * Precedes {@link #start}.
+   */
+  public void requirePosition(LogPosition committedPosition) {
+    requiredPosition = committedPosition;
+  }
+
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */
   public void start(int nodeId, Listener listener) {
     var io =
@@ -163,7 +172,7 @@ public final class RaftConsensus implements Consensus {
                     ConsensusTuning.RPC),
             () -> clientCount.getAsInt(),
             this::handleLatencyWindow);
-    var started = new Parts(node, new GateOpener(node, membershipView), prober);
+    var started = new Parts(node, new GateOpener(node, membershipView, requiredPosition), prober);
     publishStatus(started);
     parts = started;
     registerHandlers(node);
@@ -392,7 +401,7 @@ public final class RaftConsensus implements Consensus {
   private SkipResponse handleSkip(RaftNode node, SkipRequest request) {
     boolean hasReplacement =
         membershipView
-            .getMembership()
+            .getCommittedMembership()
             .filter(
                 view ->
                     view.members().stream()
@@ -442,7 +451,7 @@ public final class RaftConsensus implements Consensus {
     if (isActive) {
       current.gateOpener().onTick();
       findVoterManager()
-          .ifPresent(manager -> membershipView.getMembership().ifPresent(manager::onTick));
+          .ifPresent(manager -> membershipView.getCommittedMembership().ifPresent(manager::onTick));
     } else {
       current.gateOpener().restartTimers();
     }

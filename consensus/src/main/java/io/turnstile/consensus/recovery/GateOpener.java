@@ -9,11 +9,11 @@ import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.consensus.core.RecoveryGate;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
 import io.turnstile.replication.MembershipView;
-import io.turnstile.transport.Address;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -55,6 +55,12 @@ public final class GateOpener {
   /** Whether the last request was for a fence, so that the next is a poll. */
   private boolean hasRequestedFence;
 
+  /**
+   * What a peer, which need not answer a poll, had committed at the start. Zero once the gate has
+   * opened.
+   */
+  private LogPosition requiredPosition;
+
   /** Whether the last poll found a leader that cannot commit, and so cannot commit a fence. */
   private boolean isLeaderStalled;
 
@@ -65,9 +71,10 @@ public final class GateOpener {
 
   private String waitReason = "polling the voters";
 
-  public GateOpener(RaftNode node, MembershipView membershipView) {
+  public GateOpener(RaftNode node, MembershipView membershipView, LogPosition requiredPosition) {
     this.node = node;
     this.membershipView = membershipView;
+    this.requiredPosition = requiredPosition;
   }
 
   public String getWaitReason() {
@@ -81,6 +88,9 @@ public final class GateOpener {
   }
 
   public void onTick() {
+    if (!node.getGate().isClosed()) {
+      requiredPosition = LogPosition.ZERO;
+    }
     boolean hasLeader = hasWorkingLeader();
     if (hasLeader) {
       lastIncompleteTick = node.getTick();
@@ -197,20 +207,17 @@ public final class GateOpener {
               + "; restart the missing voters, or run `turnstile recover` if they are lost";
       return false;
     }
+    if (result.getMostAdvancedEntry().position().isBefore(requiredPosition)) {
+      waitReason =
+          "a replica had committed position=%s when this node started; start that replica, or restart this node if the replica is lost"
+              .formatted(requiredPosition);
+      return false;
+    }
     Duration gracePeriod = node.getTuning().pollGracePeriod();
     List<Integer> missingNodeIds = result.getMissingNodeIds();
-    // The disk of an only voter can date from before the cluster had others, which only seeds know.
-    List<Address> missingSeeds =
-        result.voters().size() == 1 ? membershipView.listUnansweredSeeds() : List.of();
-    if ((!missingNodeIds.isEmpty() || !missingSeeds.isEmpty())
-        && !node.hasElapsed(lastIncompleteTick, gracePeriod)) {
+    if (!missingNodeIds.isEmpty() && !node.hasElapsed(lastIncompleteTick, gracePeriod)) {
       waitReason =
-          "waiting up to %d s for %s"
-              .formatted(
-                  gracePeriod.toSeconds(),
-                  missingSeeds.isEmpty()
-                      ? "nodeIds=" + missingNodeIds
-                      : "the --join addresses=" + missingSeeds);
+          "waiting up to %d s for nodeIds=%s".formatted(gracePeriod.toSeconds(), missingNodeIds);
       return false;
     }
     return true;

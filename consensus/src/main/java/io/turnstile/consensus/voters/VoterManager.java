@@ -88,7 +88,7 @@ public final class VoterManager {
     exclusionTicks.values().removeIf(tick -> node.hasElapsed(tick, EXCLUSION_PERIOD));
     for (int nodeId : List.copyOf(pendingDemotions.keySet())) {
       if (!leader.isVoterOrLearner(nodeId)) {
-        Objects.requireNonNull(pendingDemotions.remove(nodeId)).complete(null);
+        completeDemotion(nodeId);
       }
     }
     if (leader.canChangeVoters()) {
@@ -131,10 +131,14 @@ public final class VoterManager {
     }
   }
 
+  private void completeDemotion(int nodeId) {
+    Objects.requireNonNull(pendingDemotions.remove(nodeId)).complete(null);
+  }
+
   private void planChange(Membership membership) {
     int leaderNodeId = node.getNodeId();
     List<Voter> current = leader.getCommittedVoters();
-    if (describeVoter(leaderNodeId, membership).condition() == Condition.LEAVING) {
+    if (describeVoter(leaderNodeId, membership).condition().compareTo(Condition.DEMOTED) <= 0) {
       var _ =
           leader.transferLeadership(
               nodeId -> describeVoter(nodeId, membership).condition() == Condition.HEALTHY,
@@ -159,6 +163,11 @@ public final class VoterManager {
           Objects.requireNonNull(pendingDemotions.remove(leaderNodeId))
               .completeExceptionally(
                   new Consensus.RefusedException("nodeId=" + leaderNodeId + " is the last voter"));
+        }
+        if (voters.size() == VoterPlanner.MIN_REDUNDANT_VOTER_COUNT) {
+          voters.stream()
+              .filter(voter -> voter.condition() == Condition.DEMOTED)
+              .forEach(voter -> completeDemotion(voter.nodeId()));
         }
       }
     }
@@ -222,11 +231,12 @@ public final class VoterManager {
         leader.hasAcknowledged(nodeId) && leader.hasProgressedWithin(nodeId, MAX_SILENCE);
     Condition condition;
     if (membership.wasRemoved(nodeId)
-        || pendingDemotions.containsKey(nodeId)
         || member
             .filter(found -> found.isLeaving() || !found.descriptor().voterProfile().canVote())
             .isPresent()) {
       condition = Condition.LEAVING;
+    } else if (pendingDemotions.containsKey(nodeId)) {
+      condition = Condition.DEMOTED;
     } else if ((member.filter(Member::isDisplaced).isPresent() && !isResponding)
         || !leader.hasProgressedWithin(nodeId, node.getTuning().voterReplacement())) {
       condition = Condition.FAILED;

@@ -12,13 +12,21 @@ import java.util.Set;
 final class VoterPlanner {
   static final int MAX_VOTER_COUNT = 5;
 
+  /**
+   * With fewer voters a commit is on one disk, which only an operator's command may bring about.
+   */
+  static final int MIN_REDUNDANT_VOTER_COUNT = 2;
+
   /** The condition of a voter, in order of preference for removal. */
   enum Condition {
     /**
-     * Demoted on request, never to vote, or no longer a member. It is removed even without a
-     * replacement.
+     * An operator has removed it or set it never to vote. It is removed even without a replacement.
      */
     LEAVING,
+    /**
+     * It must copy its data again. It is removed without a replacement only if two voters remain.
+     */
+    DEMOTED,
     /**
      * Displaced, or down or stalled for the replacement timeout. It is removed only for a
      * replacement.
@@ -58,7 +66,9 @@ final class VoterPlanner {
             .filter(voter -> voter.condition().compareTo(Condition.SILENT) >= 0)
             .toList();
     long remainingCount =
-        voters.stream().filter(voter -> voter.condition() != Condition.LEAVING).count();
+        Math.max(
+            countBetterThan(voters, Condition.DEMOTED),
+            Math.min(countBetterThan(voters, Condition.LEAVING), MIN_REDUNDANT_VOTER_COUNT));
     long availableCount = Math.min(MAX_VOTER_COUNT, staying.size() + candidates.size());
     // The largest odd size that the nodes allow, but never a shrink merely to reach an odd size.
     long targetCount =
@@ -106,7 +116,12 @@ final class VoterPlanner {
       return Optional.of(new Change.Add(addition.get().nodeId()));
     }
     return removal
-        .filter(voter -> voter.condition() == Condition.LEAVING || isSurplus)
+        .filter(
+            voter ->
+                voter.condition() == Condition.LEAVING
+                    || (voter.condition() == Condition.DEMOTED
+                        && voters.size() > MIN_REDUNDANT_VOTER_COUNT)
+                    || isSurplus)
         .map(voter -> new Change.Remove(voter.nodeId()));
   }
 
@@ -123,5 +138,9 @@ final class VoterPlanner {
 
   private static long countInZone(List<Node> nodes, String zone) {
     return nodes.stream().filter(other -> other.zone().equals(zone)).count();
+  }
+
+  private static long countBetterThan(List<Node> voters, Condition condition) {
+    return voters.stream().filter(voter -> voter.condition().compareTo(condition) > 0).count();
   }
 }

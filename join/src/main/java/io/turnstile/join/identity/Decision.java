@@ -1,5 +1,6 @@
 package io.turnstile.join.identity;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 
 /** What a starting process does with its data directory. Reasons are messages for the operator. */
@@ -18,8 +19,11 @@ sealed interface Decision {
   /** The directory has no node ID, and registers with the cluster of {@code view}. */
   record Join(Membership view) implements Decision {}
 
-  /** The process is the holder of the stored node ID. */
-  record Resume(Membership view, int moveCount) implements Decision {}
+  /**
+   * The process is the holder of the stored node ID. See {@link
+   * RollbackCheck#findRequiredPosition}.
+   */
+  record Resume(Membership view, int moveCount, LogPosition requiredPosition) implements Decision {}
 
   /** The stored node ID may have another holder, so the directory registers under a new one. */
   record BecomeReplica(Membership view, String reason) implements Decision {}

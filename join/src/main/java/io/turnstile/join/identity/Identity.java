@@ -34,7 +34,7 @@ public record Identity(
   public enum Removal {
     NONE,
     REMOVED,
-    /** If the node has been removed, its next start registers under a new node ID. */
+    /** The next start registers under a new node ID. */
     REJOIN_REQUESTED
   }
 

@@ -10,6 +10,7 @@ import io.turnstile.join.identity.SurveyProtocol.Holding;
 import io.turnstile.join.liveness.LivenessMonitor;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogState;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.runtime.EventLoop;
@@ -41,6 +42,9 @@ public final class IdentityResolver {
 
     /** Durably discards any voter state, which belongs to another node ID. Can block and repeat. */
     void onVoterStateObsolete();
+
+    /** Keeps this voter from electing a log that ends before {@code committedPosition}. */
+    void requirePosition(LogPosition committedPosition);
   }
 
   /** How a resolution ends, and why it has not. Called on the event loop. */
@@ -64,6 +68,7 @@ public final class IdentityResolver {
   private final EventLoop loop;
   private final Executor worker;
   private final IdentityStore store;
+  private final CommitMarkWriter commitMark;
   private final Surveyor surveyor;
   private final LivenessMonitor liveness;
   private final Listener listener;
@@ -77,6 +82,7 @@ public final class IdentityResolver {
   private Optional<Membership> knownView;
   private Optional<PeerList> peerList = Optional.empty();
   private List<Long> seedProcessIds = List.of();
+  private Optional<String> formerCluster = Optional.of(StartPolicy.AWAITING_PING);
   private String waitReason = "";
   private long roundNumber;
   private boolean hasListenedLongEnough;
@@ -102,6 +108,7 @@ public final class IdentityResolver {
     this.observer = observer;
     var file = new IdentityFile(node.environment().getDisk(), configuration.dataDirectory());
     store = new IdentityStore(file, worker);
+    commitMark = new CommitMarkWriter(configuration.machine(), node.changeLog());
     long processId = node.environment().getRandom().nextLong();
     surveyor = new Surveyor(node.network(), loop, processId, getOwnAddress(), seeds);
     newDiskId = node.environment().generateUuid();
@@ -110,7 +117,10 @@ public final class IdentityResolver {
 
   public void start() {
     loop.onCompletion(
-        store.load(loop).thenApplyAsync(_ -> configuration.machine().readPeerList(), worker),
+        store
+            .load(loop)
+            .thenRunAsync(commitMark::loadMark, worker)
+            .thenApplyAsync(_ -> configuration.machine().readPeerList(), worker),
         this::startSurveys,
         failure -> {
           if (failure instanceof StateFile.UnsupportedVersionException) {
@@ -133,6 +143,11 @@ public final class IdentityResolver {
     surveyor.startAnswering(this::describeProcess);
     var _ = loop.schedule(LivenessMonitor.MAX_PING_GAP, () -> hasListenedLongEnough = true);
     startRound();
+  }
+
+  /** Follows the commit of this process's start record, which only current voters can have made. */
+  public void markDirectoryCurrent() {
+    commitMark.markDirectoryCurrent();
   }
 
   public IdentityStore getStore() {
@@ -176,17 +191,22 @@ public final class IdentityResolver {
 
   private Description describeProcess() {
     Optional<Identity> identity = store.find();
+    Optional<Membership> view = node.membershipView().getMembership();
+    LogState log = node.changeLog().getState();
     Optional<Holding> holding =
         identity
             .filter(stored -> isResolved && stored.nodeId() != 0)
             .map(
                 stored ->
                     new Holding(
-                        stored.nodeId(), node.membershipView().getMembership().orElseThrow()));
+                        stored.nodeId(), view.orElseThrow(), commitMark.isDirectoryCurrent()));
     return new Description(
         surveyor.processId(),
         identity.map(Identity::clusterId),
-        node.membershipView().getMembership().map(Membership::position).orElse(LogPosition.ZERO),
+        view.map(HistoryPosition::of)
+            .orElse(HistoryPosition.ZERO)
+            .advanceTo(log.lastTerm(), log.committed().position()),
+        formerCluster.filter(_ -> identity.isEmpty()),
         Optional.of(new Candidacy(getOwnAddress(), seedProcessIds))
             .filter(_ -> createPolicy().isCandidate()),
         holding);
@@ -200,6 +220,10 @@ public final class IdentityResolver {
         configuration.shouldBootstrap(),
         store.find(),
         knownView,
+        new StartPolicy.LocalLog(
+            node.changeLog().getState(),
+            commitMark.isDirectoryCurrent(),
+            node.membershipView()::isContradictedByLog),
         moveConfirmation != null,
         liveness.findCallingClusterId(),
         hasListenedLongEnough);
@@ -231,6 +255,7 @@ public final class IdentityResolver {
     }
     roundNumber++;
     knownView = policy.findNewestView(survey);
+    formerCluster = policy.describeFormerCluster(survey);
     // A candidate that is about to create the cluster names no seed, so that no other precedes it.
     seedProcessIds =
         decision instanceof Decision.Wait
@@ -245,7 +270,10 @@ public final class IdentityResolver {
       case Decision.ExitRemoved() -> exitAsRemoved();
       case Decision.CreateCluster() -> finishAfter(createCluster());
       case Decision.Join(Membership view) -> finishAfter(prepareJoin(view));
-      case Decision.Resume(Membership view, int moveCount) -> finishAfter(resume(view, moveCount));
+      case Decision.Resume(Membership view, int moveCount, LogPosition requiredPosition) -> {
+        listener.requirePosition(requiredPosition);
+        finishAfter(resume(view, moveCount));
+      }
       case Decision.BecomeReplica(Membership view, String reason) -> {
         reportWait(reason);
         registerAsReplica(view);
@@ -302,8 +330,7 @@ public final class IdentityResolver {
             .isPresent();
     Identity located = locate(store.get(), moveCount);
     if (!isMove) {
-      // The new fingerprint marks the stored view as current, so it is written second. A full disk
-      // must not keep a voter from starting.
+      // A full disk must not keep a voter from starting.
       return CompletableFuture.runAsync(() -> node.membershipView().offer(view), worker)
           .thenComposeAsync(
               _ -> store.write(located).exceptionallyCompose(_ -> CompletableFuture.allOf()), loop);
@@ -351,6 +378,7 @@ public final class IdentityResolver {
         action,
         _ -> {
           isResolved = true;
+          commitMark.start();
           if (moveConfirmation != null) {
             moveConfirmation.complete(store.get().nodeId());
           }

@@ -1,10 +1,14 @@
 package io.turnstile.join.identity;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.transport.Address;
 import java.util.Optional;
 
 /** The evidence about a node's identity that a copy of its data directory does not include. */
 public interface Machine {
+  /** A commit mark that no log reaches. */
+  LogPosition UNKNOWN_COMMIT_MARK = new LogPosition(Long.MAX_VALUE);
+
   /**
    * Returns a value that differs between the data directory and every copy of it, except one in a
    * clone of this machine's memory. It may also change by itself, as at a reboot.
@@ -25,4 +29,16 @@ public interface Machine {
 
   /** Returns where the list is stored, for the operator. */
   String describePeerListFile();
+
+  /**
+   * Returns the last mark written for this data directory, or {@link #UNKNOWN_COMMIT_MARK} if a
+   * later one may have been lost, as at a reboot. Blocks.
+   */
+  LogPosition readCommitMark();
+
+  /**
+   * Records that the directory has committed nothing after {@code position}. The mark survives the
+   * process. Follows {@link #readCommitMark}, and does no I/O.
+   */
+  void writeCommitMark(LogPosition position);
 }

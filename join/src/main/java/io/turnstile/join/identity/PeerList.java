@@ -1,5 +1,6 @@
 package io.turnstile.join.identity;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.transport.Address;
@@ -12,22 +13,17 @@ import java.util.UUID;
  * empty or restored directory is not the whole cluster.
  *
  * @param addresses the peer addresses of other members, voters first
- * @param hasVoter whether one of those members votes
+ * @param viewPosition of the view in which those members, or the roles of any of them, last changed
  */
-public record PeerList(UUID clusterId, List<Address> addresses, boolean hasVoter) {
+public record PeerList(UUID clusterId, List<Address> addresses, LogPosition viewPosition) {
   /** Includes every voter. Further replicas do not change the list, so a join causes no write. */
   private static final int MAX_ADDRESS_COUNT = 6;
 
-  static PeerList create(Membership view, Address ownAddress) {
-    List<Member> peers =
-        view.members().stream()
-            .filter(member -> !member.isDisplaced() && !member.getPeerAddress().equals(ownAddress))
-            .sorted(Comparator.comparing(member -> !member.isVoter()))
-            .limit(MAX_ADDRESS_COUNT)
-            .toList();
-    return new PeerList(
-        view.clusterId(),
-        peers.stream().map(Member::getPeerAddress).toList(),
-        peers.stream().anyMatch(Member::isVoter));
+  static List<Member> selectPeers(Membership view, Address ownAddress) {
+    return view.members().stream()
+        .filter(member -> !member.isDisplaced() && !member.getPeerAddress().equals(ownAddress))
+        .sorted(Comparator.comparing(member -> !member.isVoter()))
+        .limit(MAX_ADDRESS_COUNT)
+        .toList();
   }
 }

@@ -1,8 +1,10 @@
 package io.turnstile.join.identity;
 
+import io.turnstile.log.Membership;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.transport.Address;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -10,12 +12,15 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the machine's {@link PeerList} current. One worker thread owns the state. */
 final class PeerListWriter {
+  /** What a peer can have that an image from before a change of this value does not expect. */
+  private record PeerRole(Address address, boolean isVoter, boolean hasData) {}
+
   private static final Logger logger = LoggerFactory.getLogger(PeerListWriter.class);
 
   private final Machine machine;
   private final MembershipView membershipView;
   private final Address ownAddress;
-  private @Nullable PeerList writtenList;
+  private @Nullable List<PeerRole> writtenRoles;
   private boolean hasFailed;
 
   PeerListWriter(Machine machine, MembershipView membershipView, Address ownAddress) {
@@ -31,13 +36,22 @@ final class PeerListWriter {
 
   /** The next change of the view repeats a failed write. */
   private void writeIfChanged() {
-    PeerList list = PeerList.create(membershipView.getMembership().orElseThrow(), ownAddress);
-    if (list.equals(writtenList)) {
+    Membership view = membershipView.getMembership().orElseThrow();
+    List<PeerRole> roles =
+        PeerList.selectPeers(view, ownAddress).stream()
+            .map(
+                peer ->
+                    new PeerRole(
+                        peer.getPeerAddress(), peer.isVoter(), peer.servingSince().isPresent()))
+            .toList();
+    if (roles.equals(writtenRoles)) {
       return;
     }
     try {
-      machine.writePeerList(list);
-      writtenList = list;
+      machine.writePeerList(
+          new PeerList(
+              view.clusterId(), roles.stream().map(PeerRole::address).toList(), view.position()));
+      writtenRoles = roles;
     } catch (UncheckedIOException e) {
       if (!hasFailed) {
         logger.warn(

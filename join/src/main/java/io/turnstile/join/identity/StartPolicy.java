@@ -7,14 +7,15 @@ import io.turnstile.join.identity.Survey.Result;
 import io.turnstile.join.identity.SurveyProtocol.Candidacy;
 import io.turnstile.join.identity.SurveyProtocol.Description;
 import io.turnstile.join.identity.SurveyProtocol.Holding;
+import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.transport.Address;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -37,9 +38,19 @@ record StartPolicy(
     boolean shouldBootstrap,
     Optional<Identity> identity,
     Optional<Membership> knownView,
+    LocalLog log,
     boolean isMoveConfirmed,
     Optional<UUID> callingClusterId,
     boolean hasListenedLongEnough) {
+  /**
+   * The directory's change log.
+   *
+   * @param isCurrent see {@link CommitMarkWriter#isDirectoryCurrent}
+   * @param contradictsView whether a peer's view is from another history
+   */
+  record LocalLog(LogState state, boolean isCurrent, Predicate<Membership> contradictsView) {}
+
+  static final String AWAITING_PING = "a cluster may yet call this address as one of its members";
 
   /** Returns whether this process would create a cluster if its seeds had none. */
   boolean isCandidate() {
@@ -66,9 +77,9 @@ record StartPolicy(
                             .map(Member::getPeerAddress)
                         : Stream.of(registered));
     Stream<Address> requiredPeers =
-        isCandidate()
+        isCandidate() || identity.isEmpty()
             ? findFormerCluster().stream().flatMap(list -> list.addresses().stream())
-            : knownView.stream().flatMap(view -> listWitnessesOfAge(view, List.of()));
+            : knownView.stream().flatMap(view -> createRollbackCheck(view).listAddressesToCall());
     return Stream.of(Stream.of(ownAddress), others, requiredPeers).flatMap(Function.identity());
   }
 
@@ -83,6 +94,7 @@ record StartPolicy(
             .or(() -> views.stream().map(Membership::clusterId).findFirst());
     return views.stream()
         .filter(view -> clusterId.equals(Optional.of(view.clusterId())))
+        .filter(log.contradictsView().negate())
         .reduce(Membership::merge);
   }
 
@@ -154,17 +166,37 @@ record StartPolicy(
             "waiting for --join " + seed.address() + " to create or resume the cluster");
       }
     }
-    if (isEmpty && callingClusterId.isPresent()) {
+    return describeFormerCluster(survey)
+        .or(
+            () ->
+                survey.listSeedPeers().stream()
+                    .filter(_ -> isEmpty)
+                    .flatMap(
+                        seed ->
+                            seed.description().formerCluster().stream()
+                                .map(
+                                    reason ->
+                                        "--join " + seed.address() + " reports that " + reason))
+                    .findFirst())
+        .map(reason -> "--bootstrap creates no cluster, because " + reason);
+  }
+
+  /**
+   * Returns why a cluster may still have a member at this address. That also stops the candidates
+   * that have this process as a seed.
+   */
+  Optional<String> describeFormerCluster(Survey survey) {
+    if (identity.isEmpty() && callingClusterId.isPresent()) {
       return Optional.of(
-          "--bootstrap creates no cluster, because clusterId="
+          "clusterId="
               + callingClusterId.get()
               + " has a member at this address, "
               + ownAddress
               + ". To rejoin that cluster, restart with --join naming its nodes. To create another,"
               + " use another address, or remove that member with 'turnstile node remove'");
     }
-    return isEmpty && !hasListenedLongEnough
-        ? Optional.of("--bootstrap checks that no cluster has a member at this address")
+    return identity.isEmpty() && !hasListenedLongEnough
+        ? Optional.of(AWAITING_PING)
         : findFormerCluster().flatMap(list -> checkClusterHasEnded(survey, list));
   }
 
@@ -182,7 +214,7 @@ record StartPolicy(
     return possibleMembers.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "--bootstrap creates no cluster, because this --data-dir belonged to clusterId="
+            "this --data-dir belonged to clusterId="
                 + list.clusterId()
                 + ", which may still exist: "
                 + String.join("; ", possibleMembers)
@@ -217,44 +249,34 @@ record StartPolicy(
       return new Decision.Wait(
           "no membership view lists nodeId=" + stored.nodeId() + ": " + survey.describeSeeds());
     }
+    // A node that was stopped before its removal has no view that shows it.
+    if (stored.removal() == Removal.REJOIN_REQUESTED && !isMoveConfirmed) {
+      String request =
+          "'turnstile node rejoin' has released nodeId="
+              + stored.nodeId()
+              + " ('turnstile node confirm-move' keeps it, if it was never removed); ";
+      return isNamedByJoin(survey, newestView.get())
+          ? new Decision.BecomeReplica(newestView.get(), request + "registering as a new replica")
+          : new Decision.Wait(
+              request + "no --join address reports the cluster yet: " + survey.describeSeeds());
+    }
     return registration.get().peerAddress().equals(ownAddress)
-        ? decideForSameAddress(survey, newestView.get(), registration.get())
+        ? decideToResume(survey, newestView.get(), registration.get().moveCount())
         : decideForOtherAddress(survey, stored, newestView.get(), registration.get());
   }
 
-  private Decision decideForSameAddress(Survey survey, Membership view, Location registration) {
-    List<String> possiblyNewerPeers =
-        survey.describePossibleMatches(
-            listWitnessesOfAge(view, survey.getSeeds()),
-            peer -> peer.viewPosition().isAfter(view.position()));
-    return possiblyNewerPeers.isEmpty() || isMoveConfirmed
-        ? new Decision.Resume(view, registration.moveCount())
-        : new Decision.Wait(
-            "this node is the only voter by its data directory, which may be an old image of a cluster that has grown: "
-                + String.join("; ", possiblyNewerPeers)
-                + ". Start those nodes. If the directory has not been restored from an image, run"
-                + " 'turnstile node confirm-move --endpoints HOST:HTTP_PORT'; that loses nothing");
+  private Decision decideToResume(Survey survey, Membership view, int moveCount) {
+    RollbackCheck check = createRollbackCheck(view);
+    return check
+        .findWaitReason(survey)
+        .filter(_ -> !isMoveConfirmed)
+        .<Decision>map(Decision.Wait::new)
+        .orElseGet(() -> new Decision.Resume(view, moveCount, check.findRequiredPosition(survey)));
   }
 
-  /**
-   * Returns the addresses that must show that {@code view} is not outdated. An only voter needs no
-   * vote, so nothing else would keep an old image of it from starting a second history.
-   */
-  private Stream<Address> listWitnessesOfAge(Membership view, List<Address> seeds) {
-    if (!isOnlyVoter(Optional.of(view))) {
-      return Stream.empty();
-    }
-    List<Address> addresses = new ArrayList<>();
-    findFormerCluster()
-        .filter(PeerList::hasVoter)
-        .ifPresent(list -> addresses.addAll(list.addresses()));
-    if (identity.flatMap(Identity::location).filter(this::isSameDirectory).isEmpty()) {
-      addresses.addAll(seeds);
-      view.members().stream()
-          .filter(Member::isServing)
-          .forEach(member -> addresses.add(member.getPeerAddress()));
-    }
-    return addresses.stream().filter(address -> !address.equals(ownAddress));
+  private RollbackCheck createRollbackCheck(Membership view) {
+    return new RollbackCheck(
+        identity.orElseThrow().nodeId(), view, log.state(), findFormerCluster(), log.isCurrent());
   }
 
   /**
@@ -322,7 +344,7 @@ record StartPolicy(
       return new Decision.Wait(move + "; checking that it no longer answers there");
     }
     return isOnlyVoter(Optional.of(view)) || hasSeedOfCluster(survey, view.clusterId())
-        ? new Decision.Resume(view, registration.moveCount() + 1)
+        ? decideToResume(survey, view, registration.moveCount() + 1)
         : new Decision.Wait(
             move + "; --join must name another node of its cluster: " + survey.describeSeeds());
   }

@@ -1,6 +1,5 @@
 package io.turnstile.join.identity;
 
-import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
@@ -22,14 +21,16 @@ final class SurveyProtocol {
    *
    * @param processId random at each start
    * @param clusterId empty while the data directory is empty
-   * @param viewPosition of the stored view, or zero without one
+   * @param committed the last position that the process knows to be committed
+   * @param formerCluster why a cluster may have a member at the address of this empty directory
    * @param holding empty until the process knows that it is not a copy, so that no node enters a
    *     cluster through a copy's stored view
    */
   record Description(
       long processId,
       Optional<UUID> clusterId,
-      LogPosition viewPosition,
+      HistoryPosition committed,
+      Optional<String> formerCluster,
       Optional<Candidacy> candidacy,
       Optional<Holding> holding) {}
 
@@ -40,8 +41,8 @@ final class SurveyProtocol {
    */
   record Candidacy(Address peerAddress, List<Long> seedProcessIds) {}
 
-  /** The process holds {@code nodeId}. */
-  record Holding(int nodeId, Membership view) {}
+  /** The process holds {@code nodeId}. See {@link CommitMarkWriter#isDirectoryCurrent}. */
+  record Holding(int nodeId, Membership view, boolean isDirectoryCurrent) {}
 
   /** What a witness found at the callback address. */
   sealed interface CallbackResult {

@@ -11,7 +11,10 @@ import io.turnstile.join.identity.Identity;
 import io.turnstile.join.identity.IdentityResolver;
 import io.turnstile.join.liveness.LivenessMonitor;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.log.Terms;
+import io.turnstile.replication.Tail;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
@@ -84,6 +87,12 @@ public final class NodeLifecycle {
   /** Whether this process has started a new change log since it last served. */
   private boolean hasStartedLog;
 
+  /** Whether the tail was last lost because the log contradicts the sequencer's. */
+  private boolean hasDiverged;
+
+  /** That of the log with which this process started. */
+  private final long initialRecoveryCount;
+
   private volatile boolean isRemoved;
 
   public NodeLifecycle(
@@ -94,6 +103,7 @@ public final class NodeLifecycle {
       Listener listener) {
     this.node = node;
     this.listener = listener;
+    initialRecoveryCount = Terms.getRecoveryCount(node.changeLog().getCommitPoint().term());
     Environment environment = node.environment();
     loop = environment.createEventLoop("join");
     identityWorker = environment.createWorkerPool("join-identity", 1);
@@ -226,6 +236,7 @@ public final class NodeLifecycle {
   }
 
   private void finishRegistration(NodeStart start, boolean isFirstRegistration) {
+    resolver.markDirectoryCurrent();
     announcer = new ServiceAnnouncer(node, start);
     progress.setBarrier(start.barrier().position());
     if (isFirstRegistration) {
@@ -247,7 +258,7 @@ public final class NodeLifecycle {
   }
 
   private void startTail() {
-    node.tail().start(getIdentity().nodeId(), reason -> loop.execute(() -> handleTailLost(reason)));
+    node.tail().start(getIdentity().nodeId(), loss -> loop.execute(() -> handleTailLost(loss)));
   }
 
   private void startLog(State.StartingLog state) {
@@ -260,12 +271,46 @@ public final class NodeLifecycle {
         },
         new Step("withdraw from service", getAnnouncer()::withdrawIfInService),
         new Step("stop skipping the log", logSkipper::stop),
+        new Step("check that the log may be discarded", this::checkLogMayBeDiscarded),
         new Step("stop the tail and discard the shards", this::stopLogReaders),
-        new Step(
-            "start the change log",
-            () ->
-                chooseLogStart(state.isTailLost())
-                    .thenAcceptAsync(node.changeLog()::reset, identityWorker)));
+        new Step("start the change log", () -> resetLogUnlessVoter(state.isTailLost())));
+  }
+
+  /** Only a forced recovery discards commits. Without one, this log may be their last copy. */
+  private CompletableFuture<?> checkLogMayBeDiscarded() {
+    if (!hasDiverged) {
+      return CompletableFuture.allOf();
+    }
+    return getAnnouncer()
+        .withdraw()
+        .thenRun(
+            () -> {
+              if (Terms.getRecoveryCount(getMembership().term()) == initialRecoveryCount) {
+                throw new SequencerClient.RejectedException(
+                    "the data directory has commits through position="
+                        + node.changeLog().getState().committed().position()
+                        + " that the sequencer lacks, so the voters run on old disks. The directory is unchanged; empty it to join them and lose those commits");
+              }
+            });
+  }
+
+  /**
+   * One of two voters keeps its vote. It has acknowledged its own withdrawal, so its log is
+   * current.
+   */
+  private CompletableFuture<?> resetLogUnlessVoter(boolean isTailLost) {
+    return chooseLogStart(isTailLost)
+        .thenAcceptAsync(
+            start -> {
+              if (!hasLog()
+                  || getMembership()
+                      .findMember(progress.getNodeId())
+                      .filter(Member::isVoter)
+                      .isEmpty()) {
+                node.changeLog().reset(start);
+              }
+            },
+            identityWorker);
   }
 
   /** No shard is open before the first {@link State.StartingLog}. */
@@ -387,9 +432,10 @@ public final class NodeLifecycle {
     handleEvent(new Event.ShardLost(shardIndex));
   }
 
-  private void handleTailLost(String reason) {
+  private void handleTailLost(Tail.Loss loss) {
     if (!machine.isTailLost()) {
-      progress.recordRestart("every shard: " + reason);
+      hasDiverged = loss.hasDiverged();
+      progress.recordRestart("every shard: " + loss.reason());
       logSkipper.start();
       handleEvent(new Event.TailLost());
     }
@@ -431,7 +477,9 @@ public final class NodeLifecycle {
         () -> readyBarrier.applyThroughNewBarrier(getIdentity().nodeId()),
         lag -> {
           if (lag.isEmpty()) {
-            handleTailLost("its log has commits that a recovery has discarded");
+            handleTailLost(
+                new Tail.Loss(
+                    "its log has commits that the sequencer lacks", /* hasDiverged= */ true));
           } else if (lag.get().compareTo(MAX_READY_LAG) <= 0) {
             onDone.run();
           } else {

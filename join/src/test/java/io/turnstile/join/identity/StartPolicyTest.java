@@ -9,7 +9,9 @@ import io.turnstile.join.identity.SurveyProtocol.Candidacy;
 import io.turnstile.join.identity.SurveyProtocol.Description;
 import io.turnstile.join.identity.SurveyProtocol.Holding;
 import io.turnstile.join.identity.SurveyProtocol.Response;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
@@ -47,6 +49,14 @@ class StartPolicyTest {
     public void writePeerList(PeerList peerList) {
       throw new UnsupportedOperationException();
     }
+
+    @Override
+    public LogPosition readCommitMark() {
+      return UNKNOWN_COMMIT_MARK;
+    }
+
+    @Override
+    public void writeCommitMark(LogPosition position) {}
 
     @Override
     public String describePeerListFile() {
@@ -87,11 +97,12 @@ class StartPolicyTest {
             new Description(
                 103,
                 Optional.of(CLUSTER_ID),
-                new LogPosition(11),
+                new HistoryPosition(0, new LogPosition(11)),
+                Optional.empty(),
                 Optional.empty(),
                 Optional.empty()),
             new CallbackResult.Answered(1));
-    var resume = new Decision.Resume(view, 0);
+    var resume = new Decision.Resume(view, 0, LogPosition.ZERO);
     for (Result third : List.of(NO_ANSWER, laterCopy)) {
       Map<Integer, Result> results = Map.of(2, holder, 3, third);
       assertThat(decide(1, "rebooted", false, view, List.of(2, 3), results))
@@ -108,7 +119,7 @@ class StartPolicyTest {
     assertThat(
             decide(
                 1, "rebooted", false, THREE_VOTERS, List.of(2), Map.of(2, NO_ANSWER, 3, NO_ANSWER)))
-        .isEqualTo(new Decision.Resume(THREE_VOTERS, 0));
+        .isEqualTo(new Decision.Resume(THREE_VOTERS, 0, LogPosition.ZERO));
   }
 
   @Test
@@ -120,7 +131,7 @@ class StartPolicyTest {
     assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, holder)))
         .isInstanceOf(Decision.BecomeReplica.class);
     assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, NO_ANSWER)))
-        .isEqualTo(new Decision.Resume(THREE_VOTERS, 1));
+        .isEqualTo(new Decision.Resume(THREE_VOTERS, 1, LogPosition.ZERO));
   }
 
   @Test
@@ -170,7 +181,8 @@ class StartPolicyTest {
                   new Description(
                       other,
                       Optional.empty(),
-                      LogPosition.ZERO,
+                      HistoryPosition.ZERO,
+                      Optional.empty(),
                       Optional.of(candidacy),
                       Optional.empty()),
                   new CallbackResult.Answered(host)));
@@ -183,6 +195,7 @@ class StartPolicyTest {
                 true,
                 Optional.empty(),
                 Optional.empty(),
+                createLog(false),
                 false,
                 Optional.empty(),
                 true);
@@ -210,6 +223,7 @@ class StartPolicyTest {
             true,
             Optional.of(NODE_1),
             Optional.of(view),
+            createLog(fingerprint.equals("original")),
             isMoveConfirmed,
             Optional.empty(),
             true);
@@ -221,21 +235,36 @@ class StartPolicyTest {
             Stream.concat(seedAddresses.stream(), policy.listAddressesToCall()).toList());
     var self =
         new Description(
-            host, Optional.of(CLUSTER_ID), view.position(), Optional.empty(), Optional.empty());
+            host,
+            Optional.of(CLUSTER_ID),
+            HistoryPosition.of(view),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty());
     survey.setResult(getAddress(host), new Result.Answered(new Response(self, Optional.empty())));
     results.forEach((other, result) -> survey.setResult(getAddress(other), result));
     return policy.decide(survey);
   }
 
+  private static StartPolicy.LocalLog createLog(boolean isCurrent) {
+    Cursor cursor = Cursor.createInitial(CLUSTER_ID);
+    return new StartPolicy.LocalLog(
+        new LogState(cursor, cursor, 0, LogPosition.ZERO, List.of(), List.of(), 0),
+        isCurrent,
+        _ -> false);
+  }
+
   private static Result createHolder(int nodeId, CallbackResult callback) {
     // An old view, so that the stored one decides who votes.
     var holding =
-        new Holding(nodeId, new Membership(CLUSTER_ID, LogPosition.ZERO, 1, 0, 1, 2, List.of()));
+        new Holding(
+            nodeId, new Membership(CLUSTER_ID, LogPosition.ZERO, 1, 0, 1, 2, List.of()), false);
     return createAnswer(
         new Description(
             100 + nodeId,
             Optional.of(CLUSTER_ID),
-            LogPosition.ZERO,
+            HistoryPosition.ZERO,
+            Optional.empty(),
             Optional.empty(),
             Optional.of(holding)),
         callback);

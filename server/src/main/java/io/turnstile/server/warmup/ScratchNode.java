@@ -6,6 +6,7 @@ import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.identity.Machine;
 import io.turnstile.join.identity.PeerList;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
@@ -65,6 +66,14 @@ final class ScratchNode implements AutoCloseable {
 
     @Override
     public void writePeerList(PeerList peerList) {}
+
+    @Override
+    public LogPosition readCommitMark() {
+      return UNKNOWN_COMMIT_MARK;
+    }
+
+    @Override
+    public void writeCommitMark(LogPosition position) {}
 
     @Override
     public String describePeerListFile() {

@@ -1,0 +1,135 @@
+package io.turnstile.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.testing.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Every voter that a set of images names returns on its image, without the nodes that are newer.
+ */
+final class OldImageSimulationTest {
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(30);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, Scenario.draw(simulation));
+  private final Operator operator = new Operator(cluster);
+
+  /** The peer lists stop images of the disks, and {@code --join} those of two whole machines. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false"})
+  void imagesOfAllFormerVotersWaitWhileTheyAreCutOff(int imageCount, boolean isWholeMachine) {
+    addNodes(3, 3);
+    if (imageCount == 2) {
+      removeLastOfThreeNodes();
+    }
+    List<SimulatedNode> restoredNodes = List.copyOf(cluster.getNodes());
+    restoredNodes.forEach(SimulatedNode::saveImage);
+    addNodes(5 - imageCount, 5);
+
+    cluster.separateNodes(restoredNodes);
+    for (SimulatedNode node : restoredNodes) {
+      node.killProcess();
+      node.restoreImage(isWholeMachine);
+      node.startProcess();
+    }
+
+    checkNodesWait(restoredNodes);
+    cluster.getLinks().unblockAll();
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+  }
+
+  /** No view changes after the image, so only the commit mark shows its age. */
+  @Test
+  void onlyVoterThatIsRestoredInPlaceWaitsForTheCommitsOfItsReplica() {
+    addNodes(2, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    SimulatedNode replica = cluster.getNodes().getLast();
+    voter.saveImage();
+    commitBarriers(voter, 3);
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    voter.restoreImage(/* isWholeMachine= */ false);
+
+    voter.startProcess();
+    checkNodesWait(List.of(voter));
+
+    replica.startProcess();
+    simulation.runUntil(() -> voter.getHeldNodeId() != 0, OBSERVATION_TIME);
+    replica.killProcess();
+    simulation.runFor(OBSERVATION_TIME);
+    assertThat(voter.describeState()).contains("a replica had committed position=");
+
+    replica.startProcess();
+    simulation.runFor(OBSERVATION_TIME);
+    assertThat(voter.describeState()).contains("turnstile recover");
+    long keptPosition =
+        simulation
+            .await(voter.runCommand(core -> core.getConsensus().planRecovery()))
+            .keptPosition();
+    simulation.await(voter.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+  }
+
+  @Test
+  void onlyVoterRestartsWithoutItsReplica() {
+    addNodes(2, 1);
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+
+    voter.startProcess();
+
+    assertThat(simulation.pollUntil(voter::isServing, OBSERVATION_TIME)).isTrue();
+  }
+
+  @Test
+  void oneOfTwoVotersRebootsWhileAJoinAddressIsSilent() {
+    addNodes(3, 3);
+    removeLastOfThreeNodes();
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    cluster.addNodes(1, 0);
+    cluster.getNodes().getLast().killProcess();
+
+    voter.saveImage();
+    voter.killProcess();
+    voter.restoreImage(/* isWholeMachine= */ true);
+    voter.startProcess();
+
+    assertThat(simulation.pollUntil(voter::isServing, OBSERVATION_TIME)).isTrue();
+  }
+
+  private void addNodes(int nodeCount, int expectedVoterCount) {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(nodeCount, 0);
+    operator.waitForAll(
+        node ->
+            node.isServing()
+                && cluster.getRaftChecker().getCommittedVoterNodeIds().size() == expectedVoterCount,
+        "serve");
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void removeLastOfThreeNodes() {
+    operator.removeNode(cluster.getNodes().getLast());
+    operator.waitUntil(() -> cluster.getNodes().size() == 2, () -> "the node is not removed");
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void commitBarriers(SimulatedNode node, int barrierCount) {
+    for (int i = 0; i < barrierCount; i++) {
+      simulation.await(node.runCommand(core -> core.getSequencerClient().appendBarrier(1, false)));
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void checkNodesWait(List<SimulatedNode> nodes) {
+    simulation.runFor(OBSERVATION_TIME);
+    assertThat(nodes)
+        .map(SimulatedNode::describeState)
+        .allMatch(state -> state.contains("may be an old image"));
+  }
+}
