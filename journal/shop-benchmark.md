@@ -30,3 +30,14 @@ My estimate of the row size was 710 bytes; the test measured 754.
 Each node is checked once, from its own machine, against all histories. Letting each generator check each node would scan the large
 table twelve times on every node. Histories then carry other machines' clocks, so each attempt is widened by a bound on the skew, which a barrier
 gives for free: every reading before it precedes every reading after it.
+
+## First figures
+
+Single runs on 8-core virtual machines, with 12.9 GB of `shop` and 6 GiB of each machine's memory left free.
+
+| Database | Load | Closed loop |
+|---|---|---|
+| 0.2.0, twelve nodes, `--memory 4GiB`, 1.9 GB of page cache | 210 s | 33,600 txn/s at 1,770 us of node CPU: statements 2.7 cores, compaction 1.2. It missed an offered 40,000 (31,300). |
+| PostgreSQL 18.6, 2 of 4 standbys, no TLS, 2 GB of shared buffers, 16.3 GB on disk | 158 s | 5,500 with 192 clients on its machine and 4,300 with 384 on another, at read committed; 3,900 at serializable |
+
+One of PostgreSQL's four standbys was still being copied during its two slower runs. A first run timed out before a quorum existed.

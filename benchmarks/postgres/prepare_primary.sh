@@ -4,6 +4,8 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 # The audit and orders tables are empty: statistics would make prepared plans scan them.
-run_sql "${1:?usage: prepare_primary.sh PRIMARY_HOST:PORT}" turnstile \
-  'VACUUM (FREEZE, ANALYZE) seats, order_history, events' \
+table_names=$(run_sql "${1:?usage: prepare_primary.sh PRIMARY_HOST:PORT}" turnstile \
+  "SELECT string_agg(quote_ident(tablename), ', ') FROM pg_tables WHERE schemaname = 'public' AND tablename NOT IN ('audit', 'orders')")
+run_sql "$1" turnstile \
+  "VACUUM (FREEZE, ANALYZE) $table_names" \
   'ALTER DATABASE turnstile SET enable_seqscan = off' CHECKPOINT
