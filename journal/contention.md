@@ -71,3 +71,15 @@ pgbench, 16 clients on one of three nodes, 6 s, no retries, single runs on a sha
 | Transfers among three rows, read in random order | 302 | 29% |
 
 The transfers deadlock, as they would with `FOR UPDATE`: the policy does not know the second row when it locks the first.
+
+## `UPDATE` in a transaction block waits
+
+Learning from conflicts means that somebody must lose first: 7 of 200 overlapping `SET remaining = remaining - 1` failed in Django, where PostgreSQL's default fails none.
+`UPDATE`, `DELETE` and `ON CONFLICT DO UPDATE` in a block now lock their rows as `FOR UPDATE` does, and run again if a row has changed. That is a round trip
+for each statement, which [hot-rows.md](hot-rows.md#starvation) had rejected. Three cases avoid it:
+
+- The block's first statement sends its locks with the read index.
+- A pipelined block locks only if output precedes its `COMMIT`, and then once for all its statements.
+- After 32 requests, or for over 1,024 rows, nothing is locked, so a JDBC batch of a thousand updates does not become a thousand round trips.
+
+A block that has already shown its client the old row must still fail, and the learned locks remain for that.

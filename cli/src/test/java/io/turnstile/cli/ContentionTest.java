@@ -79,7 +79,7 @@ final class ContentionTest {
   }
 
   @Test
-  void readThenUpdateOfAHotRowRarelyFails() throws Exception {
+  void blocksThatUpdateAHotRowRarelyFail() throws Exception {
     LocalCluster cluster = testCluster.start(2);
     try (Connection connection = testCluster.connect(cluster.getNodes().getFirst());
         Statement statement = connection.createStatement();
@@ -97,6 +97,8 @@ final class ContentionTest {
       }
       assertThat(commitCount).isGreaterThan(16 * 60 * 98 / 100);
       assertThat(readBalance(statement)).isEqualTo(commitCount);
+
+      checkOverlappingUpdatesCommit(cluster, executor);
 
       try (Connection holder = testCluster.connect(cluster.getNodes().getLast());
           Statement idle = holder.createStatement()) {
@@ -121,6 +123,50 @@ final class ContentionTest {
                 SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"))
             .hasMessageContaining("table \"wallets\"");
       }
+    }
+  }
+
+  /** No row and no statement has lost a conflict before. */
+  private void checkOverlappingUpdatesCommit(LocalCluster cluster, ExecutorService executor)
+      throws Exception {
+    try (Connection firstConnection = testCluster.connect(cluster.getNodes().getFirst());
+        Connection secondConnection = testCluster.connect(cluster.getNodes().getLast());
+        Statement first = firstConnection.createStatement();
+        Statement second = secondConnection.createStatement()) {
+      first.execute(
+          "CREATE TABLE tiers (id int PRIMARY KEY, remaining int); INSERT INTO tiers VALUES (1, 8)");
+      String update = "UPDATE tiers SET remaining = remaining - 1 WHERE id = 1";
+      for (List<String> queries :
+          List.of(
+              List.of("BEGIN", update),
+              List.of("BEGIN", "SELECT 1", update),
+              List.of("BEGIN; " + update + "; SELECT 1"),
+              List.of(
+                  "BEGIN",
+                  "INSERT INTO tiers VALUES (1) ON CONFLICT (id) DO UPDATE SET remaining = tiers.remaining - 1"))) {
+        for (String query : queries) {
+          first.execute(query);
+        }
+        Future<Boolean> overlapping =
+            executor.submit(
+                () -> {
+                  for (String query : queries) {
+                    second.execute(query);
+                  }
+                  return second.execute("COMMIT");
+                });
+        TestCluster.waitUntil(
+            "the second block waits or ends",
+            () -> {
+              try (ResultSet waiters =
+                  first.executeQuery("SELECT FROM pg_locks WHERE NOT granted")) {
+                return overlapping.isDone() || waiters.next();
+              }
+            });
+        first.execute("COMMIT");
+        overlapping.get();
+      }
+      assertThat(first.executeUpdate("DELETE FROM tiers WHERE remaining = 0")).isOne();
     }
   }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,6 +34,10 @@ final class LeaderTerm {
       SequencerStatistics statistics) {}
 
   private static final int BUSY_REPLY_COUNT = 16;
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
+
+  /** A count and not a timeout, so that a pause of this node ends no session. */
+  private static final int MAX_UNANSWERED_PROBE_COUNT = 15;
 
   private final long term;
   private final Dependencies dependencies;
@@ -45,6 +50,7 @@ final class LeaderTerm {
   private final Credits credits = new Credits();
   private final Map<Integer, OriginSession> sessions = new TreeMap<>();
   private final PendingResponses<OpenResponse> openResponses = new PendingResponses<>();
+  private Set<Integer> blockingNodeIds = Set.of();
 
   /** Starts the term. {@code membership} is the view at {@code endCursor}. */
   LeaderTerm(
@@ -170,13 +176,14 @@ final class LeaderTerm {
   }
 
   Duration getCheckInterval() {
-    return processor.hasQueuedSubmissions()
-        ? Duration.ofMillis(20)
+    return processor.hasQueuedSubmissions() || !blockingNodeIds.isEmpty()
+        ? PROBE_INTERVAL
         : CommitProtocol.HEARTBEAT_INTERVAL.dividedBy(2);
   }
 
   /** Paces the origins, sends heartbeats, and ends the sessions and locks of silent origins. */
   void checkSessions() {
+    blockingNodeIds = LockService.findBlockingNodeIds(sessions.values());
     int busySessionCount = 0;
     for (OriginSession session : sessions.values()) {
       busySessionCount += session.pollReplyCount() >= BUSY_REPLY_COUNT ? 1 : 0;
@@ -185,7 +192,9 @@ final class LeaderTerm {
     int callIntervalMicros = (int) (pacing.getCallIntervalNanos(busySessionCount) / 1000);
     for (OriginSession session : sessions.values()) {
       session.setCallIntervalMicros(callIntervalMicros);
-      if (session.isExpired()) {
+      if (session.isExpired()
+          || (blockingNodeIds.contains(session.getId().nodeId())
+              && session.sendProbe() > MAX_UNANSWERED_PROBE_COUNT)) {
         processor.closeSession(session);
       } else {
         // Each heartbeat makes the origin report its applied position again.

@@ -10,9 +10,11 @@ import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.ReadFootprint;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +141,22 @@ final class LockService {
             entry ->
                 new LockUse(entry.getValue(), entry.getKey().findBlocker().map(idsByOwner::get)))
         .toList();
+  }
+
+  /** Returns the nodes that hold a lock for which another node waits. */
+  static Set<Integer> findBlockingNodeIds(Collection<OriginSession> sessions) {
+    Set<Integer> nodeIds = new HashSet<>();
+    for (OriginSession session : sessions) {
+      for (TransactionState state : session.getTransactions().values()) {
+        state
+            .lockOwner
+            .findBlocker()
+            .map(LockTable.Owner::getNodeId)
+            .filter(nodeId -> nodeId != session.getId().nodeId())
+            .ifPresent(nodeIds::add);
+      }
+    }
+    return nodeIds;
   }
 
   void releaseTransaction(OriginSession session, long transactionId) {

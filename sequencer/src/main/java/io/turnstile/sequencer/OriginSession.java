@@ -36,6 +36,7 @@ final class OriginSession {
   private long lastResponseNanos;
   private int callIntervalMicros;
   private int recentReplyCount;
+  private int unansweredProbeCount;
   private boolean isFlushScheduled;
   private boolean isResponseDue;
   private boolean isClosed;
@@ -65,7 +66,8 @@ final class OriginSession {
   }
 
   TransactionState getOrCreateTransaction(long transactionId) {
-    return transactions.computeIfAbsent(transactionId, TransactionState::new);
+    return transactions.computeIfAbsent(
+        transactionId, _ -> new TransactionState(id.nodeId(), transactionId));
   }
 
   Credits.Account getCreditAccount() {
@@ -86,6 +88,7 @@ final class OriginSession {
       return false;
     }
     nextSequenceNumber++;
+    unansweredProbeCount = 0;
     lastCallNanos = clock.getMonotonicNanos();
     heldCalls.addLast(call);
     if (isResponseDue) {
@@ -131,6 +134,15 @@ final class OriginSession {
     if (clock.getMonotonicNanos() - lastResponseNanos >= interval.toNanos()) {
       scheduleFlush();
     }
+  }
+
+  /**
+   * Answers a held call, which the origin replaces. Returns the number of probes since its last
+   * call.
+   */
+  int sendProbe() {
+    scheduleFlush();
+    return ++unansweredProbeCount;
   }
 
   void close() {

@@ -15,7 +15,7 @@ final class TransactionState {
   /** Whether the origin asked for a lock. Otherwise a deadlock is resolved without an error. */
   boolean hasExplicitLocks;
 
-  TransactionState(long transactionId) {
-    lockOwner = new LockTable.Owner(transactionId);
+  TransactionState(int nodeId, long transactionId) {
+    lockOwner = new LockTable.Owner(nodeId, transactionId);
   }
 }

@@ -62,6 +62,11 @@ final class DataStatement implements SqlStatement {
   }
 
   @Override
+  public boolean changesExistingRows() {
+    return properties.command().equals("UPDATE") || properties.command().equals("DELETE");
+  }
+
+  @Override
   public long getStatementId() {
     return entry.getStatementId();
   }

@@ -14,6 +14,11 @@ public interface SqlStatement {
   /** Returns whether it has a {@code FOR UPDATE} or a similar clause. */
   boolean locksRows();
 
+  /** Returns whether the statement is an {@code UPDATE} or a {@code DELETE}. */
+  default boolean changesExistingRows() {
+    return false;
+  }
+
   /** Returns a number that statements which differ only in their literals share. */
   long getStatementId();
 

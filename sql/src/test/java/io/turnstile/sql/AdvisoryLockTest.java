@@ -176,4 +176,16 @@ final class AdvisoryLockTest {
     } while (!isPublishedAtRevocation.get());
     assertThat(commitCount).isGreaterThan(3);
   }
+
+  @Test
+  void leaseThatExpiredDuringAnOutageIsNotRevokedBeforeItsHolderCanRenewIt() {
+    holder.execute("SELECT pg_advisory_lock(1)");
+    clockOffset.set(Duration.ofSeconds(35));
+    holderClockOffset.set(Duration.ofSeconds(35));
+    transactionManager.connectedDuration = Duration.ofSeconds(1);
+    assertThat(isAvailable("1")).isFalse();
+    assertThat(holder.execute("SELECT 1").sqlState()).isEmpty();
+    transactionManager.connectedDuration = Duration.ofSeconds(20);
+    assertThat(isAvailable("1")).isFalse();
+  }
 }

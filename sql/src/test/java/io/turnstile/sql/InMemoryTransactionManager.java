@@ -53,6 +53,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
+  volatile Duration connectedDuration = Duration.ofDays(1);
   public volatile Optional<String> notServingReason = Optional.empty();
 
   private final NavigableMap<byte[], Version> versions =
@@ -338,6 +339,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
+    public CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
+      return lock(keys, true);
+    }
+
+    @Override
     public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
       lockRequestCount.incrementAndGet();
       lockListener.run();
@@ -504,5 +510,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
     private static <T> CompletableFuture<T> createFailure(TransactionException.Reason reason) {
       return CompletableFuture.failedFuture(new TransactionException(reason, reason.name()));
     }
+  }
+
+  @Override
+  public Duration getConnectedDuration() {
+    return connectedDuration;
   }
 }

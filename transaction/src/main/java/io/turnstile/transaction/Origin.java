@@ -48,8 +48,11 @@ public final class Origin implements TransactionManager {
   /** A reader costs only the disk space of the row versions that its snapshot keeps. */
   public static final Duration MAX_READER_DURATION = Duration.ofHours(24);
 
-  /** After this, as with a full disk, this node's locks no longer block other nodes' writers. */
-  private static final Duration MAX_APPLY_STALL = Duration.ofSeconds(5);
+  /**
+   * After the apply or a worker has stalled this long, as with a full or hung disk, this node's
+   * locks no longer block other nodes' writers.
+   */
+  private static final Duration MAX_STALL = Duration.ofSeconds(5);
 
   private static final int WORKER_THREAD_COUNT = 4;
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -61,6 +64,7 @@ public final class Origin implements TransactionManager {
   private final Environment environment;
   private final OriginContext context;
   private final ReadGate gate;
+  private final MonitoredExecutor workers;
   private final ContendedStatements contendedStatements;
   private final long digestSeed;
   private final AtomicLong lastHybridMicros = new AtomicLong();
@@ -90,11 +94,15 @@ public final class Origin implements TransactionManager {
       TransactionLimits limits,
       MemoryBudget memoryBudget) {
     this.environment = environment;
+    workers =
+        new MonitoredExecutor(
+            environment.createWorkerPool("origin-worker", WORKER_THREAD_COUNT),
+            environment.getClock());
     context =
         new OriginContext(
             environment.getClock(),
             network.createEventLoop(environment, "origin", TrafficClass.COMMIT),
-            environment.createWorkerPool("origin-worker", WORKER_THREAD_COUNT),
+            workers,
             network,
             changeLog,
             membershipView,
@@ -139,6 +147,11 @@ public final class Origin implements TransactionManager {
   @Override
   public Optional<String> getNotServingReason() {
     return gate.getNotServingReason();
+  }
+
+  @Override
+  public Duration getConnectedDuration() {
+    return getServices().client().getConnectedDuration();
   }
 
   @Override
@@ -302,7 +315,8 @@ public final class Origin implements TransactionManager {
   private void checkTimeouts() {
     long nowNanos = context.getNowNanos();
     openTransactions.values().forEach(open -> open.checkTimeouts(nowNanos));
-    if (gate.measureStall(nowNanos).compareTo(MAX_APPLY_STALL) >= 0) {
+    if (gate.measureStall(nowNanos).compareTo(MAX_STALL) >= 0
+        || workers.getOldestTaskAge().compareTo(MAX_STALL) >= 0) {
       openTransactions.values().forEach(OriginTransaction::yieldLocks);
       startingRetries.values().forEach(RemoteTransaction::yieldLocksUnlessRequestIsPending);
     }

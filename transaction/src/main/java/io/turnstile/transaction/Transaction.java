@@ -93,6 +93,13 @@ public interface Transaction extends AutoCloseable {
   CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait);
 
   /**
+   * Like {@link #lock}, for rows that a statement of a transaction block is about to change. While
+   * the commit may still precede any output, the locks are postponed until the snapshot becomes
+   * strict. A bulk change is not locked.
+   */
+  CompletableFuture<Boolean> lockForWrite(List<byte[]> keys);
+
+  /**
    * Lets the statement's {@link #lockAvailable} choose its first candidates without asking the
    * sequencer, if that is likely to succeed. The candidates are then validated like other reads,
    * and the commit fails with {@code CONFLICT} if a chosen key is locked. So does any move to a
@@ -144,8 +151,8 @@ public interface Transaction extends AutoCloseable {
   CompletableFuture<Void> confirmLocks();
 
   /**
-   * Fails the lock request or commit that is waiting for a lock, if any, with {@code
-   * LOCK_NOT_AVAILABLE}. Any thread may call this.
+   * Fails the lock request or commit that is waiting for a lock or repeating many reads, if any,
+   * with {@code LOCK_NOT_AVAILABLE}. Any thread may call this.
    */
   void cancelLockWait();
 

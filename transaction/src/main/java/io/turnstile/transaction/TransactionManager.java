@@ -1,5 +1,6 @@
 package io.turnstile.transaction;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +19,9 @@ public interface TransactionManager {
    * them.
    */
   boolean hasHotRows(long statementId);
+
+  /** Returns how long this node has been able to commit, apart from pauses of a few seconds. */
+  Duration getConnectedDuration();
 
   /** Returns why the read gate is closed, or empty while the node serves. */
   Optional<String> getNotServingReason();

@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LockingTest {
   private static final byte[] FIRST_KEY = createKey(1, 1);
@@ -304,5 +306,76 @@ final class LockingTest {
     Transaction transaction = cluster.beginStrict(nodeIndex);
     assertThat(simulation.await(transaction.lock(List.of(key), true))).isTrue();
     return transaction;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadOrFrozenOriginDelaysAHotRowByUnderHalfASecond(boolean isDead) {
+    beginAndLock(2, FIRST_KEY);
+    for (int count = 0; count < 5; count++) {
+      var _ = cluster.runWithRetries(2, LockingTest::incrementCounter);
+    }
+    simulation.runFor(Duration.ofMillis(100));
+    if (isDead) {
+      cluster.nodes.get(2).environment.kill();
+    } else {
+      cluster.nodes.get(2).environment.setPaused(true);
+    }
+    CompletableFuture<LogPosition> write = cluster.runWithRetries(1, LockingTest::incrementCounter);
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(write).isCompleted();
+  }
+
+  @Test
+  void commitWhoseWorkerHangsYieldsItsLocks() {
+    Transaction hung = cluster.beginStrict(1);
+    incrementCounter(hung);
+    cluster.commitPut(2, FIRST_KEY, 1);
+    cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofHours(1));
+    CompletableFuture<LogPosition> commit = hung.commit();
+    simulation.runFor(Duration.ofSeconds(1));
+    CompletableFuture<LogPosition> write = cluster.runWithRetries(2, LockingTest::incrementCounter);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(commit).isNotDone();
+    assertThat(write).isCompleted();
+  }
+
+  @Test
+  void longRefreshRunsInSlicesAndCanBeCanceled() {
+    simulation.await(
+        cluster.runWithRetries(
+            0,
+            transaction ->
+                IntStream.range(0, 2000)
+                    .forEach(index -> transaction.put(createKey(2, index), new byte[1000]))));
+    Transaction reader = cluster.beginStrict(1);
+    try (var entries = reader.scan(new KeyRange(createKey(2, 0), createKey(2, 2000)), true)) {
+      while (entries.advance()) {
+        assertThat(entries.getValue()).hasSize(1000);
+      }
+    }
+    cluster.commitPut(2, FIRST_KEY, 1);
+    cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofMillis(100));
+    CompletableFuture<Void> refresh = reader.moveToCurrentSnapshot();
+    simulation.runFor(Duration.ofMillis(300));
+    reader.cancelLockWait();
+    cluster.assertFails(refresh, Reason.LOCK_NOT_AVAILABLE);
+    simulation.await(reader.moveToCurrentSnapshot());
+    cluster.commitPut(2, createKey(2, 0), 1);
+    cluster.assertFails(reader.moveToCurrentSnapshot(), Reason.CONFLICT);
+  }
+
+  @Test
+  void connectedDurationRestartsAfterAnOutage() {
+    Origin origin = cluster.nodes.get(2).origin;
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(origin.getConnectedDuration()).isGreaterThan(Duration.ofSeconds(20));
+    cluster.nodes.get(0).environment.setPaused(true);
+    simulation.runFor(Duration.ofSeconds(35));
+    assertThat(origin.getConnectedDuration()).isZero();
+    cluster.nodes.get(0).environment.setPaused(false);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(origin.getConnectedDuration())
+        .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(2));
   }
 }

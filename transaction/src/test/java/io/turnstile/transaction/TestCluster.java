@@ -59,6 +59,7 @@ final class TestCluster {
     final SequencerClient client;
     final Origin origin;
     final SimulatedNetwork endpoint;
+    final SimulatedProcess environment;
     SequencerClient.NodeStart start;
     long applyLagMicros;
     boolean isTailPaused;
@@ -75,7 +76,7 @@ final class TestCluster {
               createOrderedChannel(() -> applyLagMicros + random.nextInt(1000)));
       batches.forEach(replica::offerCommitted);
       String host = descriptor.peerAddress().host();
-      var environment = new SimulatedProcess(simulation, host, new SimulatedDisk(simulation));
+      environment = new SimulatedProcess(simulation, host, new SimulatedDisk(simulation));
       environment.setWorkerDelay(() -> Duration.ofNanos(random.nextInt(500_000)));
       endpoint = new SimulatedNetwork(simulation, links, host, environment);
       ChangeLog changeLog = replica.implement(ChangeLog.class);

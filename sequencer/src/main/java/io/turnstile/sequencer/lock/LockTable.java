@@ -30,6 +30,7 @@ public final class LockTable {
 
   /** One transaction's locks. */
   public static final class Owner {
+    private final int nodeId;
     private final long startMicros;
     private final List<Lock> heldLocks = new ArrayList<>();
     private @Nullable Request request;
@@ -37,8 +38,13 @@ public final class LockTable {
     private boolean isYielding;
     private boolean hasLostYieldedLocks;
 
-    public Owner(long startMicros) {
+    public Owner(int nodeId, long startMicros) {
+      this.nodeId = nodeId;
       this.startMicros = startMicros;
+    }
+
+    public int getNodeId() {
+      return nodeId;
     }
 
     public boolean isHoldingOrWaiting() {

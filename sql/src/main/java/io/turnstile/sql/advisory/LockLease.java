@@ -91,7 +91,7 @@ final class LockLease {
    * Makes {@code transaction} fail unless it commits while the lease exists; false if it is gone.
    */
   boolean addFence(Transaction transaction) {
-    if (!new LockTable(transaction, id, clock.millis()).readFence()) {
+    if (!openTable(transaction).readFence()) {
       end.countDown();
     }
     return !hasEnded();
@@ -139,6 +139,13 @@ final class LockLease {
 
   private <T> T run(Function<LockTable, T> operation) {
     return InternalTransactions.run(
-        manager, transaction -> operation.apply(new LockTable(transaction, id, clock.millis())));
+        manager, transaction -> operation.apply(openTable(transaction)));
+  }
+
+  private LockTable openTable(Transaction transaction) {
+    // No holder can renew during an outage, so each gets time to do that afterwards.
+    boolean canRevoke =
+        manager.getConnectedDuration().compareTo(RENEWAL_INTERVAL.multipliedBy(3)) >= 0;
+    return new LockTable(transaction, id, clock.millis(), canRevoke);
   }
 }

@@ -53,9 +53,11 @@ final class LockTable {
   private final Transaction transaction;
   private final UUID leaseId;
   private final long nowEpochMillis;
+  private final boolean canRevoke;
 
   /** Creates the view of the session whose lease is {@code leaseId}. */
-  LockTable(Transaction transaction, UUID leaseId, long nowEpochMillis) {
+  LockTable(Transaction transaction, UUID leaseId, long nowEpochMillis, boolean canRevoke) {
+    this.canRevoke = canRevoke;
     this.transaction = transaction;
     this.leaseId = leaseId;
     this.nowEpochMillis = nowEpochMillis;
@@ -129,6 +131,7 @@ final class LockTable {
               ? null
               : findLease(holder.leaseId);
       if (lease != null
+          && canRevoke
           && lease.expiryEpochMillis < nowEpochMillis
           && !holder.leaseId.equals(leaseId)) {
         deleteLease(holder.leaseId);

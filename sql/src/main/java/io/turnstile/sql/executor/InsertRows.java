@@ -88,6 +88,7 @@ public record InsertRows(
           SqlState.CARDINALITY_VIOLATION,
           "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
+    LockRows.lockForWrite(frame, List.of(key));
     @Nullable Object[] oldRow =
         writer.getCodec().decodeRow(key, Objects.requireNonNull(frame.getWrites().get(key)));
     System.arraycopy(oldRow, 0, frame.getSlots(), firstRowSlot, oldRow.length);

@@ -130,4 +130,15 @@ public record LockRows(
   public List<PlanNode> getInputs() {
     return List.of(input);
   }
+
+  /**
+   * Waits for the other writers of {@code keys}, if the statement's result can precede its commit.
+   */
+  static void lockForWrite(Frame frame, List<byte[]> keys) {
+    if (!keys.isEmpty()
+        && frame.getContext().isInWritableBlock()
+        && !frame.getContext().await(frame.getTransaction().lockForWrite(keys))) {
+      throw new StaleSnapshotException();
+    }
+  }
 }

@@ -33,17 +33,20 @@ public record ModifyRows(
   public RowCursor open(Frame frame) {
     var memory = new MemoryReservation(frame);
     List<@Nullable Object[]> rows = new ArrayList<>();
+    List<byte[]> keys = new ArrayList<>();
     Set<ByteBuffer> seenKeys = new HashSet<>();
     try (RowCursor cursor = source.open(frame)) {
       while (cursor.advance()) {
         if (!canRepeatRows || seenKeys.add(ByteBuffer.wrap(getKey(frame)))) {
           rows.add(frame.saveSlots(slots));
+          keys.add(getKey(frame));
           memory.add(
               rows.getLast(),
-              canRepeatRows ? 2 * MemoryReservation.HASH_ENTRY_BYTES : Integer.BYTES);
+              canRepeatRows ? 2 * MemoryReservation.HASH_ENTRY_BYTES : 2 * Integer.BYTES);
         }
       }
     }
+    LockRows.lockForWrite(frame, keys);
     RowCursor cursor = memory.openCursor(slots, rows);
     return RowCursor.wrap(
         cursor,

@@ -195,7 +195,8 @@ final class CommandExecutor {
       client.preventRetry();
       return new FixedResult(statement.executeOnline(context));
     }
-    if (context.isInWritableBlock() && block.getStorage().beginsWithLocks(statement)) {
+    if (context.isInWritableBlock()
+        && block.getStorage().beginsWithLocks(statement, isLastStatement)) {
       return block
           .getStorage()
           .beginWithLocks(transaction -> statement.execute(transaction, parameters, context));

@@ -82,9 +82,11 @@ final class StorageTransaction {
   }
 
   /** Returns whether {@code statement} would begin the transaction with a lock request. */
-  boolean beginsWithLocks(SqlStatement statement) {
+  boolean beginsWithLocks(SqlStatement statement, boolean isLastStatement) {
     return transaction == null
-        && (statement.locksRows() || manager.hasHotRows(statement.getStatementId()));
+        && (statement.locksRows()
+            || (isLastStatement && statement.changesExistingRows())
+            || manager.hasHotRows(statement.getStatementId()));
   }
 
   /** Begins with {@code statement}, whose read index then shares a round trip with its locks. */

@@ -82,14 +82,18 @@ final class AttemptLifecycle {
         && nowNanos - startNanos > Origin.MAX_TRANSACTION_DURATION.toNanos();
   }
 
-  /** Returns the previous snapshot, which the caller closes. */
-  synchronized Snapshot replaceSnapshot(Snapshot newSnapshot) {
+  void checkActiveOrCommitting() {
     if (state != State.COMMITTING) {
       checkActive();
     }
+  }
+
+  /** Takes ownership of {@code newSnapshot}, unless this throws. */
+  synchronized void replaceSnapshot(Snapshot newSnapshot) {
+    checkActiveOrCommitting();
     Snapshot previous = snapshot;
     snapshot = newSnapshot;
-    return previous;
+    previous.close();
   }
 
   synchronized void beginCommit() {

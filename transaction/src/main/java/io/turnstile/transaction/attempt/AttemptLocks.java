@@ -21,6 +21,11 @@ import java.util.stream.IntStream;
 final class AttemptLocks {
   private static final CompletableFuture<Boolean> TRUE = CompletableFuture.completedFuture(true);
 
+  /** Each request is a round trip, which a batch of statements would not otherwise make. */
+  private static final int MAX_WRITE_LOCK_REQUEST_COUNT = 32;
+
+  private static final int MAX_KEYS_PER_WRITE_LOCK_REQUEST = 1024;
+
   private final Attempt attempt;
   private final RemoteTransaction remote;
   private final ContentionPolicy contention;
@@ -29,6 +34,8 @@ final class AttemptLocks {
   /** The rows that {@code SKIP LOCKED} chose without locks. */
   private final List<byte[]> selectedKeys = new ArrayList<>(0);
 
+  private final List<byte[]> postponedKeys = new ArrayList<>(0);
+  private int writeLockRequestCount;
   private OptionalLong selectingStatementId = OptionalLong.empty();
   private boolean hasRequestedLocks;
 
@@ -49,6 +56,37 @@ final class AttemptLocks {
 
   CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait) {
     hasRequestedLocks = true;
+    return lockKeys(keys, shouldWait);
+  }
+
+  /** See {@link Transaction#lockForWrite}. */
+  CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
+    if (keys.size() > MAX_KEYS_PER_WRITE_LOCK_REQUEST
+        || writeLockRequestCount == MAX_WRITE_LOCK_REQUEST_COUNT) {
+      // Once its writes are staged, the whole statement would have to run again.
+      return refresher.awaitPrefetchedReadIndex();
+    }
+    writeLockRequestCount++;
+    if (refresher.isSnapshotStrict() || refresher.hasPrefetchedReadIndex()) {
+      return lockKeys(keys, true);
+    }
+    postponedKeys.addAll(keys);
+    return TRUE;
+  }
+
+  /** Precedes a move to a strict snapshot, whose read index shares the round trip. */
+  CompletableFuture<Boolean> takePostponedLocks() {
+    checkNothingIsSelected();
+    if (postponedKeys.isEmpty()) {
+      return TRUE;
+    }
+    List<byte[]> keys = List.copyOf(postponedKeys);
+    postponedKeys.clear();
+    refresher.prefetchReadIndex();
+    return lockKeys(keys, true);
+  }
+
+  private CompletableFuture<Boolean> lockKeys(List<byte[]> keys, boolean shouldWait) {
     attempt.lifecycle().limitDuration();
     refresher.addLockedKeys(keys);
     return remote.lock(keys, shouldWait, attempt.getSnapshotPosition());
@@ -115,11 +153,7 @@ final class AttemptLocks {
       return TRUE;
     }
     List<byte[]> keys = contention.chooseKeysToLock(statementId, ranges);
-    refresher.addLockedKeys(keys);
-    if (!keys.isEmpty()) {
-      attempt.lifecycle().limitDuration();
-    }
-    return (keys.isEmpty() ? TRUE : remote.lock(keys, true, attempt.getSnapshotPosition()))
+    return (keys.isEmpty() ? TRUE : lockKeys(keys, true))
         .thenCompose(
             isCurrent ->
                 isCurrent && contention.shouldLockEverything()

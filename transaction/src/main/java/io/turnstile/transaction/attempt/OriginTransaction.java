@@ -187,6 +187,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
+    return runWhileActive(() -> locks.lockForWrite(keys));
+  }
+
+  @Override
   public boolean trySelectWithoutLocks() {
     return freshness instanceof Freshness.Validated && locks.trySelectWithoutLocks(statementId);
   }
@@ -236,6 +241,7 @@ public final class OriginTransaction implements Transaction {
   @Override
   public void cancelLockWait() {
     remote.cancelLockWait();
+    refresher.cancelRefresh();
   }
 
   @Override
@@ -246,19 +252,13 @@ public final class OriginTransaction implements Transaction {
   @Override
   public CompletableFuture<Void> ensureStrictSnapshot() {
     return runWhileActive(
-        () -> {
-          locks.checkNothingIsSelected();
-          return refresher.refreshToReadIndex();
-        });
+        () -> locks.takePostponedLocks().thenCompose(_ -> refresher.refreshToReadIndex()));
   }
 
   @Override
   public CompletableFuture<Void> moveToCurrentSnapshot() {
     return runWhileActive(
-        () -> {
-          locks.checkNothingIsSelected();
-          return refresher.refreshToNewReadIndex();
-        });
+        () -> locks.takePostponedLocks().thenCompose(_ -> refresher.refreshToNewReadIndex()));
   }
 
   @Override

@@ -139,17 +139,44 @@ public final class ReadSet {
 
     @Override
     public boolean hasSameResult(Snapshot snapshot) {
+      RangeRead repetition = startRepetition();
+      return repetition.readMore(snapshot, Long.MAX_VALUE) && repetition.hasSameDigest(this);
+    }
+
+    /** Returns a new read of the keys that this one has passed. */
+    RangeRead startRepetition() {
       KeyRange passedRange = getPassedRange();
-      if (passedRange == null) {
+      var repetition = new RangeRead(passedRange == null ? range : passedRange, isReverse, seed);
+      repetition.isComplete = passedRange == null;
+      return repetition;
+    }
+
+    /**
+     * Records about {@code maxBytes} of further entries, and returns whether the range has ended.
+     */
+    boolean readMore(Snapshot snapshot, long maxBytes) {
+      if (isComplete) {
         return true;
       }
-      long newDigest = seed;
-      try (KeyValueIterator entries = snapshot.scan(passedRange, isReverse)) {
-        while (entries.advance()) {
-          newDigest = digestEntry(newDigest, entries.getKey(), entries.getValue());
+      try (KeyValueIterator entries =
+          snapshot.scan(
+              lastKey == null ? range : range.getRemainder(lastKey, isReverse), isReverse)) {
+        for (long sizeBytes = 0; entries.advance(); ) {
+          byte[] key = entries.getKey();
+          byte[] value = entries.getValue();
+          addEntry(key, value);
+          sizeBytes += key.length + value.length;
+          if (sizeBytes >= maxBytes) {
+            return false;
+          }
         }
       }
-      return newDigest == digest;
+      markComplete();
+      return true;
+    }
+
+    boolean hasSameDigest(RangeRead other) {
+      return digest == other.digest;
     }
 
     @Override
@@ -321,23 +348,16 @@ public final class ReadSet {
     return removed;
   }
 
-  /** Repeats the reads, and throws {@code CONFLICT} if a result differs in {@code snapshot}. */
-  void checkSameResults(Snapshot snapshot) {
-    reads.forEach(read -> checkSameResult(read, snapshot));
+  List<Read> listFirstReads(int readCount) {
+    return List.copyOf(reads.subList(0, Math.min(readCount, reads.size())));
   }
 
-  /** Repeats the reads from {@code fromIndex} on, and all reads of {@code relationId}. */
-  boolean hasChangedResult(Snapshot snapshot, int fromIndex, long relationId) {
+  /** Returns the reads from {@code fromIndex} on, and all reads of {@code relationId}. */
+  List<Read> listReads(int fromIndex, long relationId) {
     return IntStream.range(0, reads.size())
         .filter(i -> i >= fromIndex || Keys.getRelationId(reads.get(i).getFirstKey()) == relationId)
-        .anyMatch(i -> !reads.get(i).hasSameResult(snapshot));
-  }
-
-  /**
-   * Returns whether the first {@code readCount} reads have the same results in {@code snapshot}.
-   */
-  boolean hasSameResults(Snapshot snapshot, int readCount) {
-    return reads.stream().limit(readCount).allMatch(read -> read.hasSameResult(snapshot));
+        .mapToObj(reads::get)
+        .toList();
   }
 
   void addTo(CommitPlan plan, int fromIndex) {

@@ -2,13 +2,16 @@ package io.turnstile.transaction.attempt;
 
 import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.TransactionException;
+import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ final class SnapshotRefresher {
 
   private @Nullable CompletableFuture<Long> prefetchedReadIndex;
   private volatile boolean isSnapshotStrict;
+  private volatile boolean isCanceled;
 
   SnapshotRefresher(
       Attempt attempt, Supplier<CompletableFuture<Long>> readIndexes, boolean isSnapshotStrict) {
@@ -46,9 +50,18 @@ final class SnapshotRefresher {
     return isSnapshotStrict;
   }
 
+  /** Fails the running refresh after its current slice. Any thread may call this. */
+  void cancelRefresh() {
+    isCanceled = true;
+  }
+
   void addLockedKeys(List<byte[]> keys) {
     lockedKeys.addAll(
         keys.subList(0, Math.min(keys.size(), MAX_EXAMINED_KEY_COUNT - lockedKeys.size())));
+  }
+
+  boolean hasPrefetchedReadIndex() {
+    return prefetchedReadIndex != null;
   }
 
   void prefetchReadIndex() {
@@ -78,9 +91,9 @@ final class SnapshotRefresher {
 
   /** A prefetched read index is recent enough, because the running statement requested it. */
   CompletableFuture<Void> refreshToNewReadIndex() {
-    return (prefetchedReadIndex != null ? prefetchedReadIndex : readIndexes.get())
-        .thenCompose(this::refresh)
-        .thenRun(this::markStrict);
+    return prefetchedReadIndex != null
+        ? refreshAfterLocks()
+        : readIndexes.get().thenCompose(this::refresh).thenRun(this::markStrict);
   }
 
   /** Moves to a snapshot with the last write to every locked key. */
@@ -106,23 +119,16 @@ final class SnapshotRefresher {
       return TRUE;
     }
     context.statistics().refreshCount.increment();
-    return acquireSnapshot(position)
-        .thenApplyAsync(
-            newSnapshot -> {
-              Snapshot unusedSnapshot = newSnapshot;
-              try {
-                if (!reads.hasSameResults(newSnapshot, readCount)) {
-                  return false;
-                }
-                reads.truncate(readCount);
-                unusedSnapshot = attempt.lifecycle().replaceSnapshot(newSnapshot);
-                markStrict();
-                return true;
-              } finally {
-                unusedSnapshot.close();
-              }
-            },
-            context.workers());
+    return compareReads(
+        reads.listFirstReads(readCount),
+        acquireSnapshot(position),
+        (newSnapshot, changedKey) -> {
+          if (changedKey.isEmpty()) {
+            reads.truncate(readCount);
+            attempt.lifecycle().replaceSnapshot(newSnapshot);
+            markStrict();
+          }
+        });
   }
 
   /** See {@link Transaction#hasChangedReads}. */
@@ -133,22 +139,12 @@ final class SnapshotRefresher {
     if (!isSnapshotStrict || reads.isIncomplete() || writes.hasStages()) {
       return CompletableFuture.completedFuture(false);
     }
-    return readIndexes
-        .get()
-        .thenCompose(this::acquireSnapshot)
-        .thenApplyAsync(
-            current -> {
-              try (current) {
-                boolean hasChanged =
-                    current.getPosition() > attempt.getSnapshotPosition()
-                        && reads.hasChangedResult(current, fromReadIndex, relationId);
-                if (hasChanged) {
-                  attempt.remote().requireAtLeast(current.getPosition());
-                }
-                return hasChanged;
-              }
-            },
-            context.workers());
+    return compareReads(
+            reads.listReads(fromReadIndex, relationId),
+            readIndexes.get().thenCompose(this::acquireSnapshot),
+            (current, changedKey) ->
+                changedKey.ifPresent(_ -> attempt.remote().requireAtLeast(current.getPosition())))
+        .thenApply(isUnchanged -> !isUnchanged);
   }
 
   /**
@@ -160,15 +156,16 @@ final class SnapshotRefresher {
       return DONE;
     }
     attempt.checkReadSetIsComplete();
-    if (reads.getReadCount() == 0 && !writes.hasStages()) {
-      // With nothing to read again, no thread can block on the disk.
-      return acquireSnapshot(position).thenAccept(this::moveToSnapshot);
+    if (reads.getReadCount() > 0 || writes.hasStages()) {
+      context.statistics().refreshCount.increment();
     }
-    context.statistics().refreshCount.increment();
-    return writes
-        .getLastFlush()
-        .thenCompose(flushed -> acquireSnapshot(Math.max(position, flushed)))
-        .thenAcceptAsync(this::moveToSnapshot, context.workers())
+    return compareReads(
+            reads.listFirstReads(reads.getReadCount()),
+            writes
+                .getLastFlush()
+                .thenCompose(flushed -> acquireSnapshot(Math.max(position, flushed))),
+            this::moveToSnapshot)
+        .thenAccept(_ -> {})
         .whenComplete((_, failure) -> attempt.recordIfConflict(failure));
   }
 
@@ -190,20 +187,59 @@ final class SnapshotRefresher {
             ownPositions.isEmpty() ? position : Math.max(position, ownPositions.getLast()));
   }
 
-  private void moveToSnapshot(Snapshot newSnapshot) {
-    Snapshot unusedSnapshot = newSnapshot;
-    try {
-      writes.checkStagesAreOpen(newSnapshot);
-      reads.checkSameResults(newSnapshot);
-      unusedSnapshot = attempt.lifecycle().replaceSnapshot(newSnapshot);
-    } catch (TransactionException e) {
-      if (e.getReason() == TransactionException.Reason.CONFLICT && isSnapshotStrict) {
+  /**
+   * Returns whether {@code comparedReads} have the same results on {@code newSnapshot}, which is
+   * closed unless {@code action} moves there.
+   */
+  private CompletableFuture<Boolean> compareReads(
+      List<ReadSet.Read> comparedReads,
+      CompletableFuture<Snapshot> newSnapshot,
+      BiConsumer<Snapshot, Optional<byte[]>> action) {
+    isCanceled = false;
+    return newSnapshot.thenCompose(
+        snapshot ->
+            findChangedRead(comparedReads, snapshot)
+                .thenApply(
+                    changedKey -> {
+                      action.accept(snapshot, changedKey);
+                      return changedKey.isEmpty();
+                    })
+                .whenComplete(
+                    (_, _) -> {
+                      if (!snapshot.equals(attempt.getSnapshot())) {
+                        snapshot.close();
+                      }
+                    }));
+  }
+
+  private CompletableFuture<Optional<byte[]>> findChangedRead(
+      List<ReadSet.Read> comparedReads, Snapshot snapshot) {
+    // With nothing to read again, no thread can block on the disk.
+    return !writes.hasStages()
+            && (comparedReads.isEmpty() || includesPosition(snapshot.getPosition()))
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : new ReadComparison(comparedReads, snapshot, context.workers(), this::checkCancellation)
+            .findChangedRead();
+  }
+
+  private void checkCancellation() {
+    attempt.lifecycle().checkActiveOrCommitting();
+    if (isCanceled) {
+      throw new TransactionException(
+          TransactionException.Reason.LOCK_NOT_AVAILABLE,
+          "the refresh of the transaction's reads was canceled");
+    }
+  }
+
+  private void moveToSnapshot(Snapshot newSnapshot, Optional<byte[]> changedKey) {
+    writes.checkStagesAreOpen(newSnapshot);
+    if (changedKey.isPresent()) {
+      if (isSnapshotStrict) {
         recordLostRows(newSnapshot);
       }
-      throw e;
-    } finally {
-      unusedSnapshot.close();
+      throw TransactionException.createReadConflict(Keys.getRelationId(changedKey.get()));
     }
+    attempt.lifecycle().replaceSnapshot(newSnapshot);
   }
 
   private void recordLostRows(Snapshot newSnapshot) {

@@ -71,6 +71,8 @@ public final class CommitClient implements SessionClient.Listener {
   private long nextSendNanos;
   private long callIntervalNanos;
   private @Nullable Registration sendTimer;
+  private volatile long connectedSinceNanos;
+  private volatile long lastResponseNanos;
 
   /** {@code recoveryCountListener} hears of each session before any of its outcomes is known. */
   public CommitClient(
@@ -88,6 +90,8 @@ public final class CommitClient implements SessionClient.Listener {
         new QuorumReads(context, gate, nodeStart.nodeId(), this::requestSequencerReadIndex);
     quorumCommits = new QuorumCommits(context, nodeStart.nodeId());
     nextSendNanos = context.getNowNanos();
+    connectedSinceNanos = nextSendNanos;
+    lastResponseNanos = nextSendNanos;
     sessionClient =
         new SessionClient(
             context.network(), context.membershipView(), context.eventLoop(), nodeStart, this);
@@ -139,6 +143,15 @@ public final class CommitClient implements SessionClient.Listener {
     return submit(new Operation.ReadIndex(), ANY_RECOVERY_COUNT, true);
   }
 
+  /** Returns the time since the last interval of a whole session timeout without a response. */
+  public Duration getConnectedDuration() {
+    return Duration.ofNanos(isDisconnected() ? 0 : context.getNowNanos() - connectedSinceNanos);
+  }
+
+  private boolean isDisconnected() {
+    return context.getNowNanos() - lastResponseNanos > CommitProtocol.SESSION_TIMEOUT.toNanos();
+  }
+
   @Override
   public long getAppliedPosition() {
     return gate.getServedPosition();
@@ -167,6 +180,10 @@ public final class CommitClient implements SessionClient.Listener {
 
   @Override
   public void onReplies(CommitProtocol.Replies replies) {
+    if (isDisconnected()) {
+      connectedSinceNanos = context.getNowNanos();
+    }
+    lastResponseNanos = context.getNowNanos();
     callIntervalNanos = TimeUnit.MICROSECONDS.toNanos(replies.callIntervalMicros());
     sendQueue.setCredit(replies.credit());
     for (Reply reply : replies.replies()) {

@@ -56,7 +56,7 @@ final class QuorumReads {
       if (sessionTerm.isPresent()) {
         chooseVoters().forEach(this::requestTerm);
       }
-      decide();
+      resolveReadIndex();
     }
 
     private void requestTerm(Member voter) {
@@ -83,7 +83,7 @@ final class QuorumReads {
       if (runningRounds.contains(this)) {
         outstandingCallCount--;
         addResponse(voterNodeId, response);
-        decide();
+        resolveReadIndex();
       }
     }
 
@@ -98,7 +98,7 @@ final class QuorumReads {
       }
     }
 
-    private void decide() {
+    private void resolveReadIndex() {
       if (report != null && isConfirmed(report)) {
         finish();
         if (report.earlyPosition() > report.position()) {

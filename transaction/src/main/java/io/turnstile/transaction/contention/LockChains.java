@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * that value, so a broken chain costs only retries. Thread-safe.
  */
 public final class LockChains {
-  /** A chain that has not moved for this long is dissolved, which also lets its waiters cancel. */
+  /** A chain that has not moved for this long is canceled, which also lets its waiters time out. */
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(250);
 
   /** A refused commit that has not been told yet. */
@@ -96,10 +96,10 @@ public final class LockChains {
 
   private void scheduleStallCheck(Chain chain) {
     int successorCount = chain.successors.size();
-    var _ = eventLoop.schedule(STALL_TIMEOUT, () -> dissolveIfStalled(chain, successorCount));
+    var _ = eventLoop.schedule(STALL_TIMEOUT, () -> cancelChainIfStalled(chain, successorCount));
   }
 
-  private void dissolveIfStalled(Chain chain, int earlierSuccessorCount) {
+  private void cancelChainIfStalled(Chain chain, int earlierSuccessorCount) {
     List<Successor> successors;
     synchronized (this) {
       if (chain.successors.size() < earlierSuccessorCount) {
