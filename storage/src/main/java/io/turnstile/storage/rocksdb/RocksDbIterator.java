@@ -2,6 +2,7 @@ package io.turnstile.storage.rocksdb;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
+import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;
@@ -54,10 +55,13 @@ final class RocksDbIterator implements KeyValueIterator {
     this.isReverse = isReverse;
     lowerBound = new Slice(range.start());
     upperBound = new Slice(range.end());
+    boolean isWithinOnePrefix =
+        Arrays.mismatch(range.start(), range.end()) >= RocksDbSettings.FILTERED_PREFIX_BYTES;
     options =
         new ReadOptions()
             .setSnapshot(snapshot)
             .setFillCache(fillsCache)
+            .setTotalOrderSeek(isReverse || !isWithinOnePrefix)
             .setIterateLowerBound(lowerBound)
             .setIterateUpperBound(upperBound);
     iterator = database.newIterator(options);

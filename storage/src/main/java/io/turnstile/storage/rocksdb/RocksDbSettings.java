@@ -33,6 +33,13 @@ final class RocksDbSettings implements AutoCloseable {
 
   static final CompressionType COMPRESSION_TYPE = CompressionType.ZSTD_COMPRESSION;
 
+  /**
+   * The filters also hold this much of each longer key: a relation ID and a UUID. The entry of a
+   * unique index ends with the primary key, so only a filter of prefixes can show that a value is
+   * unused. Each file records its own length. See journal/cold-reads.md.
+   */
+  static final int FILTERED_PREFIX_BYTES = 19;
+
   private final Cache cache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter = new BloomFilter(10);
@@ -90,6 +97,7 @@ final class RocksDbSettings implements AutoCloseable {
             .setLevel0FileNumCompactionTrigger(ShardOptions.JOINING_FILE_COUNT)
             .setLevel0SlowdownWritesTrigger(40)
             .setLevel0StopWritesTrigger(60)
+            .useFixedLengthPrefixExtractor(FILTERED_PREFIX_BYTES)
             .setCompressionType(COMPRESSION_TYPE)
             .setCompressionOptions(compression)
             .setTableFormatConfig(
