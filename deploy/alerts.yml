@@ -45,6 +45,11 @@ groups:
         for: 1m
         annotations:
           summary: "A voter is down and has no replacement, so fewer further failures stop all writes"
+      - alert: TurnstileArchiveLag
+        expr: max(turnstile_archive_lag_seconds) > 30
+        for: 30s
+        annotations:
+          summary: "The log archive is {{ $value | humanizeDuration }} behind. Start 'turnstile log archive', or run 'turnstile log release'."
       - alert: TurnstileCertificateExpiring
         expr: turnstile_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:

@@ -25,6 +25,7 @@ tests:
       - {series: 'turnstile_node_state{instance="db1", state="SERVING"}', values: 1x100}
       - {series: 'turnstile_node_ready{instance="db1"}', values: 0x100}
       - {series: 'turnstile_replication_lag_seconds{instance="db1"}', values: 6x100}
+      - {series: 'turnstile_archive_lag_seconds{instance="db1"}', values: 0+5x100}
       - {series: 'turnstile_verify_mismatch{instance="db1"}', values: 1x100}
       - {series: 'turnstile_cluster_voters{instance="db1"}', values: 3x100}
       - {series: 'turnstile_cluster_voters_live{instance="db1"}', values: 2x100}
@@ -48,6 +49,7 @@ tests:
           - {labels: '{alertname="TurnstileReplicationLag", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileVerifyMismatch", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileNodeNotReady", instance="db1"}', value: 1}
+          - {labels: '{alertname="TurnstileArchiveLag"}', value: 1}
           - {labels: '{alertname="TurnstileVoterDown"}', value: 1}
           - {labels: '{alertname="TurnstileCertificateExpiring", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileSecretsNotReloaded", instance="db1"}', value: 1}

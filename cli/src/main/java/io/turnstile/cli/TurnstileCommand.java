@@ -1,12 +1,13 @@
 package io.turnstile.cli;
 
 import io.turnstile.cli.backup.BackupCommand;
-import io.turnstile.cli.backup.LogDumpCommand;
+import io.turnstile.cli.backup.LogCommand;
 import io.turnstile.cli.backup.RestoreCommand;
 import io.turnstile.cli.bench.BenchCommand;
 import io.turnstile.cli.bench.DemoCommand;
 import io.turnstile.cli.bench.PrepareCommand;
 import io.turnstile.cli.bench.WorkloadCommand;
+import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.server.Libraries;
 import io.turnstile.server.StartupException;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,7 +47,7 @@ public final class TurnstileCommand {
           RecoverCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          LogDumpCommand.Parent.class,
+          LogCommand.class,
           SecretsCommand.class,
           PrepareCommand.class,
           WorkloadCommand.class,
@@ -86,6 +88,7 @@ public final class TurnstileCommand {
     subcommands.forEach(root::addSubcommand);
     return root.registerConverter(Address.class, TurnstileCommand::parseAddress)
         .registerConverter(Path.class, TurnstileCommand::parsePath)
+        .registerConverter(Instant.class, Units::parseTime)
         .registerConverter(Duration.class, Units::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
@@ -133,11 +136,9 @@ public final class TurnstileCommand {
       commandLine.getErr().println("error: " + failure.getMessage());
       return failure.getExitCode();
     }
-    if (exception instanceof WorkloadException) {
-      commandLine.getErr().println("error: " + exception.getMessage());
-      return ExitCode.FAILURE;
-    }
-    if (exception instanceof StartupException
+    if (exception instanceof WorkloadException
+        || exception instanceof MalformedDataException
+        || exception instanceof StartupException
         || exception instanceof StateFile.UnsupportedVersionException) {
       commandLine.getErr().println("error: " + exception.getMessage());
       return ExitCode.FAILURE;

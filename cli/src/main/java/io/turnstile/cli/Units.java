@@ -1,6 +1,9 @@
 package io.turnstile.cli;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,5 +74,17 @@ public final class Units {
             "%.1f %ciB",
             sizeBytes / Math.pow(1024, exponent),
             SIZE_PREFIXES.charAt(exponent - 1));
+  }
+
+  /** Parses ISO 8601, and the form in which PostgreSQL prints a {@code timestamptz}. */
+  static Instant parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new TypeConversionException(
+          "'"
+              + text
+              + "' is not a time with a UTC offset, such as 2030-06-01T20:15:00Z or '2030-06-01 22:15:00+02'");
+    }
   }
 }

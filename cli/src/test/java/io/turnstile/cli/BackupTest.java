@@ -56,6 +56,30 @@ class BackupTest {
         "backup", "--output", directory.resolve(name).toString(), "--max-rate", maxRate);
   }
 
+  CommandResult runArchiver(String name) {
+    return testCluster.runClientCommand(
+        "log", "archive", "--once", "--archive=" + directory.resolve(name));
+  }
+
+  /** Refuses hard links as FAT and many network file systems do. */
+  CommandResult runBackupWithoutHardLinks() throws Exception {
+    TestCluster.requireProgram("gcc --version");
+    Path library = directory.resolve("no_links.so");
+    Path source =
+        Files.writeString(
+            directory.resolve("no_links.c"),
+            """
+            #include <errno.h>
+            int link(void) { errno = EPERM; return -1; }
+            int linkat(void) { return link(); }
+            """);
+    TestCluster.runSuccessfully("gcc", "-shared", "-fPIC", "-o" + library, source.toString());
+    ProcessBuilder backup =
+        testCluster.createClientProcess("backup", "--output=" + directory.resolve("backup"));
+    backup.environment().put("LD_PRELOAD", library.toString());
+    return TestCluster.runProcess(backup);
+  }
+
   CommandResult runRestore(Path dataDirectory, String mode) {
     return runCommand(
         "restore",
@@ -126,18 +150,38 @@ class BackupTest {
   }
 
   @Test
-  void replicaCopiesAgainWhenTheLogSinceItsBackupIsPurged() throws Exception {
+  void replicaCopiesAgainAndArchiveReportsAGapWhenTheLogIsPurged() throws Exception {
     LocalCluster cluster = startWithData(1, "--log-retention", "1MiB");
     runBackup("backup", "1GiB").assertSuccess();
     LocalNode source = cluster.getNode(0);
     long backupPosition = testCluster.getStatus(source).appliedPosition();
+    runArchiver("archive").assertSuccess();
+    TestCluster.copyDirectory(directory.resolve("archive"), directory.resolve("abandoned"));
     try (Connection connection = testCluster.connect(source)) {
       for (int i = 0; i < 10; i++) {
         Queries.execute(connection, "UPDATE account SET token = gen_random_uuid()");
       }
+      Queries.execute(connection, "CREATE TABLE staged (id int PRIMARY KEY, note text)");
+      Queries.execute(
+          connection,
+          "INSERT INTO staged SELECT id, repeat('x', 10000) FROM generate_series(1, 4000) AS id");
     }
     // A backup flushes the source's shards, which releases their hold on the log.
     runBackup("later", "1GiB").assertSuccess();
+    source.stop();
+    testCluster.restart(source);
+    runArchiver("archive").assertSuccess();
+    assertThat(
+            runCommand("log", "dump", "--archive=" + directory.resolve("archive"), "--table=staged")
+                .assertSuccess()
+                .lines()
+                .skip(1))
+        .singleElement()
+        .asString()
+        .contains("staged written=4000")
+        .doesNotContain("mutationCount=4000");
+
+    testCluster.runClientCommand("log", "release").assertSuccess();
     waitUntil(
         "the log is purged",
         () ->
@@ -155,6 +199,9 @@ class BackupTest {
 
     LocalNode replica = addReplicaFromBackup(cluster);
     assertThat(testCluster.getStatus(replica).lastRestartReason()).contains("logStartPosition");
+    CommandResult abandoned = runArchiver("abandoned");
+    assertThat(abandoned.output()).contains("the archive has a gap");
+    assertThat(abandoned.exitCode()).isEqualTo(ExitCode.MISMATCH);
     assertThat(testCluster.runClientCommand("verify").output()).contains("2 of 2 nodes match");
   }
 
@@ -214,7 +261,7 @@ class BackupTest {
   void dumpsLogAndRefusesDamagedOrInterruptedBackups() throws Exception {
     LocalNode node = startWithData(1).getNode(0);
     String dataDirectory = node.getDataDirectory().toString();
-    runBackup("backup", "1GiB").assertSuccess();
+    runBackupWithoutHardLinks().assertSuccess();
     assertThat(runBackup("backup", "1GiB").exitCode()).isEqualTo(ExitCode.INVALID_ARGUMENTS);
     assertThat(runRestore(node.getDataDirectory(), "--replica").exitCode())
         .isEqualTo(ExitCode.INVALID_ARGUMENTS);

@@ -67,17 +67,7 @@ final class RecoverTest {
       for (LocalNode node : cluster.getNodes().subList(0, 2)) {
         node.kill();
       }
-      Pattern command = Pattern.compile("--accept-loss-after (\\d+)");
-      TestCluster.waitUntil(
-          "the recovery succeeds",
-          () -> {
-            Matcher position = command.matcher(testCluster.runClientCommand("recover").output());
-            return position.find()
-                && testCluster
-                    .runClientCommand("recover", "--accept-loss-after", position.group(1))
-                    .output()
-                    .contains("Recovered");
-          });
+      testCluster.recoverCluster();
 
       assertThat(executeAndCount(survivor, "INSERT INTO seat DEFAULT VALUES")).isEqualTo(2);
       assertThatThrownBy(() -> statement.execute("COMMIT"))

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -172,19 +174,43 @@ public final class TestCluster implements AfterEachCallback {
 
   /** Runs a command against the endpoints of {@code nodes}, as the administrator. */
   CommandResult runClientCommand(List<LocalNode> nodes, String... arguments) {
+    return runCommand(addEndpointOptions(nodes, arguments));
+  }
+
+  private String[] addEndpointOptions(List<LocalNode> nodes, String... arguments) {
     String endpoints =
         nodes.stream()
             .map(node -> node.getHttpAddress().toString())
             .collect(Collectors.joining(","));
-    return runCommand(
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of(
-                    "--endpoints",
-                    endpoints,
-                    "--secrets-dir",
-                    cluster.getSecrets().orElseThrow().path().toString()))
-            .toArray(String[]::new));
+    return Stream.concat(
+            Stream.of(arguments),
+            Stream.of(
+                "--endpoints",
+                endpoints,
+                "--secrets-dir",
+                cluster.getSecrets().orElseThrow().path().toString()))
+        .toArray(String[]::new);
+  }
+
+  /** Runs {@code recover} until it succeeds, and accepts its loss. */
+  void recoverCluster() throws Exception {
+    Pattern command = Pattern.compile("--accept-loss-after (\\d+)");
+    waitUntil(
+        "the recovery succeeds",
+        () -> {
+          Matcher position = command.matcher(runClientCommand("recover").output());
+          return position.find()
+              && runClientCommand("recover", "--accept-loss-after", position.group(1))
+                  .output()
+                  .contains("Recovered");
+        });
+  }
+
+  /** Returns a command against the cluster's endpoints, for a process of its own. */
+  ProcessBuilder createClientProcess(String... arguments) {
+    var builder = new ProcessBuilder(LAUNCHER);
+    builder.command().addAll(List.of(addEndpointOptions(cluster.getNodes(), arguments)));
+    return builder;
   }
 
   /** Runs a command in this process. */

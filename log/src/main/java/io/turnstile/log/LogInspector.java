@@ -4,56 +4,111 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.MalformedDataException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads the segment files of a change log without modifying them, also while a node uses them. */
-public final class LogInspector {
-  private LogInspector() {}
+/**
+ * Reads and prunes the segment files of a change log without opening it, also while a process
+ * writes it.
+ */
+public record LogInspector(Disk disk, Path directory) {
+  private static final Logger logger = LoggerFactory.getLogger(LogInspector.class);
+
+  /**
+   * Returns the position after which each segment file begins, in ascending order. Throws {@link
+   * MalformedDataException} if all files are missing, which purging never causes.
+   */
+  public List<LogPosition> listSegmentStarts() {
+    List<Path> files = SegmentFile.listFiles(disk, directory);
+    if (files.isEmpty()
+        && findManifest().stream()
+            .flatMap(manifest -> manifest.segments().stream())
+            .anyMatch(segment -> segment.sizeBytes() > 0)) {
+      throw new MalformedDataException("the segments in directory=" + directory + " are missing");
+    }
+    return files.stream().map(SegmentFile::getStart).toList();
+  }
+
+  /** Returns the sync mark, or empty if the manifest is absent or damaged. */
+  public Optional<LogPosition> findMark() {
+    return findManifest().map(manifest -> manifest.getCommitPoint().cursor().position());
+  }
 
   /**
    * Visits the batches below the sync mark that hold a position from {@code from} through {@code
-   * to}. Throws {@link MalformedDataException} at the first entry that is unreadable.
+   * to}, and returns false as soon as {@code visitor} does. Throws {@link MalformedDataException}
+   * at the first entry that is unreadable.
    */
-  public static void visitBatches(
-      Disk disk, Path directory, LogPosition from, LogPosition to, Consumer<Batch> visitor) {
-    List<Segment> segments =
-        LogManifest.read(disk, directory)
-            .map(stored -> stored.manifest().segments())
-            .orElse(List.of());
-    if (segments.isEmpty()) {
-      throw new MalformedDataException("directory=" + directory + " holds no change log");
+  public boolean visitBatches(LogPosition from, LogPosition to, Predicate<Batch> visitor) {
+    Optional<LogPosition> mark = findMark();
+    List<LogPosition> starts = listSegmentStarts();
+    if (starts.isEmpty()) {
+      return true;
     }
-    LogPosition mark = segments.getLast().end().position();
-    LogPosition end = LogPosition.min(to, mark);
-    Cursor cursor =
-        segments.stream()
-            .filter(
-                segment ->
-                    !segment.end().position().isBefore(from)
-                        && disk.exists(SegmentFile.getPath(directory, segment.start())))
-            .findFirst()
-            .orElse(segments.getLast())
-            .start();
-    for (Cursor start = null;
-        !cursor.equals(start) && disk.exists(SegmentFile.getPath(directory, cursor)); ) {
-      start = cursor;
+    if (mark.isEmpty()) {
+      logger.warn(
+          "directory={} has no intact manifest, so a missing end of its log cannot be detected",
+          directory);
+    }
+    LogPosition end = LogPosition.min(to, mark.orElse(to));
+    LogPosition position =
+        starts.reversed().stream().filter(from::isAfter).findFirst().orElse(starts.getFirst());
+    Cursor cursor = null;
+    for (LogPosition start : starts) {
+      if (!start.equals(position)) {
+        continue;
+      }
       try (var scanner =
           new SegmentFile.Scanner(disk, SegmentFile.getPath(directory, start), 0, Long.MAX_VALUE)) {
         for (Batch batch;
-            cursor.position().isBefore(end) && (batch = scanner.readNext(cursor)) != null; ) {
+            position.isBefore(end)
+                && (batch = scanner.readNext(cursor)) != null
+                && batch.getPreviousCursor().position().equals(position); ) {
           cursor = batch.getEndCursor();
-          if (!cursor.position().isBefore(from)) {
-            visitor.accept(batch);
+          position = cursor.position();
+          if (!position.isBefore(from) && !visitor.test(batch)) {
+            return false;
           }
         }
       }
     }
-    if (cursor.position().isBefore(end)) {
+    if (position.isBefore(LogPosition.min(to, mark.orElse(starts.getLast())))) {
       throw new MalformedDataException(
-          "the change log in directory="
+          "the log in directory="
               + directory
-              + " is damaged or was purged after position="
-              + cursor.position());
+              + " is damaged, missing or from another history after position="
+              + position);
+    }
+    return true;
+  }
+
+  /**
+   * Deletes the segments that end before {@code position}, oldest first. Only {@link
+   * LogPosition#MAX} includes the last.
+   */
+  public int deleteSegmentsBefore(LogPosition position) {
+    List<LogPosition> starts = listSegmentStarts();
+    int count =
+        position.equals(LogPosition.MAX)
+            ? starts.size()
+            : (int) starts.stream().skip(1).filter(position::isAfter).count();
+    if (count == starts.size()) {
+      disk.deleteRecursively(LogManifest.getFile(disk, directory).path());
+    }
+    for (LogPosition start : starts.subList(0, count)) {
+      disk.deleteRecursively(SegmentFile.getPath(directory, start));
+      disk.syncDirectory(directory);
+    }
+    return count;
+  }
+
+  private Optional<LogManifest> findManifest() {
+    try {
+      return LogManifest.read(disk, directory).map(LogManifest.Stored::manifest);
+    } catch (MalformedDataException e) {
+      return Optional.empty();
     }
   }
 }

@@ -5,6 +5,8 @@ public record LogPosition(long value) implements Comparable<LogPosition> {
   /** The position before the first record. */
   public static final LogPosition ZERO = new LogPosition(0);
 
+  public static final LogPosition MAX = new LogPosition(Long.MAX_VALUE);
+
   public static LogPosition min(LogPosition first, LogPosition second) {
     return first.isBefore(second) ? first : second;
   }

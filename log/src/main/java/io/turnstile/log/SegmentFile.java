@@ -89,7 +89,15 @@ final class SegmentFile {
   private SegmentFile() {}
 
   static Path getPath(Path directory, Cursor start) {
-    return directory.resolve(String.format(Locale.ROOT, "%020d.log", start.position().value()));
+    return getPath(directory, start.position());
+  }
+
+  static Path getPath(Path directory, LogPosition start) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d.log", start.value()));
+  }
+
+  static LogPosition getStart(Path file) {
+    return new LogPosition(Long.parseLong(String.valueOf(file.getFileName()).replace(".log", "")));
   }
 
   /** Returns the path of a purged segment's file that waits to be overwritten. */

@@ -73,8 +73,8 @@ final class ConsensusLogTest {
     assertThat(log.getBounds().orElseThrow().end()).isEqualTo(getCursor(30));
     assertThat(readCommitted().getLast()).isEqualTo(getCursor(30));
     List<Batch> inspected = new ArrayList<>();
-    LogInspector.visitBatches(
-        disk, DIRECTORY, LogPosition.ZERO, new LogPosition(Long.MAX_VALUE), inspected::add);
+    new LogInspector(disk, DIRECTORY)
+        .visitBatches(LogPosition.ZERO, new LogPosition(Long.MAX_VALUE), inspected::add);
     assertThat(inspected.getLast().getEndCursor()).isEqualTo(getCursor(30));
     assertThat(log.getState().last()).isEqualTo(getCursor(40));
     assertThat(log.appendUncommitted(createBatch(getCursor(29), 2))).isFalse();

@@ -21,6 +21,7 @@ public final class DataDirectoryLock {
           "identity",
           "identity.copy",
           "membership",
+          "archive-positions",
           "log",
           "consensus",
           "shards",

@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /** Converts apply lag from positions to time, with the local clock only. Thread-safe. */
-final class LagTracker {
+public final class LagTracker {
   /** At this bound the newest sample absorbs later ones, which can only overstate the lag. */
   private static final int MAX_SAMPLE_COUNT = 4096;
 
@@ -15,12 +15,12 @@ final class LagTracker {
   private final Clock clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
-  LagTracker(Clock clock) {
+  public LagTracker(Clock clock) {
     this.clock = clock;
   }
 
   /** Returns the time since the oldest unapplied record was first reported to this method. */
-  synchronized long updateLagMillis(long committedPosition, long appliedPosition) {
+  public synchronized long updateLagMillis(long committedPosition, long appliedPosition) {
     long nowNanos = clock.getMonotonicNanos();
     if (samples.isEmpty() || samples.getLast().committedPosition() < committedPosition) {
       long sampleNanos =

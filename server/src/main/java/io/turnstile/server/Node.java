@@ -11,6 +11,7 @@ import io.turnstile.pgwire.PgServerConfiguration;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
+import io.turnstile.server.backup.ArchiveRegistry;
 import io.turnstile.server.backup.BackupSource;
 import io.turnstile.server.http.HttpServer;
 import io.turnstile.server.http.NodeRoutes;
@@ -54,6 +55,7 @@ public final class Node {
   private final MemoryPlan.ClientBudgets budgets;
   private final NettyNetwork network;
   private final NodeCore core;
+  private final ArchiveRegistry archives;
   private volatile @Nullable PgServer sqlServer;
   private volatile boolean isShuttingDown;
 
@@ -74,6 +76,7 @@ public final class Node {
             engineFactory,
             createCoreConfiguration(configuration, memory, budgets.transactions()),
             writeStatistics::record);
+    archives = BackupSource.registerHandlers(environment, network, core, directory);
   }
 
   /**
@@ -173,7 +176,6 @@ public final class Node {
     var verifyService =
         new VerifyService(environment, network, core, configuration.dataDirectory());
     verifyService.start();
-    BackupSource.registerHandlers(environment, network, core);
     var statusService =
         new StatusService(
             environment, network, core, writeStatistics, verifyService, () -> isShuttingDown);
@@ -190,6 +192,7 @@ public final class Node {
             statusService,
             verifyService,
             writeStatistics,
+            archives,
             security,
             server::getConnectionCount);
     new HttpServer(routes, security.map(PgSecurity.class::cast))

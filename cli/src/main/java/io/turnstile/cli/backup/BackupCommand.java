@@ -1,25 +1,17 @@
 package io.turnstile.cli.backup;
 
-import io.turnstile.cli.CommandException;
 import io.turnstile.cli.EndpointOptions;
 import io.turnstile.cli.ExitCode;
-import io.turnstile.cli.NodeClient;
 import io.turnstile.cli.OptionDefaults;
 import io.turnstile.cli.Options;
 import io.turnstile.cli.Units;
-import io.turnstile.join.JoinStatus;
 import io.turnstile.runtime.SystemDisk;
-import io.turnstile.server.NodeStatus;
-import io.turnstile.server.SecretsDirectory;
-import io.turnstile.transport.Address;
-import io.turnstile.transport.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,31 +63,13 @@ public final class BackupCommand implements Callable<Integer> {
     if (baseDirectory.isPresent()) {
       checkBase(baseDirectory.get());
     }
-    NodeStatus status;
-    try (NodeClient client = endpoints.createClient()) {
-      status = client.getStatus(endpoints.selectEndpoint(client));
-    }
-    Address peerAddress =
-        status.members().stream()
-            .filter(
-                member ->
-                    member.nodeId() == status.nodeId()
-                        && status.state() == JoinStatus.State.SERVING)
-            .map(member -> Address.parse(member.peerAddress()))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new CommandException(
-                        ExitCode.FAILURE,
-                        "no node of --endpoints is serving: " + status.waitReason()));
     BackupManifest manifest;
-    try (NettyNetwork network = createNetwork()) {
-      network.bindCluster(UUID.fromString(status.clusterId()));
+    try (var cluster = ClusterConnection.open(endpoints)) {
       var source =
           new BackupWriter.Source(
-              network,
-              peerAddress,
-              status.shardCount(),
+              cluster.network(),
+              cluster.getServingAddress(),
+              cluster.status().shardCount(),
               maxBytesPerSecond.map(OptionalLong::of).orElse(OptionalLong.empty()));
       manifest =
           OutputDirectory.fillOrResume(
@@ -135,14 +109,6 @@ public final class BackupCommand implements Callable<Integer> {
       throw Options.createInvalidValueError(
           "--base",
           directory + " is not on the file system of --output, so its files cannot be linked");
-    }
-  }
-
-  private NettyNetwork createNetwork() {
-    try {
-      return NettyNetwork.createClient(endpoints.getSecrets().map(SecretsDirectory::getPeerTls));
-    } catch (IllegalArgumentException e) {
-      throw Options.createInvalidValueError("--secrets-dir", String.valueOf(e.getMessage()));
     }
   }
 }

@@ -17,7 +17,6 @@ import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
-import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -34,14 +32,11 @@ import java.util.function.Consumer;
  * source therefore keeps one checkpoint and no extra log. Runs on the calling thread.
  */
 final class BackupWriter {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Holds an unfinished backup, which the next attempt continues. */
   static final String WORK_DIRECTORY_NAME = "incomplete";
-
-  private static final LogPosition NO_LIMIT = new LogPosition(Long.MAX_VALUE);
 
   /** Where a backup comes from and how fast. */
   record Source(Network network, Address address, int shardCount, OptionalLong maxBytesPerSecond) {}
@@ -49,11 +44,11 @@ final class BackupWriter {
   private final Disk disk;
   private final Source source;
   private final OfflineStore offline;
-  private final Path workDirectory;
+  private final LogCopier log;
   private final ShardFetcher fetcher;
 
   /** The log is fetched up to this position only. */
-  private LogPosition logLimit = NO_LIMIT;
+  private LogPosition logLimit = LogPosition.MAX;
 
   private long nextLogPollNanos = System.nanoTime();
 
@@ -61,7 +56,7 @@ final class BackupWriter {
       Environment environment, Source source, OfflineStore offline, Path workDirectory) {
     this.source = source;
     this.offline = offline;
-    this.workDirectory = workDirectory;
+    log = new LogCopier(offline.getChangeLog());
     disk = environment.getDisk();
     fetcher =
         new ShardFetcher(
@@ -81,7 +76,7 @@ final class BackupWriter {
       Consumer<String> progress) {
     Disk disk = environment.getDisk();
     Path workDirectory = outputDirectory.resolve(WORK_DIRECTORY_NAME);
-    Cursor start = appendBarrier(source);
+    Cursor start = ClusterConnection.appendBarrier(source.network, source.address);
     source.network.bindCluster(start.clusterId());
     BackupManifest manifest;
     try (var offline = new OfflineStore(environment, workDirectory, source.shardCount, start)) {
@@ -89,7 +84,7 @@ final class BackupWriter {
       writer.retainOldFiles(outputDirectory, baseDirectory);
       ChangeLog.Pin pin = offline.getChangeLog().createPin(start.position());
       for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
-        LogPosition position = writer.getLogEnd().position();
+        LogPosition position = writer.log.getEnd().position();
         pin.moveTo(position);
         writer.await(writer.fetcher.fetchShard(shardIndex, position));
         CopyProgress.Summary summary = writer.fetcher.getProgress();
@@ -120,21 +115,17 @@ final class BackupWriter {
     }
   }
 
-  private static Cursor appendBarrier(Source source) {
-    return source
-        .network
-        .call(source.address, BackupProtocol.APPEND_BARRIER, new RpcMethod.Empty(), CALL_TIMEOUT)
-        .join();
-  }
-
   /** Brings every shard to a new barrier, and checks its digest against the source's. */
   private Cursor applyThroughBarrier() {
-    Cursor barrier = appendBarrier(source);
+    Cursor barrier = ClusterConnection.appendBarrier(source.network, source.address);
     logLimit = barrier.position();
     Store.Digests expected =
         await(
             source.network.call(
-                source.address, BackupProtocol.GET_DIGESTS, barrier.position(), CALL_TIMEOUT));
+                source.address,
+                BackupProtocol.GET_DIGESTS,
+                barrier.position(),
+                ClusterConnection.CALL_TIMEOUT));
     Optional<Store.Digests> actual = await(offline.getStore().getDigests(barrier.position()));
     if (!actual.equals(Optional.of(expected))) {
       throw new MalformedDataException(
@@ -147,29 +138,15 @@ final class BackupWriter {
     List<List<BackupManifest.StoredFile>> shards = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
       Path directory = BackupManifest.getShardDirectory(outputDirectory, shardIndex);
-      Store.Checkpoint checkpoint =
-          await(offline.getStore().createCheckpoint(shardIndex, barrier.position(), directory));
-      if (!checkpoint.cursor().equals(barrier)) {
-        throw new MalformedDataException(
-            "shardIndex="
-                + shardIndex
-                + " has cursor="
-                + checkpoint.cursor()
-                + "; expected "
-                + barrier);
-      }
-      // Its compactions would otherwise write a second copy beside the checkpoint.
-      await(offline.getStore().discardShard(shardIndex));
-      for (Path path : checkpoint.listPaths()) {
+      offline.exportShard(shardIndex, barrier, directory);
+      List<Path> paths = disk.listDirectory(directory);
+      for (Path path : paths) {
         try (DiskFile file = disk.openForWriting(path)) {
           file.sync();
         }
       }
       disk.syncDirectory(directory);
-      shards.add(
-          checkpoint.listPaths().stream()
-              .map(path -> FileCopier.describeFile(disk, path))
-              .toList());
+      shards.add(paths.stream().map(path -> FileCopier.describeFile(disk, path)).toList());
     }
     return BackupManifest.create(barrier, shards);
   }
@@ -183,10 +160,7 @@ final class BackupWriter {
       if (!summary.waitReason().isEmpty()) {
         throw new CommandException(ExitCode.FAILURE, summary.waitReason());
       }
-    } while (!future
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, LOG_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
-        .join());
+    } while (!OfflineStore.waitForCompletion(future, LOG_POLL_INTERVAL));
     return future.join();
   }
 
@@ -203,19 +177,11 @@ final class BackupWriter {
 
   /** Returns the number of bytes appended. */
   private long fetchBatches() {
-    Cursor end = getLogEnd();
+    Cursor end = log.getEnd();
     if (!end.position().isBefore(logLimit)) {
       return 0;
     }
-    ChangeLog.ReadResult result =
-        source
-            .network
-            .call(
-                source.address,
-                LogReader.READ,
-                new LogReader.Request(end, LogReader.MAX_READ_BYTES),
-                CALL_TIMEOUT)
-            .join();
+    ChangeLog.ReadResult result = log.fetchNext(source.network, source.address);
     if (!(result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches))) {
       throw new CommandException(
           ExitCode.FAILURE,
@@ -224,19 +190,10 @@ final class BackupWriter {
     long byteCount = 0;
     for (Batch batch : batches) {
       if (!batch.getEndCursor().position().isAfter(logLimit)) {
-        ChangeLog.AppendResult appendResult = offline.getChangeLog().append(batch);
-        if (appendResult != ChangeLog.AppendResult.APPENDED) {
-          throw new CommandException(
-              ExitCode.FAILURE,
-              "cannot store the log in directory=" + workDirectory + ": " + appendResult);
-        }
+        log.appendBatch(batch);
         byteCount += batch.getBytes().length;
       }
     }
     return byteCount;
-  }
-
-  private Cursor getLogEnd() {
-    return offline.getChangeLog().getBounds().orElseThrow().end();
   }
 }

@@ -1,24 +1,28 @@
 package io.turnstile.cli.backup;
 
-import io.turnstile.cli.CommandException;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
 import io.turnstile.cli.OutputFormat;
 import io.turnstile.log.Batch;
-import io.turnstile.log.LogInspector;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
-import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.runtime.StateFile;
-import io.turnstile.runtime.SystemDisk;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -29,27 +33,32 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "dump",
     description =
-        "Print the position and log key of each record in a node's change log. The node can be running.")
+        "Print each record of an archive or a node's log: position, time, user, tables and row counts. The process that writes it can be running.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class LogDumpCommand implements Callable<Integer> {
-  /** {@code turnstile log}. */
-  @Command(
-      name = "log",
-      description = "Inspect the change log.",
-      subcommands = LogDumpCommand.class)
-  public static final class Parent {}
+  static final class Source {
+    @Option(
+        names = "--archive",
+        paramLabel = "DIRECTORY",
+        description = "The output of 'turnstile log archive'.")
+    @Nullable Path archiveDirectory;
 
+    @Option(names = "--data-dir", paramLabel = "D", description = "A node's data directory.")
+    @Nullable Path dataDirectory;
+  }
+
+  /** How long before {@code --since} the staged rows of a large statement are still counted. */
+  private static final Duration STAGING_PERIOD = Duration.ofHours(1);
+
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
   private static final JsonMapper JSON = new JsonMapper();
-  private static final String ROW_FORMAT = "%12s  %5s  %-16s  %-32s  %s";
+  private static final String ROW_FORMAT = "%12s  %5s  %-16s  %-33s  %-27s  %-10s  %s";
 
   @Spec private CommandSpec spec;
 
-  @Option(
-      names = "--data-dir",
-      required = true,
-      paramLabel = "D",
-      description = "The node's data directory.")
-  private Path dataDirectory;
+  @ArgGroup(multiplicity = "1")
+  private Source source;
 
   @Option(
       names = "--from",
@@ -64,6 +73,30 @@ public final class LogDumpCommand implements Callable<Integer> {
   private long toPosition = Long.MAX_VALUE;
 
   @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description = "Only records from this time on, such as 2030-06-01T20:15:00Z.")
+  private Instant sinceTime = Instant.EPOCH;
+
+  @Option(names = "--until", paramLabel = "TIME", description = "Only records before this time.")
+  private Instant untilTime = Instant.MAX;
+
+  @Option(names = "--user", paramLabel = "NAME", description = "Only this user's transactions.")
+  private @Nullable String userName;
+
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description = "Only transactions that change this table.")
+  private @Nullable String tableName;
+
+  @Option(
+      names = "--min-rows",
+      paramLabel = "N",
+      description = "Only transactions that change at least N rows of one table, or clear it.")
+  private long minRowCount;
+
+  @Option(
       names = "--format",
       paramLabel = "table|json",
       description = "Default: table. JSON is one object per line.")
@@ -73,59 +106,121 @@ public final class LogDumpCommand implements Callable<Integer> {
   public Integer call() {
     Options.checkRange("--from", fromPosition, 0, Long.MAX_VALUE);
     Options.checkRange("--to", toPosition, fromPosition, Long.MAX_VALUE);
-    Path logDirectory = dataDirectory.resolve("log");
-    if (!new SystemDisk().isDirectory(logDirectory)) {
-      throw Options.createInvalidValueError("--data-dir", dataDirectory + " has no change log");
-    }
+    Options.checkRange("--min-rows", minRowCount, 0, Long.MAX_VALUE);
+    LogArchive archive =
+        source.archiveDirectory != null
+            ? LogArchive.openExisting("--archive", source.archiveDirectory)
+            : LogArchive.openExisting("--data-dir", Objects.requireNonNull(source.dataDirectory));
     if (format == OutputFormat.TABLE) {
       spec.commandLine()
           .getOut()
           .println(
               ROW_FORMAT.formatted(
-                  "POSITION", "TERM", "TYPE", "LOG KEY (MICROS/NODE/INCARNATION)", "DETAILS"));
+                  "POSITION",
+                  "TERM",
+                  "TYPE",
+                  "LOG KEY (MICROS/NODE/INCARNATION)",
+                  "TIME",
+                  "USER",
+                  "DETAILS"));
     }
-    try {
-      LogInspector.visitBatches(
-          new SystemDisk(),
-          logDirectory,
-          new LogPosition(fromPosition),
-          new LogPosition(toPosition),
-          this::printBatch);
-    } catch (MalformedDataException | StateFile.UnsupportedVersionException e) {
-      throw new CommandException(ExitCode.FAILURE, String.valueOf(e.getMessage()));
-    }
+    var counter = new RowCounter(new TableNames(archive.disk(), archive.directory()));
+    archive.visitBatches(
+        new LogPosition(fromPosition),
+        new LogPosition(toPosition),
+        batch -> printBatch(batch, counter));
     return ExitCode.SUCCESS;
   }
 
-  private void printBatch(Batch batch) {
-    var lines = new StringBuilder();
-    long position = batch.getPreviousCursor().position().value();
-    for (LogRecord record : batch.decodeRecords()) {
-      if (++position >= fromPosition && position <= toPosition) {
-        lines.append(formatRecord(position, batch.getTerm(), record)).append('\n');
-      }
+  /** Returns false once the output is closed. */
+  private boolean printBatch(Batch batch, RowCounter counter) {
+    Instant time = LogArchive.getTime(batch);
+    if (time.plus(STAGING_PERIOD).isBefore(sinceTime)) {
+      return true;
     }
     PrintWriter output = spec.commandLine().getOut();
-    output.print(lines);
-    output.flush();
+    long position = batch.getPreviousCursor().position().value();
+    for (LogRecord record : batch.decodeRecords()) {
+      Map<String, RowCounter.Counts> tables =
+          record instanceof LogRecord.Commit commit
+              ? counter.countRows(
+                  commit, batch.getEpochMicros() != 0 && commit.userName().isEmpty())
+              : Map.of();
+      if (++position >= fromPosition
+          && position <= toPosition
+          && !time.isBefore(sinceTime)
+          && time.isBefore(untilTime)
+          && (userName == null || userName.equals(getUserName(record)))
+          && matchesTables(tables)) {
+        output.print(formatRecord(position, batch, record, tables) + "\n");
+      }
+    }
+    return !output.checkError();
   }
 
-  private String formatRecord(long position, long term, LogRecord record) {
+  private boolean matchesTables(Map<String, RowCounter.Counts> tables) {
+    return (tableName == null && minRowCount == 0)
+        || tables.entrySet().stream()
+            .filter(table -> tableName == null || tableName.equals(table.getKey()))
+            .map(Map.Entry::getValue)
+            .anyMatch(
+                counts ->
+                    counts.isCleared
+                        || counts.writtenRowCount + counts.deletedRowCount >= minRowCount);
+  }
+
+  private String formatRecord(
+      long position, Batch batch, LogRecord record, Map<String, RowCounter.Counts> tables) {
     String type = record.getClass().getSimpleName();
+    String time = batch.getEpochMicros() == 0 ? "" : TIME_FORMAT.format(LogArchive.getTime(batch));
     String logKey =
         record instanceof LogRecord.Commit(LogKey key, var _, var _)
             ? key.hybridMicros() + "/" + key.nodeId() + "/" + key.incarnation()
             : "";
     if (format == OutputFormat.TABLE) {
-      return ROW_FORMAT.formatted(position, term, type, logKey, describeRecord(record));
+      return ROW_FORMAT.formatted(
+          position,
+          batch.getTerm(),
+          type,
+          logKey,
+          time,
+          getUserName(record),
+          describeRecord(record) + describeTables(tables));
     }
-    return JSON.createObjectNode()
-        .put("position", position)
-        .put("term", term)
-        .put("type", type)
-        .put("logKey", logKey)
-        .put("details", describeRecord(record))
-        .toString();
+    var json =
+        JSON.createObjectNode()
+            .put("position", position)
+            .put("term", batch.getTerm())
+            .put("type", type)
+            .put("logKey", logKey)
+            .put("time", time)
+            .put("user", getUserName(record))
+            .put("details", describeRecord(record));
+    var tablesJson = json.putObject("tables");
+    tables.forEach(
+        (name, counts) ->
+            tablesJson
+                .putObject(name)
+                .put("written", counts.writtenRowCount)
+                .put("deleted", counts.deletedRowCount)
+                .put("cleared", counts.isCleared));
+    return json.toString();
+  }
+
+  private static String getUserName(LogRecord record) {
+    return record instanceof LogRecord.Commit commit ? commit.userName() : "";
+  }
+
+  private static String describeTables(Map<String, RowCounter.Counts> tables) {
+    var text = new StringBuilder();
+    tables.forEach(
+        (name, counts) ->
+            text.append("; ")
+                .append(name)
+                .append(counts.isCleared ? " cleared" : "")
+                .append(counts.writtenRowCount > 0 ? " written=" + counts.writtenRowCount : "")
+                .append(counts.deletedRowCount > 0 ? " deleted=" + counts.deletedRowCount : ""));
+    return text.toString();
   }
 
   private static String describeRecord(LogRecord record) {

@@ -2,6 +2,7 @@ package io.turnstile.cli.backup;
 
 import io.turnstile.cli.CommandException;
 import io.turnstile.cli.ExitCode;
+import io.turnstile.cli.Options;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.Futures;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The directory that a command fills, which other users cannot read. Expected failures become a
@@ -57,25 +59,46 @@ final class OutputDirectory {
       checkEmpty(disk, optionName, directory);
     }
     disk.createDirectories(workDirectory);
+    return runLocked(
+        optionName,
+        directory,
+        workDirectory.resolve(LOCK_FILE_NAME),
+        () -> {
+          // A backup that has deleted its lock file has either finished by now, or cannot finish.
+          disk.deleteRecursively(pendingManifest);
+          if (BackupManifest.exists(disk, directory)) {
+            throw createInUseError(optionName, directory);
+          }
+          return runWriter(disk, directory, writer);
+        });
+  }
+
+  /** Runs {@code writer} in a directory that is empty, absent or holds a log archive. */
+  static <T> T continueArchive(String optionName, Path directory, Function<Environment, T> writer) {
+    var disk = new SystemDisk();
+    Path lockFile = directory.resolve("archive-lock");
+    if (!disk.isDirectory(directory) || !disk.exists(lockFile)) {
+      checkEmpty(disk, optionName, directory);
+    }
+    disk.createDirectories(directory);
+    return runLocked(optionName, directory, lockFile, () -> runWriter(disk, directory, writer));
+  }
+
+  private static <T> T runLocked(
+      String optionName, Path directory, Path lockFile, Supplier<T> task) {
     try (var channel =
-        FileChannel.open(
-            workDirectory.resolve(LOCK_FILE_NAME),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      boolean isLocked = channel.tryLock() != null;
-      if (isLocked) {
-        // A backup that has deleted its lock file has either finished by now, or cannot finish.
-        disk.deleteRecursively(pendingManifest);
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (channel.tryLock() == null) {
+        throw createInUseError(optionName, directory);
       }
-      if (!isLocked || BackupManifest.exists(disk, directory)) {
-        throw new CommandException(
-            ExitCode.INVALID_ARGUMENTS,
-            optionName + " " + directory + " is in use by another backup");
-      }
-      return runWriter(disk, directory, writer);
+      return task.get();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static CommandException createInUseError(String optionName, Path directory) {
+    return Options.createUsageError(optionName + " " + directory + " is in use by another process");
   }
 
   /** A backup deletes its work directory, whose first entry is the lock file. */

@@ -1,16 +1,20 @@
 package io.turnstile.cli.backup;
 
 import io.turnstile.cli.ExitCode;
+import io.turnstile.cli.Options;
 import io.turnstile.cli.backup.BackupManifest.StoredFile;
 import io.turnstile.join.identity.OfflineIdentity;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.storage.ShardRebaser;
 import io.turnstile.storage.Store;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,7 +24,8 @@ import picocli.CommandLine.Spec;
 /** {@code turnstile restore}. */
 @Command(
     name = "restore",
-    description = "Create a data directory from a backup, for 'turnstile start'.")
+    description =
+        "Create a data directory from a backup, and optionally a log archive, for 'turnstile start'.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class RestoreCommand implements Callable<Integer> {
   static final class Target {
@@ -50,11 +55,41 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "A new or empty directory.")
   private Path dataDirectory;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "DIRECTORY",
+      description = "Also replay this output of 'turnstile log archive'. It is not modified.")
+  private @Nullable Path archiveDirectory;
+
+  @Option(
+      names = "--before-position",
+      paramLabel = "POSITION",
+      description = "Omit this record of the archive and all later ones.")
+  private @Nullable Long beforePosition;
+
+  @Option(
+      names = "--before-time",
+      paramLabel = "TIME",
+      description =
+          "Omit the archive's first commit at or after this time, such as 2030-06-01T20:15:00Z, and all later ones.")
+  private @Nullable Instant beforeTime;
+
   @ArgGroup(multiplicity = "1")
   private Target target;
 
   @Override
   public Integer call() {
+    if (beforePosition != null && beforeTime != null) {
+      throw Options.createUsageError("Give either --before-position or --before-time");
+    }
+    if ((beforePosition != null || beforeTime != null)
+        && (archiveDirectory == null || !target.isNewCluster)) {
+      throw Options.createUsageError(
+          "--before-position and --before-time need --archive and --new-cluster; a replica would fetch the later commits");
+    }
+    if (beforePosition != null) {
+      Options.checkRange("--before-position", beforePosition, 1, Long.MAX_VALUE);
+    }
     spec.commandLine()
         .getOut()
         .println(OutputDirectory.fill("--data-dir", dataDirectory, this::restoreBackup));
@@ -65,25 +100,30 @@ public final class RestoreCommand implements Callable<Integer> {
   private String restoreBackup(Environment environment) {
     BackupManifest manifest = BackupManifest.read(environment.getDisk(), backupDirectory);
     int shardCount = manifest.shards().size();
-    Cursor cursor =
-        target.isReplica ? manifest.toCursor() : Cursor.createInitial(environment.generateUuid());
+    Cursor cursor = manifest.toCursor();
+    LogArchive archive =
+        archiveDirectory == null ? null : LogArchive.openExisting("--archive", archiveDirectory);
+    if (archive != null) {
+      archive.checkContains(cursor);
+    }
+    Cursor end;
     try (var offline = new OfflineStore(environment, dataDirectory, shardCount, cursor)) {
       for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
         Path directory = dataDirectory.resolve("restoring");
         copyShard(environment.getDisk(), manifest, shardIndex, directory);
-        if (target.isNewCluster) {
-          ShardRebaser.replaceCursor(offline.getEngineFactory(), directory, cursor);
-        }
         offline
             .getStore()
             .installShard(shardIndex, Store.Checkpoint.ofUnverifiedDirectory(cursor, directory))
             .join();
       }
+      end = archive == null ? cursor : replayArchive(archive, manifest, offline);
       offline.checkNoShardIsLost();
+      cursor = target.isReplica ? end : Cursor.createInitial(environment.generateUuid());
+      offline.restartLog(end, cursor);
     }
     String summary =
         "Restored position "
-            + manifest.position()
+            + end.position()
             + " of cluster "
             + manifest.clusterId()
             + " into "
@@ -97,6 +137,18 @@ public final class RestoreCommand implements Callable<Integer> {
         + " as new cluster "
         + cursor.clusterId()
         + ". Start this node, then join the others to it.";
+  }
+
+  private Cursor replayArchive(LogArchive archive, BackupManifest manifest, OfflineStore offline) {
+    Cursor end =
+        ArchiveReplay.replayBatches(
+            archive,
+            manifest,
+            beforePosition == null ? LogPosition.MAX : new LogPosition(beforePosition - 1),
+            Objects.requireNonNullElse(beforeTime, Instant.MAX),
+            offline::replayBatch);
+    offline.waitUntilApplied(end.position());
+    return end;
   }
 
   private void copyShard(Disk disk, BackupManifest manifest, int shardIndex, Path directory) {

@@ -104,7 +104,9 @@ final class ShardFetcher {
                     .collectContents(snapshot)
                     .thenComposeAsync(
                         contents -> downloadSnapshot(snapshot, contents), transfer.loop())
-                    .thenApplyAsync(_ -> snapshot.prepareInstallation(), transfer.syncWorkers()))
+                    .thenApplyAsync(
+                        _ -> snapshot.prepareInstallation(transfer.getDisk()::rename),
+                        transfer.syncWorkers()))
         .thenCompose(checkpoint -> store.installShard(shardIndex, checkpoint))
         .thenRunAsync(
             () -> transfer.getDisk().deleteRecursively(directory), transfer.syncWorkers());

@@ -1,19 +1,52 @@
 package io.turnstile.server.backup;
 
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.storage.Store;
+import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
+import java.util.List;
+import java.util.UUID;
 
-/** What {@code turnstile backup} needs from a serving node besides snapshots and the log. */
+/** What backups and log archives need from a node besides snapshots and the log. */
 public final class BackupProtocol {
+  /** The archive has the log through {@code position} on its disk. */
+  public record ArchiveProgress(UUID archiveId, LogPosition position) {}
+
+  /**
+   * A node's change log.
+   *
+   * @param term that of its last batch
+   */
+  public record LogDescription(
+      ChangeLog.Bounds bounds, long term, boolean isSequencer, List<Address> memberAddresses) {}
+
+  /** The encoded entries of the catalog. */
+  public record CatalogValues(List<byte[]> values) {}
+
   public static final RpcMethod<RpcMethod.Empty, Cursor> APPEND_BARRIER =
       RpcMethod.of(
           "backup.appendBarrier", TrafficClass.CONTROL, RpcMethod.Empty.class, Cursor.class);
   public static final RpcMethod<LogPosition, Store.Digests> GET_DIGESTS =
       RpcMethod.of(
           "backup.getDigests", TrafficClass.CONTROL, LogPosition.class, Store.Digests.class);
+  public static final RpcMethod<ArchiveProgress, LogDescription> REPORT_ARCHIVE =
+      RpcMethod.of(
+          "backup.reportArchive",
+          TrafficClass.CONTROL,
+          ArchiveProgress.class,
+          LogDescription.class);
+  public static final RpcMethod<RpcMethod.Empty, RpcMethod.Empty> RELEASE_ARCHIVES =
+      RpcMethod.of(
+          "backup.releaseArchives",
+          TrafficClass.CONTROL,
+          RpcMethod.Empty.class,
+          RpcMethod.Empty.class);
+  public static final RpcMethod<RpcMethod.Empty, CatalogValues> READ_CATALOG =
+      RpcMethod.of(
+          "backup.readCatalog", TrafficClass.BULK, RpcMethod.Empty.class, CatalogValues.class);
 
   private BackupProtocol() {}
 }

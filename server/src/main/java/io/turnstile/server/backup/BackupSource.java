@@ -1,15 +1,28 @@
 package io.turnstile.server.backup;
 
+import io.turnstile.log.Member;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.server.NodeCore;
+import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.storage.ReadView;
+import io.turnstile.storage.Store;
+import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transport.Network;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link BackupProtocol}. */
 public final class BackupSource {
   private BackupSource() {}
 
-  public static void registerHandlers(Environment environment, Network network, NodeCore core) {
+  /** Precedes the start of {@code core}, which may purge the log. */
+  public static ArchiveRegistry registerHandlers(
+      Environment environment, Network network, NodeCore core, Path dataDirectory) {
     EventLoop eventLoop = environment.createEventLoop("backup");
     network.register(
         BackupProtocol.APPEND_BARRIER,
@@ -35,5 +48,51 @@ public final class BackupSource {
                         digests.orElseThrow(
                             () ->
                                 new IllegalStateException("no digests at position=" + position))));
+    network.register(
+        BackupProtocol.READ_CATALOG,
+        eventLoop,
+        _ -> CompletableFuture.completedFuture(readCatalog(core.getStore())));
+    var archives = new ArchiveRegistry(environment, core.getChangeLog(), dataDirectory);
+    eventLoop.scheduleRepeatedly(Duration.ofMillis(200), archives::updatePinAndLag);
+    network.register(
+        BackupProtocol.REPORT_ARCHIVE,
+        eventLoop,
+        progress -> {
+          archives.recordProgress(progress);
+          return CompletableFuture.completedFuture(describeLog(core));
+        });
+    network.register(
+        BackupProtocol.RELEASE_ARCHIVES,
+        eventLoop,
+        request -> {
+          archives.releaseArchives();
+          return CompletableFuture.completedFuture(request);
+        });
+    return archives;
+  }
+
+  private static BackupProtocol.LogDescription describeLog(NodeCore core) {
+    long term = core.getChangeLog().getCommitPoint().term();
+    return new BackupProtocol.LogDescription(
+        core.getChangeLog()
+            .getBounds()
+            .orElseThrow(() -> new IllegalStateException("the node has no log")),
+        term,
+        core.getSequencer().isLeading(),
+        core.getMembershipView().getMembership().stream()
+            .flatMap(view -> view.members().stream())
+            .map(Member::getPeerAddress)
+            .toList());
+  }
+
+  private static BackupProtocol.CatalogValues readCatalog(Store store) {
+    List<byte[]> values = new ArrayList<>();
+    try (ReadView view = store.acquireView();
+        KeyValueIterator entries = view.scan(Keys.getRelationRange(Catalog.RELATION_ID), false)) {
+      while (entries.advance()) {
+        values.add(entries.getValue());
+      }
+    }
+    return new BackupProtocol.CatalogValues(values);
   }
 }

@@ -42,6 +42,7 @@ final class Metrics {
       NodeStatus status,
       NodeCore core,
       Histogram commitLatencyMicros,
+      long archiveLagMillis,
       Optional<NodeSecrets> secrets,
       int sqlConnectionCount) {
     var metrics = new Metrics();
@@ -50,6 +51,10 @@ final class Metrics {
     metrics.addCommitMetrics(core.getOrigin().getStatistics(), core.getSequencer().getStatistics());
     metrics.addCommitLatency(commitLatencyMicros);
     metrics.addGauge("sql_connections", "Open SQL connections.", sqlConnectionCount);
+    metrics.addGauge(
+        "archive_lag_seconds",
+        "Age of the oldest record that a log archive lacks; 0 without an archive.",
+        archiveLagMillis / 1e3);
     secrets.ifPresent(metrics::addSecurityMetrics);
     var output = new ByteArrayOutputStream();
     try {

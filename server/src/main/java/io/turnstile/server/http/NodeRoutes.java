@@ -5,6 +5,7 @@ import io.turnstile.join.CopyLimits;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
 import io.turnstile.server.WriteStatistics;
+import io.turnstile.server.backup.ArchiveRegistry;
 import io.turnstile.server.http.Route.Access;
 import io.turnstile.server.security.NodeSecrets;
 import io.turnstile.server.verify.VerifyService;
@@ -32,6 +33,7 @@ public record NodeRoutes(
     StatusService statusService,
     VerifyService verifyService,
     WriteStatistics writeStatistics,
+    ArchiveRegistry archives,
     Optional<NodeSecrets> secrets,
     IntSupplier sqlConnectionCount) {
   private static final Duration REMOVE_TIMEOUT = Duration.ofSeconds(60);
@@ -105,6 +107,7 @@ public record NodeRoutes(
         statusService.getStatus(/* includesMembers= */ true),
         core,
         writeStatistics.getTotalLatencyMicros(),
+        archives.getLagMillis(),
         secrets,
         sqlConnectionCount.getAsInt());
   }

@@ -184,7 +184,7 @@ public final class Catalog {
     return key.toByteArray();
   }
 
-  private static CatalogEntry decodeEntry(byte[] value) {
+  public static CatalogEntry decodeEntry(byte[] value) {
     var input = new BinaryReader(value);
     int version = input.readUnsignedByte();
     if (version == 1 || version == 2) {

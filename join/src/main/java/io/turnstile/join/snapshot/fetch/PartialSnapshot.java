@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -303,6 +304,11 @@ public final class PartialSnapshot {
    * process has changed is listed without its digest, so that the store verifies it.
    */
   public Store.Checkpoint prepareInstallation() {
+    return prepareInstallation((source, target) -> disk.createHardLink(target, source));
+  }
+
+  /** {@code placeFile} takes a source and a target. A receiver that relays nothing can rename. */
+  public Store.Checkpoint prepareInstallation(BiConsumer<Path, Path> placeFile) {
     Path installation = directory.resolve("installation");
     disk.deleteRecursively(installation);
     disk.createDirectories(installation);
@@ -317,7 +323,7 @@ public final class PartialSnapshot {
           output.sync();
         }
       }
-      disk.createHardLink(installation.resolve(entry.name()), file.path);
+      placeFile.accept(file.path, installation.resolve(entry.name()));
     }
     return new Store.Checkpoint(manifest.cursor(), installation, listed);
   }

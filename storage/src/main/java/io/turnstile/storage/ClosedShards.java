@@ -4,9 +4,9 @@ import io.turnstile.log.Cursor;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Moves a copy of a shard to another cluster's log, for a restore. */
-public final class ShardRebaser {
-  private ShardRebaser() {}
+/** Accesses the cursor of a shard that no store has open, for backups and restores. */
+public final class ClosedShards {
+  private ClosedShards() {}
 
   /** Durably replaces the cursor of the closed shard in {@code directory}, and keeps its data. */
   public static void replaceCursor(
@@ -16,5 +16,9 @@ public final class ShardRebaser {
       engine.write(List.of(), state.advance(List.of(), cursor).encode());
       engine.flush();
     }
+  }
+
+  public static Cursor readCursor(ShardEngine.Factory engineFactory, Path directory) {
+    return ShardState.decode(engineFactory.readCheckpointState(directory), directory).cursor();
   }
 }

@@ -1,0 +1,88 @@
+package io.turnstile.cli.backup;
+
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.Terms;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.server.backup.BackupProtocol.LogDescription;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.Network;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Tells every member an archive's progress, and so learns which logs they have. */
+final class ArchiveSources {
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A member that answered its last report. */
+  record Source(Address address, LogDescription log) {
+    LogPosition getStart() {
+      return log.bounds().start().position();
+    }
+
+    LogPosition getEnd() {
+      return log.bounds().end().position();
+    }
+
+    long getRecoveryCount() {
+      return Terms.getRecoveryCount(log.term());
+    }
+  }
+
+  private final Network network;
+  private final Map<Address, CompletableFuture<?>> calls = new HashMap<>();
+
+  /** Also written by the network's threads. */
+  private final Map<Address, Source> sources = new ConcurrentHashMap<>();
+
+  private List<Address> memberAddresses;
+
+  ArchiveSources(Network network, List<Address> memberAddresses) {
+    this.network = network;
+    this.memberAddresses = memberAddresses;
+  }
+
+  /** Completes when every member has answered or failed. One with a pending call gets no other. */
+  CompletableFuture<Void> reportProgress(BackupProtocol.ArchiveProgress progress) {
+    listSources().stream()
+        .filter(source -> !source.log().memberAddresses().isEmpty())
+        .max(Comparator.comparing(Source::getEnd))
+        .ifPresent(source -> memberAddresses = source.log().memberAddresses());
+    sources.keySet().retainAll(memberAddresses);
+    calls.values().removeIf(CompletableFuture::isDone);
+    for (Address address : memberAddresses) {
+      var _ =
+          calls.computeIfAbsent(
+              address,
+              _ ->
+                  network
+                      .call(address, BackupProtocol.REPORT_ARCHIVE, progress, REPORT_TIMEOUT)
+                      .handle(
+                          (log, failure) ->
+                              failure == null
+                                  ? sources.put(address, new Source(address, log))
+                                  : sources.remove(address)));
+    }
+    return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns the members that follow the newest history. */
+  List<Source> listSources() {
+    List<Source> all = List.copyOf(sources.values());
+    long recoveryCount = all.stream().mapToLong(Source::getRecoveryCount).max().orElse(0);
+    return all.stream().filter(source -> source.getRecoveryCount() == recoveryCount).toList();
+  }
+
+  boolean hasEveryMemberAnswered() {
+    return sources.keySet().containsAll(memberAddresses);
+  }
+
+  /** Omits {@code source} until it answers another report. */
+  void skipSource(Source source) {
+    sources.remove(source.address());
+  }
+}

@@ -1,0 +1,287 @@
+package io.turnstile.cli.backup;
+
+import io.turnstile.cli.CommandException;
+import io.turnstile.cli.ExitCode;
+import io.turnstile.cli.backup.ArchiveSources.Source;
+import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogInspector;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.SegmentedChangeLog;
+import io.turnstile.log.Terms;
+import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.Futures;
+import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.StateFile;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows a cluster's log into a {@link LogArchive}, on the calling thread. Its last part is an
+ * ordinary change log, so it resumes as a node does, and takes only batches that chain.
+ */
+final class ArchiveWriter implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ArchiveWriter.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+
+  /** Without a pin, a change log purges only after a reset, and these limits prevent that too. */
+  private static final ChangeLogConfiguration LOG_CONFIGURATION =
+      new ChangeLogConfiguration(
+          Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration(), 256 << 20, 32 << 20, 0);
+
+  private final Environment environment;
+  private final Network network;
+  private final LogArchive archive;
+  private final ArchiveSources sources;
+  private final TableNames tableNames;
+  private final UUID archiveId;
+  private SegmentedChangeLog part;
+  private boolean hasReadCatalog;
+  private long nextReportNanos = System.nanoTime();
+  private String lastMessage = "";
+
+  /** The highest end that a member had reported before the last reports. Others are lagging. */
+  private LogPosition dueEnd = LogPosition.ZERO;
+
+  ArchiveWriter(Environment environment, ClusterConnection cluster, Path directory) {
+    this.environment = environment;
+    Disk disk = environment.getDisk();
+    network = cluster.network();
+    archive = new LogArchive(disk, directory);
+    sources = new ArchiveSources(network, cluster.listMemberAddresses());
+    tableNames = new TableNames(disk, directory);
+    var idFile =
+        new StateFile<>(disk, directory.resolve("archive-id"), 1, Codec.derive(UUID.class));
+    archiveId = idFile.read().orElseGet(environment::generateUuid);
+    idFile.write(archiveId);
+    archive.deleteUnusedPart();
+    List<Path> partDirectories = archive.listPartDirectories();
+    part =
+        openPart(
+            partDirectories.isEmpty() ? archive.getNextPartDirectory() : partDirectories.getLast());
+    String clusterId = cluster.status().clusterId();
+    if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
+      part.close();
+      throw new MalformedDataException(
+          "directory="
+              + directory
+              + " is an archive of cluster "
+              + getEnd().clusterId()
+              + "; --endpoints has cluster "
+              + clusterId);
+    }
+  }
+
+  /**
+   * Returns the archive's end once that has reached {@code target}. Waits for unreachable nodes
+   * only if {@code target} is {@link LogPosition#MAX}.
+   */
+  LogPosition archiveThrough(LogPosition target) {
+    reportProgress().join();
+    while (true) {
+      if (System.nanoTime() - nextReportNanos >= 0) {
+        var _ = reportProgress();
+      }
+      Optional<Source> source = selectSource();
+      if (source.isEmpty()) {
+        handleMissingSource(target.equals(LogPosition.MAX));
+      } else if (copyBatches(source.get()) && !getEnd().position().isBefore(target)) {
+        reportProgress().join();
+        return getEnd().position();
+      }
+      if (source.isEmpty() || !source.get().getEnd().isAfter(getEnd().position())) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    part.close();
+  }
+
+  private SegmentedChangeLog openPart(Path directory) {
+    var inspector = new LogInspector(environment.getDisk(), directory);
+    if (inspector.findMark().isEmpty()) {
+      // Rebuilding the manifest would delete the segments after a damaged one.
+      var _ = inspector.visitBatches(LogPosition.ZERO, LogPosition.MAX, _ -> true);
+    }
+    return SegmentedChangeLog.open(environment, directory, LOG_CONFIGURATION);
+  }
+
+  private CompletableFuture<Void> reportProgress() {
+    nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+    part.sync();
+    dueEnd =
+        sources.listSources().stream()
+            .map(Source::getEnd)
+            .max(Comparator.naturalOrder())
+            .orElse(dueEnd);
+    return sources.reportProgress(
+        new BackupProtocol.ArchiveProgress(archiveId, getEnd().position()));
+  }
+
+  /** Prefers a member that does not lag, and then one that is not the sequencer. */
+  private Optional<Source> selectSource() {
+    return sources.listSources().stream()
+        .filter(
+            source ->
+                part.getBounds().isPresent()
+                    && source.getRecoveryCount() >= getRecoveryCount()
+                    && !source.getStart().isAfter(getEnd().position()))
+        .max(
+            Comparator.comparing((Source source) -> LogPosition.min(source.getEnd(), dueEnd))
+                .thenComparing(source -> !source.log().isSequencer())
+                .thenComparing(source -> source.address().toString()));
+  }
+
+  private void handleMissingSource(boolean shouldWait) {
+    reportProgress().join();
+    if (selectSource().isPresent()) {
+      return;
+    }
+    Source oldest =
+        sources.listSources().stream().min(Comparator.comparing(Source::getStart)).orElse(null);
+    boolean isEmpty =
+        archive.listPartDirectories().size() == 1
+            && part.getBounds().stream().allMatch(bounds -> bounds.start().equals(bounds.end()));
+    if (oldest != null && isEmpty) {
+      part.reset(oldest.log().bounds().start());
+      return;
+    }
+    boolean hasGap = oldest != null && oldest.getStart().isAfter(getEnd().position());
+    CommandException failure =
+        oldest != null && hasGap
+            ? createGapError(oldest)
+            : new CommandException(
+                ExitCode.CONNECTION_FAILURE, "no member with the archive's history answers");
+    if (!shouldWait || (hasGap && sources.hasEveryMemberAnswered())) {
+      throw failure;
+    }
+    logChange("Waiting for the members that do not answer: " + failure.getMessage());
+    LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
+  }
+
+  /** Returns whether {@code source} has confirmed the archive's end. */
+  private boolean copyBatches(Source source) {
+    try {
+      var log = new LogCopier(part);
+      ChangeLog.ReadResult result = log.fetchNext(network, source.address());
+      if (source.getRecoveryCount() > getRecoveryCount()
+          && (result instanceof ChangeLog.ReadResult.Diverged
+              || source.getEnd().isBefore(getEnd().position()))) {
+        startPart(source);
+        return false;
+      }
+      if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
+        logChange("Archiving the log of address=" + source.address());
+        readCatalogOnce(source);
+        batches.forEach(batch -> batch.decodeRecords().forEach(tableNames::addCatalogWrites));
+        tableNames.writeIfChanged();
+        batches.forEach(log::appendBatch);
+        return true;
+      }
+      logChange(
+          "address="
+              + source.address()
+              + " cannot continue after position="
+              + getEnd().position()
+              + ": "
+              + result);
+    } catch (CompletionException e) {
+      logChange(String.valueOf(Futures.unwrapFailure(e).getMessage()));
+    }
+    sources.skipSource(source);
+    LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    return false;
+  }
+
+  /** Finds the names of the tables that are older than the archive. */
+  private void readCatalogOnce(Source source) {
+    if (!hasReadCatalog) {
+      network
+          .call(
+              source.address(),
+              BackupProtocol.READ_CATALOG,
+              new RpcMethod.Empty(),
+              ClusterConnection.CALL_TIMEOUT)
+          .join()
+          .values()
+          .forEach(tableNames::addCatalogValue);
+      hasReadCatalog = true;
+    }
+  }
+
+  /** The discarded batches stay in the previous part, because clients saw them acknowledged. */
+  private void startPart(Source source) {
+    Cursor start = findCommonCursor(source);
+    logger.warn(
+        "A forced recovery has discarded the end of directory={}, which stays readable; archiving again after position={}",
+        archive.listPartDirectories().getLast(),
+        start.position());
+    part.close();
+    part = openPart(archive.getNextPartDirectory());
+    part.reset(start);
+  }
+
+  private Cursor findCommonCursor(Source source) {
+    part.sync();
+    List<LogPosition> starts =
+        new LogInspector(archive.disk(), archive.listPartDirectories().getLast())
+            .listSegmentStarts();
+    for (LogPosition start : starts.reversed()) {
+      Cursor cursor = archive.findCursor(start).orElse(null);
+      if (cursor != null
+          && LogCopier.fetchAfter(network, source.address(), cursor)
+              instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
+          && !batches.isEmpty()) {
+        return cursor;
+      }
+    }
+    Cursor oldest = source.log().bounds().start();
+    return archive
+        .findCursor(oldest.position())
+        .filter(oldest::equals)
+        .orElseThrow(() -> createGapError(source));
+  }
+
+  private CommandException createGapError(Source oldest) {
+    return new CommandException(
+        ExitCode.MISMATCH,
+        "the archive has a gap: it ends at position=%s, and the cluster's log does not continue it, but begins after position=%s. Archive to a new directory, and then take a backup"
+            .formatted(getEnd().position(), oldest.getStart()));
+  }
+
+  private void logChange(String message) {
+    if (!message.equals(lastMessage)) {
+      lastMessage = message;
+      logger.info("{}", message);
+    }
+  }
+
+  private Cursor getEnd() {
+    return part.getCommitPoint().cursor();
+  }
+
+  private long getRecoveryCount() {
+    return Terms.getRecoveryCount(part.getCommitPoint().term());
+  }
+}

@@ -1,0 +1,77 @@
+package io.turnstile.cli.backup;
+
+import io.turnstile.cli.CommandException;
+import io.turnstile.cli.EndpointOptions;
+import io.turnstile.cli.ExitCode;
+import io.turnstile.cli.NodeClient;
+import io.turnstile.cli.Options;
+import io.turnstile.join.JoinStatus;
+import io.turnstile.log.Cursor;
+import io.turnstile.server.NodeStatus;
+import io.turnstile.server.SecretsDirectory;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.NettyNetwork;
+import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A client of the peer network of the cluster that {@code --endpoints} names.
+ *
+ * @param status that of the first endpoint that serves, or else of the first that answers
+ */
+record ClusterConnection(NettyNetwork network, NodeStatus status) implements AutoCloseable {
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+  static ClusterConnection open(EndpointOptions endpoints) {
+    NodeStatus status;
+    try (NodeClient client = endpoints.createClient()) {
+      status = client.getStatus(endpoints.selectEndpoint(client));
+    }
+    if (status.members().isEmpty()) {
+      throw createNotServingError(status);
+    }
+    NettyNetwork network;
+    try {
+      network = NettyNetwork.createClient(endpoints.getSecrets().map(SecretsDirectory::getPeerTls));
+    } catch (IllegalArgumentException e) {
+      throw Options.createInvalidValueError("--secrets-dir", String.valueOf(e.getMessage()));
+    }
+    network.bindCluster(UUID.fromString(status.clusterId()));
+    return new ClusterConnection(network, status);
+  }
+
+  List<Address> listMemberAddresses() {
+    return status.members().stream().map(member -> Address.parse(member.peerAddress())).toList();
+  }
+
+  /** Returns the peer address of the endpoint, and fails unless it serves. */
+  Address getServingAddress() {
+    return status.members().stream()
+        .filter(
+            member ->
+                member.nodeId() == status.nodeId() && status.state() == JoinStatus.State.SERVING)
+        .map(member -> Address.parse(member.peerAddress()))
+        .findFirst()
+        .orElseThrow(() -> createNotServingError(status));
+  }
+
+  static Cursor appendBarrier(Network network, Address address) {
+    return network
+        .call(address, BackupProtocol.APPEND_BARRIER, new RpcMethod.Empty(), CALL_TIMEOUT)
+        .join();
+  }
+
+  @Override
+  public void close() {
+    network.close();
+  }
+
+  private static CommandException createNotServingError(NodeStatus status) {
+    return new CommandException(
+        ExitCode.FAILURE, "no node of --endpoints is serving: " + status.waitReason());
+  }
+}

@@ -1,0 +1,41 @@
+package io.turnstile.cli.backup;
+
+import io.turnstile.cli.CommandException;
+import io.turnstile.cli.ExitCode;
+import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.Cursor;
+import io.turnstile.replication.LogReader;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.Network;
+
+/** Extends a change log outside a node. Methods block. */
+record LogCopier(ChangeLog changeLog) {
+  Cursor getEnd() {
+    return changeLog.getBounds().orElseThrow().end();
+  }
+
+  /** Reads from a node the batches that follow this log. */
+  ChangeLog.ReadResult fetchNext(Network network, Address address) {
+    return fetchAfter(network, address, getEnd());
+  }
+
+  static ChangeLog.ReadResult fetchAfter(Network network, Address address, Cursor cursor) {
+    return network
+        .call(
+            address,
+            LogReader.READ,
+            new LogReader.Request(cursor, LogReader.MAX_READ_BYTES),
+            ClusterConnection.CALL_TIMEOUT)
+        .join();
+  }
+
+  void appendBatch(Batch batch) {
+    ChangeLog.AppendResult result = changeLog.append(batch);
+    if (result != ChangeLog.AppendResult.APPENDED) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "cannot store the log after position=" + getEnd().position() + ": " + result);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.turnstile.cli.backup;
+
+import io.turnstile.log.LogRecord;
+import io.turnstile.log.Mutation;
+import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.transaction.snapshot.Keys;
+import io.turnstile.transaction.staging.Stage;
+import io.turnstile.transaction.staging.StageDirectory;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts the rows that each commit changes in each table. It must see the commits in log order. */
+final class RowCounter {
+  /** The changes of one table. */
+  static final class Counts {
+    long writtenRowCount;
+    long deletedRowCount;
+
+    /** Whether all rows were removed uncounted, as by {@code TRUNCATE} or {@code DROP}. */
+    boolean isCleared;
+
+    private void addRow(boolean isDeletion) {
+      deletedRowCount += isDeletion ? 1 : 0;
+      writtenRowCount += isDeletion ? 0 : 1;
+    }
+  }
+
+  private final TableNames tableNames;
+
+  /** A large statement's rows precede its commit, in the records of a {@link Stage}. */
+  private final Map<Long, Counts> countsByStageId = new HashMap<>();
+
+  RowCounter(TableNames tableNames) {
+    this.tableNames = tableNames;
+  }
+
+  /**
+   * Returns the counts by table name.
+   *
+   * @param isInternal whether the commit's rows, if any, only move out of a published stage
+   */
+  Map<String, Counts> countRows(LogRecord.Commit commit, boolean isInternal) {
+    tableNames.addCatalogWrites(commit);
+    Map<String, Counts> tables = new TreeMap<>();
+    for (Mutation mutation : commit.mutations()) {
+      long relationId = Keys.getRelationId(mutation.key());
+      boolean isPut = mutation.kind() == Mutation.Kind.PUT;
+      if (Arrays.equals(mutation.key(), StageDirectory.KEY) && isPut) {
+        addPublishedStages(StageDirectory.decode(mutation.value()), tables);
+      } else if (relationId < 0 && relationId % 2 == 0) {
+        if (isPut) {
+          countsByStageId
+              .computeIfAbsent(relationId, _ -> new Counts())
+              .addRow(Stage.decodeEntry(mutation.value()) == null);
+        }
+      } else if (mutation.kind() != Mutation.Kind.DELETE_RANGE) {
+        if (!isInternal || relationId == Catalog.RELATION_ID) {
+          getCounts(tables, relationId).addRow(!isPut);
+        }
+      } else if (!Arrays.equals(mutation.key(), mutation.value())) {
+        getCounts(tables, relationId).isCleared = true;
+      }
+    }
+    tables.remove("");
+    return tables;
+  }
+
+  private void addPublishedStages(StageDirectory directory, Map<String, Counts> tables) {
+    for (Stage stage : directory.stages()) {
+      Counts staged =
+          stage.state() == Stage.State.OPEN ? null : countsByStageId.remove(stage.stageId());
+      if (staged != null && stage.state() == Stage.State.PUBLISHED) {
+        Counts counts = getCounts(tables, stage.relationId());
+        counts.writtenRowCount += staged.writtenRowCount;
+        counts.deletedRowCount += staged.deletedRowCount;
+      }
+    }
+  }
+
+  private Counts getCounts(Map<String, Counts> tables, long relationId) {
+    String systemName = relationId == Catalog.RELATION_ID ? "pg_catalog" : "";
+    return tables.computeIfAbsent(
+        Catalog.isUserRelation(relationId) ? tableNames.getName(relationId) : systemName,
+        _ -> new Counts());
+  }
+}

@@ -1,0 +1,261 @@
+package io.turnstile.cli;
+
+import static io.turnstile.cli.TestCluster.runCommand;
+import static io.turnstile.cli.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.workload.Queries;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows "Undo a mistaken statement" of docs/backup.md, and then loses a majority. */
+final class ArchiveTest {
+  @RegisterExtension final TestCluster testCluster = new TestCluster();
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastId = new AtomicLong();
+  private final List<Process> archivers = new ArrayList<>();
+  private volatile boolean isSelling = true;
+
+  @AfterEach
+  void stopWritersAndArchivers() throws InterruptedException {
+    isSelling = false;
+    for (Process archiver : archivers) {
+      archiver.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void restoresToBeforeAMistakeAndBothHistoriesOfARecovery() throws Exception {
+    LocalCluster cluster = testCluster.start(3);
+    testCluster.waitUntilAllVote();
+    LocalNode node = cluster.getNode(0);
+    executeSql(
+        node,
+        "CREATE TABLE payments (id bigint PRIMARY KEY, token uuid UNIQUE DEFAULT gen_random_uuid())");
+    startArchiver();
+    List<Thread> writers = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      LocalNode origin = cluster.getNode(index % 3);
+      writers.add(Thread.ofPlatform().start(() -> insertPayments(origin)));
+    }
+    waitForPayments();
+    testCluster.runClientCommand("backup", "--output", getPath("backup")).assertSuccess();
+    waitForPayments();
+    LocalNode sequencer = testCluster.waitForSequencer();
+    sequencer.kill();
+    waitForPayments();
+    archivers.getLast().destroyForcibly().waitFor();
+    testCluster.restart(sequencer);
+    waitUntil(
+        "the restarted node reports the archive's lag", () -> getArchiveLagSeconds(sequencer) > 2);
+    startArchiver();
+    waitUntil("the archive has caught up", () -> getArchiveLagSeconds(sequencer) < 1);
+
+    Set<Long> earlierIds = Set.copyOf(acknowledgedIds);
+    List<Long> deletedIds = queryIds(cluster, "DELETE FROM payments RETURNING id");
+    assertThat(Set.copyOf(deletedIds)).containsAll(earlierIds);
+    waitForPayments();
+    isSelling = false;
+    for (Thread writer : writers) {
+      writer.join();
+    }
+
+    String[] dump = {
+      "log",
+      "dump",
+      "--archive",
+      getPath("archive"),
+      "--table=payments",
+      "--user=turnstile",
+      "--min-rows=2",
+      "--format=json"
+    };
+    waitUntil("the mistake is archived", () -> !runCommand(dump).assertSuccess().isEmpty());
+    var mistake = NodeClient.JSON.readTree(runCommand(dump).assertSuccess());
+    assertThat(mistake.get("tables").propertyNames()).containsExactly("payments");
+    assertThat(mistake.at("/tables/payments/deleted").asInt()).isEqualTo(deletedIds.size());
+    try (LocalCluster restored =
+        restoreCluster("archive", "--before-position=" + mistake.get("position"))) {
+      assertThat(queryIds(restored, "SELECT id FROM payments")).isEqualTo(deletedIds);
+      copyRowsBack(restored, cluster);
+    }
+    assertThat(Set.copyOf(queryIds(cluster, "SELECT id FROM payments")))
+        .containsAll(acknowledgedIds);
+
+    checkRecovery(cluster);
+  }
+
+  private void checkRecovery(LocalCluster cluster) throws Exception {
+    LocalNode survivor = cluster.getNode(0);
+    survivor.stop();
+    executeSql(
+        cluster.getNode(1), "CREATE TABLE history (id bigint); INSERT INTO history VALUES (1)");
+    waitUntil(
+        "the commit is archived",
+        () ->
+            runCommand("log", "dump", "--archive", getPath("archive"), "--table=history")
+                .assertSuccess()
+                .contains("history written=1"));
+    cluster.getNode(1).kill();
+    cluster.getNode(2).kill();
+    cluster.startNode(survivor, LocalCluster.NodeOptions.NONE);
+    testCluster.recoverCluster();
+    cluster.waitUntilServing(List.of(survivor), TestCluster.TIMEOUT);
+    executeSql(survivor, "CREATE TABLE history (id bigint); INSERT INTO history VALUES (2), (3)");
+    waitUntil(
+        "the new history is archived",
+        () ->
+            runCommand("log", "dump", "--archive", getPath("archive"), "--table=history")
+                .assertSuccess()
+                .contains("history written=2"));
+
+    try (LocalCluster discarded = restoreCluster("archive/log-000001")) {
+      assertThat(queryIds(discarded, "SELECT id FROM history")).containsExactly(1L);
+    }
+    restoreNode(cluster.planNode(3), "archive", Stream.of("--replica"));
+    cluster.waitUntilServing(
+        cluster.addNodes(1, LocalCluster.NodeOptions.NONE), TestCluster.TIMEOUT);
+    LocalNode replica = cluster.getNode(3);
+    assertThat(testCluster.getStatus(replica).snapshotBytesReceived()).isZero();
+    try (Connection connection = testCluster.connect(replica)) {
+      assertThat(Queries.queryLong(connection, "SELECT sum(id) FROM history")).isEqualTo(5);
+    }
+  }
+
+  private void startArchiver() throws IOException {
+    archivers.add(
+        testCluster
+            .createClientProcess("log", "archive", "--archive", getPath("archive"))
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("archiver-" + archivers.size() + ".log").toFile())
+            .start());
+  }
+
+  private void insertPayments(LocalNode origin) {
+    while (isSelling) {
+      try (Connection connection = testCluster.connect(origin)) {
+        while (isSelling) {
+          long id = lastId.incrementAndGet();
+          Queries.execute(connection, "INSERT INTO payments VALUES (" + id + ")");
+          acknowledgedIds.add(id);
+          LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+      } catch (SQLException | IOException nodeIsDown) {
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      }
+    }
+  }
+
+  private void waitForPayments() throws Exception {
+    int expectedCount = acknowledgedIds.size() + 100;
+    waitUntil("payments commit", () -> acknowledgedIds.size() >= expectedCount);
+  }
+
+  private double getArchiveLagSeconds(LocalNode node) throws Exception {
+    String prefix = "turnstile_archive_lag_seconds ";
+    return testCluster
+        .fetchPage(node, "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private LocalCluster restoreCluster(String archiveName, String... options) throws Exception {
+    var settings =
+        new LocalCluster.Settings(
+            LocalCluster.findFreeBasePort(1), true, List.of("--memory", "768MiB"));
+    LocalCluster restored =
+        LocalCluster.create(Files.createTempDirectory(directory, "restored"), settings);
+    restoreNode(
+        restored.planNode(0),
+        archiveName,
+        Stream.concat(Stream.of("--new-cluster"), Stream.of(options)));
+    restored.waitUntilServing(
+        restored.addNodes(1, LocalCluster.NodeOptions.NONE), TestCluster.TIMEOUT);
+    return restored;
+  }
+
+  private void restoreNode(LocalNode node, String archiveName, Stream<String> options) {
+    Stream<String> command =
+        Stream.of(
+            "restore",
+            "--backup",
+            getPath("backup"),
+            "--archive",
+            getPath(archiveName),
+            "--data-dir=" + node.getDataDirectory());
+    runCommand(Stream.concat(command, options).toArray(String[]::new)).assertSuccess();
+  }
+
+  /** Runs the manual's own commands. */
+  private static void copyRowsBack(LocalCluster restored, LocalCluster live) throws Exception {
+    TestCluster.requireProgram("psql --version");
+    String script =
+        Pattern.compile("```sh\n([^`]*)```")
+            .matcher(Files.readString(Path.of("../docs/backup.md")))
+            .results()
+            .map(block -> block.group(1))
+            .filter(block -> block.contains("$RESTORED"))
+            .findFirst()
+            .orElseThrow();
+    var builder = new ProcessBuilder("bash", "-eo", "pipefail", "-c", script);
+    builder
+        .environment()
+        .put("RESTORED", "postgresql://turnstile@" + restored.getNode(0).getSqlAddress());
+    builder.environment().put("LIVE", "postgresql://turnstile@" + live.getNode(0).getSqlAddress());
+    builder
+        .environment()
+        .put("PGPASSFILE", live.getSecrets().orElseThrow().getPasswordFile().toString());
+    TestCluster.runProcess(builder).assertSuccess();
+  }
+
+  private void executeSql(LocalNode node, String sql) throws Exception {
+    try (Connection connection = testCluster.connect(node)) {
+      Queries.execute(connection, sql);
+    }
+  }
+
+  private static List<Long> queryIds(LocalCluster cluster, String query) throws Exception {
+    List<Long> ids = new ArrayList<>();
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl(cluster.getNode(0)));
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      while (rows.next()) {
+        ids.add(rows.getLong(1));
+      }
+    }
+    return ids.stream().sorted().toList();
+  }
+
+  private String getPath(String name) {
+    return directory.resolve(name).toString();
+  }
+}
