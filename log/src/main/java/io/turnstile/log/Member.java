@@ -11,8 +11,6 @@ import java.util.Optional;
  * @param servingSince the position at which the node last finished a start or a copy; empty while
  *     it is joining or recovering
  * @param isLeaving whether the node's removal has been requested
- * @param isSynced false while a copy that the node serves from would not survive a power loss; such
- *     a node is not made a voter
  */
 public record Member(
     int nodeId,
@@ -21,8 +19,7 @@ public record Member(
     Optional<LogPosition> servingSince,
     boolean isVoter,
     Liveness liveness,
-    boolean isLeaving,
-    boolean isSynced) {
+    boolean isLeaving) {
   /** Whether the member answers the sequencer. No safety property depends on it. */
   public enum Liveness {
     LIVE,
@@ -39,7 +36,7 @@ public record Member(
       LogPosition incarnation,
       Optional<LogPosition> servingSince,
       boolean isVoter) {
-    this(nodeId, descriptor, incarnation, servingSince, isVoter, Liveness.LIVE, false, true);
+    this(nodeId, descriptor, incarnation, servingSince, isVoter, Liveness.LIVE, false);
   }
 
   public boolean isLive() {
@@ -71,31 +68,28 @@ public record Member(
 
   public Member withDescriptor(NodeDescriptor value) {
     return new Member(
-        nodeId, value, incarnation, servingSince, isVoter, liveness, isLeaving, isSynced);
+        nodeId, value, incarnation, servingSince, isVoter, liveness, isLeaving);
   }
 
   public Member withServingSince(Optional<LogPosition> value) {
     return new Member(
-        nodeId, descriptor, incarnation, value, isVoter, liveness, isLeaving, isSynced);
+        nodeId, descriptor, incarnation, value, isVoter, liveness, isLeaving);
   }
 
   public Member withVoter(boolean value) {
     return new Member(
-        nodeId, descriptor, incarnation, servingSince, value, liveness, isLeaving, isSynced);
+        nodeId, descriptor, incarnation, servingSince, value, liveness, isLeaving);
   }
 
   public Member withLiveness(Liveness value) {
     return new Member(
-        nodeId, descriptor, incarnation, servingSince, isVoter, value, isLeaving, isSynced);
+        nodeId, descriptor, incarnation, servingSince, isVoter, value, isLeaving);
   }
 
   public Member withLeaving(boolean value) {
     return new Member(
-        nodeId, descriptor, incarnation, servingSince, isVoter, liveness, value, isSynced);
+        nodeId, descriptor, incarnation, servingSince, isVoter, liveness, value);
   }
 
-  public Member withSynced(boolean value) {
-    return new Member(
-        nodeId, descriptor, incarnation, servingSince, isVoter, liveness, isLeaving, value);
-  }
+
 }

@@ -19,12 +19,17 @@ final class MembershipCodec implements Codec<Membership> {
   private record Header(UUID clusterId, LogPosition position, int version1ShardCount) {}
 
   private record Body(
-      int shardCount, long term, int sequencerNodeId, int nextNodeId, List<Member> members) {}
+      int shardCount, long term, int sequencerNodeId, int nextNodeId, List<StoredMember> members) {}
+
+  /** The flag is always written as true, and never read. */
+  private record StoredMember(Member member, boolean reservedFlag) {
+    StoredMember(Member member) { this(member, true); }
+  }
 
   private record BodyVersion1(
       long term, int sequencerNodeId, int nextNodeId, List<MemberVersion1> members) {
     Body upgrade(int shardCount) {
-      List<Member> upgraded = members.stream().map(MemberVersion1::upgrade).toList();
+      List<StoredMember> upgraded = members.stream().map(MemberVersion1::upgrade).map(StoredMember::new).toList();
       return new Body(shardCount, term, sequencerNodeId, nextNodeId, upgraded);
     }
   }
@@ -58,7 +63,7 @@ final class MembershipCodec implements Codec<Membership> {
             view.term(),
             view.sequencerNodeId(),
             view.nextNodeId(),
-            view.members()),
+            view.members().stream().map(StoredMember::new).toList()),
         writer);
   }
 
@@ -76,7 +81,7 @@ final class MembershipCodec implements Codec<Membership> {
         body.term(),
         body.sequencerNodeId(),
         body.nextNodeId(),
-        body.members());
+        body.members().stream().map(StoredMember::member).toList());
   }
 
   private Body readVersionedBody(BinaryReader reader) {

@@ -27,9 +27,6 @@ public final class VoterEligibility {
     if (!member.descriptor().voterProfile().canVote()) {
       return Optional.of("--never-vote");
     }
-    if (!member.isSynced()) {
-      return Optional.of("its copy is not synced yet");
-    }
     if (isMuchSmaller(view, member, VoterProfile::memoryBytes)) {
       return Optional.of("it has under a third of the memory of every voter");
     }

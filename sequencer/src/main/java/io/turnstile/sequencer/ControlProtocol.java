@@ -16,7 +16,7 @@ final class ControlProtocol {
 
     record AppendBarrier(int nodeId, boolean retainsSnapshot) implements Command {}
 
-    record SetServing(int nodeId, LogPosition incarnation, boolean isServing, boolean isSynced)
+    record SetServing(int nodeId, LogPosition incarnation, boolean isServing)
         implements Command {}
 
     /** {@code isDrained} is true only if the node itself sends the command. */

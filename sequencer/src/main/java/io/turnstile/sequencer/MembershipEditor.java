@@ -205,7 +205,7 @@ final class MembershipEditor {
       respondWithNewerView(response);
     } else if (change.isServing()) {
       setServingSince(
-          member.withSynced(change.isSynced()),
+          member,
           member.servingSince().or(() -> Optional.of(getNextPosition())));
       respondAfterCommit(response);
     } else if (isIrreplaceable(member)) {

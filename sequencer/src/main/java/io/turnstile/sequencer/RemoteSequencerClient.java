@@ -56,13 +56,13 @@ public final class RemoteSequencerClient implements SequencerClient {
   @Override
   public CompletableFuture<Void> announceServing(int nodeId, LogPosition incarnation) {
     return execute(
-        new Command.SetServing(nodeId, incarnation, /* isServing= */ true, /* isSynced= */ true));
+        new Command.SetServing(nodeId, incarnation, /* isServing= */ true));
   }
 
   @Override
   public CompletableFuture<Void> withdrawFromService(int nodeId, LogPosition incarnation) {
     return execute(
-        new Command.SetServing(nodeId, incarnation, /* isServing= */ false, /* isSynced= */ true));
+        new Command.SetServing(nodeId, incarnation, /* isServing= */ false));
   }
 
   @Override
