@@ -1,5 +1,7 @@
 package io.turnstile.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,12 +13,49 @@ final class LeaderStabilityTest {
   private final TestCluster cluster = new TestCluster(1, 3, TestCluster.NO_REPLACEMENT, 1 << 20);
   private final TestNode firstLeader = cluster.waitForLeader();
 
-  @Test
-  void movesOffAFailingNodeWithinSeconds() {
-    cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(100));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesWithinFiveSecondsOfEachTenfoldSlowdown(boolean isDiskSlow) {
     startLoad();
-    cluster.simulation.runFor(Duration.ofSeconds(25));
-    assertThat(cluster.waitForLeader()).isNotSameAs(firstLeader);
+    for (int faultIndex = 0; faultIndex < 5; faultIndex++) {
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      TestNode leader = cluster.waitForLeader();
+      if (isDiskSlow) {
+        leader.process.setTaskDelay("consensus-log-writer", Duration.ofMillis(12));
+      } else {
+        cluster.addedDelays.put(leader.nodeId, Duration.ofMillis(20));
+      }
+      cluster.simulation.runFor(Duration.ofSeconds(5));
+      assertThat(cluster.waitForLeader()).as("faultIndex=%d", faultIndex).isNotSameAs(leader);
+      leader.process.setTaskDelay("consensus-log-writer", Duration.ZERO);
+      cluster.addedDelays.clear();
+    }
+    assertThat(cluster.getLedTermCount()).isEqualTo(6);
+  }
+
+  @Test
+  void staysWhenAJoinSlowsTheLeader() {
+    cluster.joinerNodeIds.add(4);
+    cluster.addNode("a");
+    cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(6));
+    startLoad();
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getLedTermCount()).isOne();
+  }
+
+  @Test
+  void staysThroughShortSlowdownsAndKeepsSlowVoters() {
+    cluster.addNode("a");
+    cluster.addedDelays.put(cluster.getFollowerIds().getFirst(), Duration.ofMillis(8));
+    startLoad();
+    for (int i = 0; i < 10; i++) {
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(20));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      cluster.addedDelays.remove(firstLeader.nodeId);
+    }
+    assertThat(cluster.getLedTermCount()).isOne();
+    assertThat(cluster.voterNodeIds).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -31,13 +70,12 @@ final class LeaderStabilityTest {
   @Test
   void staysWhenIdle() {
     cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(100));
-    firstLeader.clientCount = 64;
     cluster.simulation.runFor(Duration.ofMinutes(5));
     assertThat(cluster.getLedTermCount()).isOne();
   }
 
   @Test
-  void movesAtMostTwiceInTenMinutesWhenTheLoadSlowsEveryLeader() {
+  void backsOffWhenTheLoadSlowsEveryLeader() {
     startLoad();
     List<Integer> transferSeconds = new ArrayList<>();
     for (int second = 0; second < 900; second++) {
@@ -51,26 +89,8 @@ final class LeaderStabilityTest {
         transferSeconds.add(second);
       }
     }
-    assertThat(transferSeconds).hasSizeGreaterThan(2);
-    for (int i = 2; i < transferSeconds.size(); i++) {
-      assertThat(transferSeconds.get(i) - transferSeconds.get(i - 2)).isGreaterThanOrEqualTo(599);
-    }
-  }
-
-  @Test
-  void movesOnceToTheVoterWithoutClientsWhenABalancerAvoidsTheLeader() {
-    TestNode idle = cluster.getNode(cluster.getFollowerIds().getLast());
-    cluster.getNodeIds().forEach(nodeId -> cluster.getNode(nodeId).clientCount = 64);
-    idle.clientCount = 0;
-    startLoad();
-    cluster.waitForLeader(List.of(idle.nodeId));
-    for (int second = 0; second < 180; second++) {
-      cluster.getNodeIds().stream()
-          .map(cluster::getNode)
-          .forEach(node -> node.clientCount = node.leaderTerm > 0 ? 0 : 96);
-      cluster.simulation.runFor(Duration.ofSeconds(1));
-    }
-    assertThat(cluster.getLedTermCount()).isEqualTo(2);
+    assertThat(transferSeconds).hasSizeBetween(3, 7);
+    assertThat(transferSeconds.get(1)).isLessThan(40);
   }
 
   private void startLoad() {

@@ -53,9 +53,6 @@ final class TestCluster {
   /** The members that do not serve yet. */
   final Set<Integer> joinerNodeIds = new HashSet<>();
 
-  /** The position at which a member has started and begun to serve, if not 0. */
-  final Map<Integer, LogPosition> startPositions = new HashMap<>();
-
   List<Integer> voterNodeIds = List.of(1);
   LogPosition viewPosition = LogPosition.ZERO;
   boolean isTailEnabled = true;
@@ -334,10 +331,10 @@ final class TestCluster {
               new Member(
                   nodeId,
                   new NodeDescriptor(new UUID(0, nodeId), address, address, address, zone),
-                  startPositions.getOrDefault(nodeId, LogPosition.ZERO),
+                  LogPosition.ZERO,
                   joinerNodeIds.contains(nodeId)
                       ? Optional.empty()
-                      : Optional.of(startPositions.getOrDefault(nodeId, LogPosition.ZERO)),
+                      : Optional.of(LogPosition.ZERO),
                   voterNodeIds.contains(nodeId)));
         });
     return new Membership(

@@ -48,7 +48,7 @@ final class TestNode implements Consensus.Listener {
   /** The term that this node sequences, or 0. */
   long leaderTerm;
 
-  int clientCount;
+  
 
   /** How many more records of consensus this node proposes. */
   long remainingRecordCount = Long.MAX_VALUE;
@@ -88,7 +88,7 @@ final class TestNode implements Consensus.Listener {
             createView(),
             CONSENSUS_DIRECTORY,
             cluster.tuning);
-    consensus.setClientCount(() -> clientCount);
+    
   }
 
   Cursor getEndCursor() {

@@ -87,7 +87,7 @@ final class MembershipEditorTest {
     execute(new Command.StartNode(createDescriptor(2, 2), Optional.of(2)));
     assertThat(execute(new Command.RemoveNode(2, true))).isInstanceOf(Response.Retry.class);
 
-    execute(new Command.SetServing(1, getMember(1).incarnation(), true, true));
+    execute(new Command.SetServing(1, getMember(1).incarnation(), true));
     assertThat(execute(new Command.RemoveNode(2, true))).isInstanceOf(Response.Committed.class);
     assertThat(execute(new Command.StartNode(createDescriptor(2, 2), Optional.of(2))))
         .isInstanceOfSatisfying(

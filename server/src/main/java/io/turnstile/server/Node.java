@@ -185,7 +185,6 @@ public final class Node {
     PgServer server = listenForSql(security);
     sqlServer = server;
     security.ifPresent(secrets -> secrets.setUsersListener(server::terminateUnauthorizedSessions));
-    core.getConsensus().setClientCount(server::getConnectionCount);
     var routes =
         new NodeRoutes(
             core,

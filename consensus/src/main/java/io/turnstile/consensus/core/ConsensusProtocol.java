@@ -138,9 +138,9 @@ public final class ConsensusProtocol {
   /**
    * How well the responder would lead.
    *
-   * @param quorumMicros its latency to a majority in its last window, if it has measured one
+   * @param commitMicros its estimated commit latency in its last window, if it has measured one
    */
-  public record PingResponse(Optional<Long> quorumMicros, boolean hasClients) {}
+  public record PingResponse(Optional<Long> commitMicros) {}
 
   /** A pre-vote asks whether the voter would vote in the term after {@link VoteRequest#term}. */
   public enum VoteKind {
@@ -154,14 +154,8 @@ public final class ConsensusProtocol {
 
   public record VoteResponse(boolean isGranted, long term) {}
 
-  /**
-   * The leader of {@code term} asks the target to succeed it.
-   *
-   * @param minimumTenureTicks present if the transfer is only for speed: how long the successor
-   *     must lead before it makes such a transfer itself
-   */
-  public record CampaignRequest(int targetNodeId, long term, Optional<Long> minimumTenureTicks)
-      implements Request {}
+  /** The leader of {@code term} asks the target to succeed it. */
+  public record CampaignRequest(int targetNodeId, long term) implements Request {}
 
   /** Asks for a node's state. It first raises its term durably to {@code minimumTerm}. */
   public record PollRequest(int targetNodeId, long minimumTerm) implements Request {}

@@ -37,12 +37,11 @@ public final class Election {
   /** The pre-votes or votes for this node in its current term. */
   private static final class Attempt {
     final boolean isPreVote;
-    final Optional<Long> minimumTenureTicks;
     final Set<Integer> grantingNodeIds = new HashSet<>();
 
-    Attempt(boolean isPreVote, Optional<Long> minimumTenureTicks) {
+    Attempt(boolean isPreVote) {
       this.isPreVote = isPreVote;
-      this.minimumTenureTicks = minimumTenureTicks;
+      
     }
   }
 
@@ -105,7 +104,7 @@ public final class Election {
   /** Stands without a pre-vote, because a majority has the term of the leader that asks. */
   public void handleCampaign(CampaignRequest request) {
     if (canCampaign(node.checkLog()) && request.term() == node.getTerm()) {
-      startVote(request.minimumTenureTicks());
+      startVote();
     }
   }
 
@@ -162,16 +161,16 @@ public final class Election {
   private void startPreVote() {
     postponeAttempt(RETRY_DELAY);
     requestVotes(
-        attempt != null && attempt.isPreVote ? attempt : new Attempt(true, Optional.empty()),
+        attempt != null && attempt.isPreVote ? attempt : new Attempt(true),
         VoteKind.PRE_VOTE);
   }
 
-  private void startVote(Optional<Long> minimumTenureTicks) {
+  private void startVote() {
     node.raiseTerm(node.getTerm() + 1);
     logger.info("Standing for election in term={}", node.getTerm());
     var _ = node.tryVoteFor(node.getNodeId());
     waitForElection();
-    requestVotes(new Attempt(false, minimumTenureTicks), VoteKind.VOTE);
+    requestVotes(new Attempt(false), VoteKind.VOTE);
   }
 
   private void requestVotes(Attempt current, VoteKind kind) {
@@ -213,9 +212,9 @@ public final class Election {
         && Quorums.hasMajority(state.voters(), current.grantingNodeIds::contains)
         && canCampaign(state)) {
       if (current.isPreVote) {
-        startVote(Optional.empty());
+        startVote();
       } else {
-        node.becomeLeader(state, current.minimumTenureTicks);
+        node.becomeLeader(state);
       }
     }
   }

@@ -55,9 +55,7 @@ public final class Leader {
 
   private final RaftNode node;
   private final long term;
-  private final long startTick;
   private final Batch firstBatch;
-  private final Optional<Long> minimumTenureTicks;
   private final Map<Integer, FollowerReplicator> replicators = new TreeMap<>();
   private final Deque<Batch> proposals = new ArrayDeque<>();
   private final Deque<Waiter<Void>> confirmations = new ArrayDeque<>();
@@ -105,12 +103,10 @@ public final class Leader {
    * {@code predecessorNodeId} has proposed the log's last batch and sent it to this node, or is 0.
    */
   Leader(
-      RaftNode node, LogState logState, int predecessorNodeId, Optional<Long> minimumTenureTicks) {
+      RaftNode node, LogState logState, int predecessorNodeId) {
     this.node = node;
-    this.minimumTenureTicks = minimumTenureTicks;
     term = node.getTerm();
-    startTick = node.getTick();
-    lastProgressTick = startTick;
+    lastProgressTick = node.getTick();
     last = logState.last();
     commitPosition = logState.committed().position();
     voters = logState.voters();
@@ -153,14 +149,9 @@ public final class Leader {
                     node.getTuning().election()));
   }
 
-  public long getTenureTicks() {
-    return node.getTick() - startTick;
-  }
 
-  /** Returns {@link CampaignRequest#minimumTenureTicks} of the transfer that began this term. */
-  public Optional<Long> getMinimumTenureTicks() {
-    return minimumTenureTicks;
-  }
+
+
 
   public List<Voter> getCommittedVoters() {
     return committedVoters;
@@ -275,11 +266,9 @@ public final class Leader {
 
   /**
    * Completes when this node no longer leads, or at once if no eligible voter can succeed it.
-   *
-   * @param successorTenureTicks see {@link CampaignRequest#minimumTenureTicks}
    */
   public CompletableFuture<Void> transferLeadership(
-      IntPredicate isEligible, Optional<Long> successorTenureTicks) {
+      IntPredicate isEligible) {
     if (state == State.STARTING || state == State.ACCEPTING) {
       Optional<FollowerReplicator> candidate =
           replicators.values().stream()
@@ -291,7 +280,7 @@ public final class Leader {
       int nodeId = candidate.get().getNodeId();
       logger.info("Transferring leadership of term={} to nodeId={}", term, nodeId);
       successor = candidate.get();
-      campaignRequest = new CampaignRequest(nodeId, term, successorTenureTicks);
+      campaignRequest = new CampaignRequest(nodeId, term);
       transferTick = node.getTick();
       transitionTo(State.TRANSFERRING);
       continueTransfer();
@@ -359,7 +348,7 @@ public final class Leader {
     }
     Optional<String> diskProblem = node.findDiskProblem();
     if (diskProblem.isPresent()) {
-      var _ = transferLeadership(_ -> true, Optional.empty());
+      var _ = transferLeadership(_ -> true);
     }
     if (node.hasElapsed(responseTick, maxSilence)) {
       node.stepDown("no majority has answered for " + maxSilence.toMillis() + " ms");

@@ -330,10 +330,10 @@ public final class RaftNode {
     return vote.candidateNodeId() == candidateNodeId;
   }
 
-  void becomeLeader(LogState state, Optional<Long> minimumTenureTicks) {
+  void becomeLeader(LogState state) {
     logger.info("Elected in term={} by voters={}", getTerm(), Quorums.getNodeIds(state.voters()));
     var elected =
-        new Leader(this, state, follower.findProposerOf(state.last()), minimumTenureTicks);
+        new Leader(this, state, follower.findProposerOf(state.last()));
     leader = elected;
     recordLeaderContact(nodeId, 0);
     elected.start();

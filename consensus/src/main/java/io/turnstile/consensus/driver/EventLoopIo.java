@@ -45,7 +45,8 @@ final class EventLoopIo implements RaftIo {
   private final Executor voteWriter;
   private final Executor logReader;
   private final AtomicBoolean isFlushQueued = new AtomicBoolean();
-  private Vote durableVote = Vote.NONE;
+  private volatile long lastFlushNanos;
+private Vote durableVote = Vote.NONE;
   private Vote requestedVote = Vote.NONE;
 
   /** Those that wait for {@code requestedVote}, whose write has not begun. */
@@ -122,13 +123,14 @@ final class EventLoopIo implements RaftIo {
     }
   }
 
-  @Override
-  public void flushLog() {
+  /** Returns how long the last flush of the log took, with its wait for the previous one. */
+long getLastFlushNanos() { return lastFlushNanos; }
+
+@Override public void flushLog() {
     if (isFlushQueued.compareAndSet(false, true)) {
-      logWriter.execute(
-          () -> {
-            isFlushQueued.set(false);
-            log.flush();
+      long startNanos = environment.getClock().getMonotonicNanos();
+logWriter.execute( () -> { isFlushQueued.set(false); log.flush();
+lastFlushNanos = environment.getClock().getMonotonicNanos() - startNanos;
             loop.execute(onLogFlushed);
           });
     }

@@ -20,7 +20,7 @@ import io.turnstile.consensus.recovery.GateOpener;
 import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.consensus.recovery.SuffixFetcher;
 import io.turnstile.consensus.voters.LatencyProber;
-import io.turnstile.consensus.voters.PlacementManager;
+import io.turnstile.consensus.voters.LeaderSelector;
 import io.turnstile.consensus.voters.VoterManager;
 import io.turnstile.log.Batch;
 import io.turnstile.log.CommitPoint;
@@ -61,10 +61,7 @@ public final class RaftConsensus implements Consensus {
   private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(3);
 
   /** The parts that exist once the node has an ID. */
-  private record Parts(RaftNode node, GateOpener gateOpener, LatencyProber latencyProber) {}
-
-  /** The policies of one term that this node leads. */
-  private record Managers(VoterManager voters, PlacementManager placement) {}
+  private record Parts(RaftNode node, GateOpener gateOpener) {}
 
   private final Environment environment;
   private final Network network;
@@ -75,12 +72,11 @@ public final class RaftConsensus implements Consensus {
   private final ConsensusTuning tuning;
   private volatile boolean isBootstrapped;
   private volatile LogPosition requiredPosition = LogPosition.ZERO;
-  private volatile IntSupplier clientCount = () -> 0;
   private volatile @Nullable Parts parts;
   private volatile ConsensusStatus status = ConsensusStatus.INITIAL;
 
-  /** Exist while this node is the accepting leader, and until the next tick after that. */
-  private @Nullable Managers managers;
+  /** Exists while this node is the accepting leader, and until the next tick after that. */
+  private @Nullable VoterManager voterManager;
 
   /** The {@code directory} holds the term and vote. */
   public RaftConsensus(
@@ -159,7 +155,8 @@ public final class RaftConsensus implements Consensus {
     if (isBootstrapped) {
       node.getGate().openAtCommittedEntry(EntryId.getLast(log.getState()));
     }
-    var prober =
+    var selector = new LeaderSelector(nodeId);
+var prober =
         new LatencyProber(
             node,
             environment.getClock(),
@@ -170,24 +167,20 @@ public final class RaftConsensus implements Consensus {
                     ConsensusProtocol.PING,
                     new PingRequest(peer.nodeId()),
                     ConsensusTuning.RPC),
-            () -> clientCount.getAsInt(),
-            this::handleLatencyWindow);
-    var started = new Parts(node, new GateOpener(node, membershipView, requiredPosition), prober);
+            io::getLastFlushNanos, window -> handleLatencyWindow(selector, window));
+    var started = new Parts(node, new GateOpener(node, membershipView, requiredPosition));
     publishStatus(started);
     parts = started;
     registerHandlers(node);
     network.register(
         ConsensusProtocol.PING,
         Runnable::run,
-        _ -> CompletableFuture.completedFuture(prober.handlePing()));
+        _ -> CompletableFuture.completedFuture(prober.getReport()));
     loop.execute(() -> runTick(started));
     loop.execute(prober::start);
   }
 
-  /** Supplies this node's number of SQL connections. The leadership prefers a voter without any. */
-  public void setClientCount(IntSupplier newClientCount) {
-    clientCount = newClientCount;
-  }
+
 
   public ConsensusStatus getStatus() {
     return status;
@@ -241,7 +234,7 @@ public final class RaftConsensus implements Consensus {
                 getParts()
                     .node()
                     .getLeader()
-                    .map(leader -> leader.transferLeadership(this::canLead, Optional.empty()))
+                    .map(leader -> leader.transferLeadership(this::canLead))
                     .orElse(done),
             loop);
   }
@@ -459,35 +452,30 @@ public final class RaftConsensus implements Consensus {
     var _ = loop.schedule(isActive ? ConsensusTuning.TICK : INACTIVE_TICK, () -> runTick(current));
   }
 
-  private void handleLatencyWindow(Map<Integer, ConsensusProtocol.PingResponse> reports) {
-    findManagers()
-        .ifPresent(
-            current ->
-                current
-                    .placement()
-                    .handleWindow(
-                        reports, membershipView.getMembership().orElseThrow(), this::canLead));
-  }
-
-  private Optional<VoterManager> findVoterManager() {
-    return findManagers().map(Managers::voters);
-  }
-
-  /** Returns the managers of the present term, if this node is its accepting leader. */
-  private Optional<Managers> findManagers() {
+  private void handleLatencyWindow(LeaderSelector selector, Map<Integer, Long> microsByNodeId) {
     RaftNode node = getParts().node();
-    if (managers != null && !managers.voters().getLeader().isAccepting()) {
-      VoterManager ended = managers.voters();
-      managers = null;
+    selector.startWindow(log.getState().lastTerm());
+    Leader leader = node.getLeader().filter(Leader::isAccepting).orElse(null);
+    Membership view = membershipView.getCommittedMembership().orElse(null);
+    if (leader != null && view != null) {
+      selector.findSuccessor(microsByNodeId, view, nodeId -> leader.canSucceed(nodeId) && canLead(nodeId))
+          .ifPresent(successorNodeId -> { var _ = leader.transferLeadership(successorNodeId::equals); });
+    }
+  }
+
+  /** Returns the manager of the present term, if this node is its accepting leader. */
+  private Optional<VoterManager> findVoterManager() {
+    RaftNode node = getParts().node();
+    if (voterManager != null && !voterManager.getLeader().isAccepting()) {
+      VoterManager ended = voterManager;
+      voterManager = null;
       ended.failDemotions();
     }
     Leader leader = node.getLeader().orElse(null);
-    if (managers == null && leader != null && leader.isAccepting()) {
-      var voters = new VoterManager(node, leader);
-      managers =
-          new Managers(voters, new PlacementManager(node, voters, getParts().latencyProber()));
+    if (voterManager == null && leader != null && leader.isAccepting()) {
+      voterManager = new VoterManager(node, leader);
     }
-    return Optional.ofNullable(managers);
+    return Optional.ofNullable(voterManager);
   }
 
   private boolean canLead(int nodeId) {

@@ -1,5 +1,6 @@
 package io.turnstile.consensus.voters;
 
+import java.util.function.LongSupplier;
 import io.turnstile.consensus.core.ConsensusProtocol.PingResponse;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.RaftNode;
@@ -19,16 +20,13 @@ import java.util.function.IntSupplier;
 
 /**
  * Measures this node's {@link QuorumLatency} while the cluster is under load, by pinging the voters
- * in turn. A node that does not vote measures only while the leader asks for the result. An idle
+ * in turn. Only voters do, and an idle
  * cluster sends no pings.
  */
 public final class LatencyProber {
-  private static final Duration WINDOW = Duration.ofSeconds(3);
-  private static final Duration REQUEST_LIFETIME = WINDOW.multipliedBy(3);
-  private static final int MIN_WINDOW_RECORD_COUNT = 100;
-
-  /** Fewer connections are those of operators and monitors. */
-  private static final int MIN_CLIENT_COUNT = 4;
+  static final Duration WINDOW = Duration.ofMillis(500);
+  private static final Duration PING_INTERVAL = Duration.ofMillis(25);
+  private static final int MIN_WINDOW_RECORD_COUNT = 16;
 
   private record Sample(PingResponse response, long roundTripMicros) {}
 
@@ -36,36 +34,34 @@ public final class LatencyProber {
   private final Clock clock;
   private final EventLoop loop;
   private final Function<Voter, CompletableFuture<PingResponse>> sendPing;
-  private final IntSupplier clientCount;
-  private final Consumer<Map<Integer, PingResponse>> onWindow;
+  private final LongSupplier lastFlushNanos;
+  private final Consumer<Map<Integer, Long>> onWindow;
   private QuorumLatency latency = new QuorumLatency();
-  private Map<Integer, PingResponse> reportsByNodeId = new TreeMap<>();
-  private volatile PingResponse ownReport = new PingResponse(Optional.empty(), false);
-  private volatile long lastRequestNanos;
+  private final Map<Integer, Long> microsByNodeId = new TreeMap<>();
+  private volatile PingResponse ownReport = new PingResponse(Optional.empty());
   private long windowStartNanos;
   private long windowStartPosition;
   private int pingCount;
 
-  /** {@code onWindow} receives this node's and its peers' reports after each window under load. */
+  /** {@code onWindow} receives this node's and its peers' latencies after each window under load. */
   public LatencyProber(
       RaftNode node,
       Clock clock,
       EventLoop loop,
       Function<Voter, CompletableFuture<PingResponse>> sendPing,
-      IntSupplier clientCount,
-      Consumer<Map<Integer, PingResponse>> onWindow) {
+      LongSupplier lastFlushNanos,
+      Consumer<Map<Integer, Long>> onWindow) {
     this.node = node;
     this.clock = clock;
     this.loop = loop;
     this.sendPing = sendPing;
-    this.clientCount = clientCount;
+    this.lastFlushNanos = lastFlushNanos;
     this.onWindow = onWindow;
-    lastRequestNanos = clock.getMonotonicNanos() - REQUEST_LIFETIME.toNanos();
+    
   }
 
   /** Runs on any thread. */
-  public PingResponse handlePing() {
-    lastRequestNanos = clock.getMonotonicNanos();
+  public PingResponse getReport() {
     return ownReport;
   }
 
@@ -74,28 +70,20 @@ public final class LatencyProber {
     var _ = loop.schedule(WINDOW, this::startWindow);
   }
 
-  /** Includes the report of a node that does not vote in the next window. */
-  public void requestReport(Voter peer) {
-    loop.onCompletion(
-        sendPing.apply(peer), report -> reportsByNodeId.put(peer.nodeId(), report), _ -> {});
-  }
+
 
   private void startWindow() {
     long position = getCommittedPosition();
     boolean isUnderLoad = position - windowStartPosition >= MIN_WINDOW_RECORD_COUNT;
     windowStartPosition = position;
     windowStartNanos = clock.getMonotonicNanos();
-    ownReport =
-        new PingResponse(
-            latency.getMicros(node.getLog().getState().voters().size()),
-            clientCount.getAsInt() >= MIN_CLIENT_COUNT);
-    Map<Integer, PingResponse> reports = reportsByNodeId;
-    reports.put(node.getNodeId(), ownReport);
-    reportsByNodeId = new TreeMap<>();
+    ownReport = new PingResponse(latency.getMicros(node.getLog().getState().voters().size()));
     latency = new QuorumLatency();
-    if (isUnderLoad
-        && (node.isVoter() || windowStartNanos - lastRequestNanos < REQUEST_LIFETIME.toNanos())) {
-      onWindow.accept(reports);
+    recordReport(node.getNodeId(), ownReport);
+    var window = new TreeMap<>(microsByNodeId);
+    microsByNodeId.clear();
+    if (isUnderLoad && node.isVoter()) {
+      onWindow.accept(window);
       runTick();
     } else {
       var _ = loop.schedule(WINDOW, this::startWindow);
@@ -103,11 +91,12 @@ public final class LatencyProber {
   }
 
   private void runTick() {
-    long dueNanos = clock.getMonotonicNanos() + ConsensusTuning.TICK.toNanos();
+    long dueNanos = clock.getMonotonicNanos() + PING_INTERVAL.toNanos();
     pingNextVoter();
-    var _ =
+latency.recordFlush(TimeUnit.NANOSECONDS.toMicros(lastFlushNanos.getAsLong()));
+var _ =
         loop.schedule(
-            ConsensusTuning.TICK,
+            PING_INTERVAL,
             () -> {
               latency.recordTimerDelay(getMicrosSince(dueNanos));
               if (clock.getMonotonicNanos() - windowStartNanos < WINDOW.toNanos()) {
@@ -131,13 +120,16 @@ public final class LatencyProber {
           sendPing.apply(peer).thenApply(report -> new Sample(report, getMicrosSince(startNanos))),
           sample -> {
             latency.recordRoundTrip(peer.nodeId(), sample.roundTripMicros);
-            reportsByNodeId.put(peer.nodeId(), sample.response);
+            recordReport(peer.nodeId(), sample.response);
           },
           _ -> {});
     }
   }
 
-  private long getMicrosSince(long startNanos) {
+  private void recordReport(int nodeId, PingResponse report) {
+report.commitMicros().ifPresent(micros -> microsByNodeId.put(nodeId, micros)); }
+
+private long getMicrosSince(long startNanos) {
     return TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - startNanos);
   }
 

@@ -1,5 +1,7 @@
 package io.turnstile.consensus.voters;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
@@ -7,8 +9,8 @@ import java.util.TreeMap;
 
 /**
  * How fast a node would commit as the leader: its mean round trip to the farthest voter that a
- * majority needs, plus the delay of its timers if most of them are late. It grows with distance and
- * with the wait for a processor.
+ * majority needs, plus its median time to flush the log, plus the delay of its timers if most of them are late. It grows with distance, a slow disk and
+ * the wait for a processor.
  */
 final class QuorumLatency {
   /** A shorter delay can be the leader's own work, which would move with the leadership. */
@@ -16,7 +18,8 @@ final class QuorumLatency {
 
   private final Map<Integer, LongSummaryStatistics> roundTripMicrosByNodeId = new TreeMap<>();
   private final LongSummaryStatistics timerDelayMicros = new LongSummaryStatistics();
-  private int lateTimerCount;
+  private final List<Long> flushMicros = new ArrayList<>();
+private int lateTimerCount;
 
   void recordRoundTrip(int nodeId, long micros) {
     roundTripMicrosByNodeId
@@ -24,7 +27,9 @@ final class QuorumLatency {
         .accept(micros);
   }
 
-  void recordTimerDelay(long micros) {
+  void recordFlush(long micros) { flushMicros.add(micros); }
+
+void recordTimerDelay(long micros) {
     timerDelayMicros.accept(micros);
     lateTimerCount += micros >= LATE_TIMER_MICROS ? 1 : 0;
   }
@@ -35,8 +40,9 @@ final class QuorumLatency {
         2L * lateTimerCount > timerDelayMicros.getCount()
             ? (long) timerDelayMicros.getAverage()
             : 0;
-    return roundTripMicrosByNodeId.values().stream()
-        .map(roundTrips -> (long) roundTrips.getAverage() + timerMicros)
+    long medianFlushMicros = flushMicros.stream().sorted().skip(flushMicros.size() / 2).findFirst().orElse(0L);
+return roundTripMicrosByNodeId.values().stream()
+        .map(roundTrips -> (long) roundTrips.getAverage() + medianFlushMicros + timerMicros)
         .sorted()
         .skip(Math.max(0, voterCount / 2 - 1))
         .findFirst();

@@ -39,12 +39,6 @@ public final class VoterManager {
   private static final Duration LEARNER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(30);
 
-  /** The starts of about fifty nodes, or a moment of any real load. */
-  private static final long MAX_START_DISTANCE_RECORD_COUNT = 1000;
-
-  /** The exchange of a healthy voter for a candidate. */
-  record Replacement(int removedNodeId, int addedNodeId) {}
-
   private final RaftNode node;
   private final Leader leader;
   private final Map<Integer, CompletableFuture<Void>> pendingDemotions = new TreeMap<>();
@@ -55,7 +49,6 @@ public final class VoterManager {
   /** Since when each candidate has been one. */
   private final Map<Integer, Long> candidateTicks = new TreeMap<>();
 
-  private @Nullable Replacement replacement;
   private long lastPlanTick;
 
   public VoterManager(RaftNode node, Leader leader) {
@@ -102,34 +95,9 @@ public final class VoterManager {
     results.forEach(result -> result.completeExceptionally(new Consensus.NotLeaderException()));
   }
 
-  /**
-   * Returns the candidates that may replace a healthy voter for speed: those that have served for
-   * the rebalancing time, or that started no later than together with the oldest voter.
-   */
-  List<Member> listEstablishedCandidates(Membership membership) {
-    LogPosition lastStart =
-        membership.members().stream()
-            .filter(Member::isVoter)
-            .map(Member::incarnation)
-            .min(Comparator.naturalOrder())
-            .orElse(LogPosition.ZERO)
-            .plus(MAX_START_DISTANCE_RECORD_COUNT);
-    Pool pool = createPool(membership, leader.getCommittedVoters());
-    return pool.candidates().stream()
-        .map(candidate -> membership.findMember(candidate.nodeId()).orElseThrow())
-        .filter(
-            member ->
-                pool.establishedNodeIds().contains(member.nodeId())
-                    || !member.incarnation().isAfter(lastStart))
-        .toList();
-  }
 
-  /** The replacement is abandoned if any voter has a fault before it ends. */
-  void startReplacement(Replacement newReplacement) {
-    if (replacement == null) {
-      replacement = newReplacement;
-    }
-  }
+
+
 
   private void completeDemotion(int nodeId) {
     Objects.requireNonNull(pendingDemotions.remove(nodeId)).complete(null);
@@ -141,8 +109,7 @@ public final class VoterManager {
     if (describeVoter(leaderNodeId, membership).condition().compareTo(Condition.DEMOTED) <= 0) {
       var _ =
           leader.transferLeadership(
-              nodeId -> describeVoter(nodeId, membership).condition() == Condition.HEALTHY,
-              Optional.empty());
+              nodeId -> describeVoter(nodeId, membership).condition() == Condition.HEALTHY);
       if (!leader.isAccepting()) {
         return;
       }
@@ -150,8 +117,7 @@ public final class VoterManager {
     List<Node> voters =
         current.stream().map(voter -> describeVoter(voter.nodeId(), membership)).toList();
     Pool pool = createPool(membership, current);
-    switch (continueReplacement(voters, pool)
-        .or(() -> VoterPlanner.planChange(leaderNodeId, voters, pool))
+    switch (VoterPlanner.planChange(leaderNodeId, voters, pool)
         .orElse(null)) {
       case Change.Add(int nodeId) ->
           continuePromotion(Voter.of(membership.findMember(nodeId).orElseThrow()));
@@ -173,26 +139,9 @@ public final class VoterManager {
     }
   }
 
-  private Optional<Change> continueReplacement(List<Node> voters, Pool pool) {
-    Replacement current = replacement;
-    if (current != null && containsNode(voters, current.removedNodeId())) {
-      boolean isHealthy = voters.stream().allMatch(voter -> voter.condition() == Condition.HEALTHY);
-      if (isHealthy && containsNode(voters, current.addedNodeId())) {
-        return Optional.of(new Change.Remove(current.removedNodeId()));
-      }
-      if (isHealthy
-          && voters.size() == VoterPlanner.MAX_VOTER_COUNT
-          && containsNode(pool.candidates(), current.addedNodeId())) {
-        return Optional.of(new Change.Add(current.addedNodeId()));
-      }
-    }
-    replacement = null;
-    return Optional.empty();
-  }
 
-  private static boolean containsNode(List<Node> nodes, int nodeId) {
-    return nodes.stream().anyMatch(other -> other.nodeId() == nodeId);
-  }
+
+
 
   private Pool createPool(Membership membership, List<Voter> voters) {
     List<Node> candidates = new ArrayList<>();
