@@ -4,6 +4,7 @@ import static io.turnstile.cli.TestCluster.DEPLOY_DIRECTORY;
 import static io.turnstile.cli.TestCluster.TIMEOUT;
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
@@ -12,6 +13,7 @@ import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -109,6 +111,27 @@ final class LoadBalancerTest {
     }
   }
 
+  /** TCP keepalive would not detect this node, unlike one whose machine has vanished. */
+  @Test
+  void clientOfAFrozenNodeGetsAnError() throws Exception {
+    startCluster(1);
+    try (HikariDataSource pool = startSale()) {
+      finishSale(pool);
+      try (Connection connection = pool.getConnection()) {
+        connection.setNetworkTimeout(Runnable::run, (int) TIMEOUT.toMillis());
+        cluster.getNode(0).sendSignal("STOP");
+        try {
+          assertThatThrownBy(() -> Queries.execute(connection, "SELECT 1"))
+              .isInstanceOf(SQLException.class)
+              .rootCause()
+              .isNotInstanceOf(SocketTimeoutException.class);
+        } finally {
+          cluster.getNode(0).kill();
+        }
+      }
+    }
+  }
+
   private static boolean haveEqualShares(List<NodeStatus> statuses) {
     long totalRate = statuses.stream().mapToLong(NodeStatus::writesPerSecond).sum();
     return statuses.stream()
@@ -137,7 +160,7 @@ final class LoadBalancerTest {
       configuration =
           configuration.replace(
               label + ".example.com:5432 port 8432",
-              "%s.test:%d port %d"
+              "%s.test:%d port %d agent-port %<d"
                   .formatted(label, node.getSqlAddress().port(), node.getHttpAddress().port()));
       if (index < nodeCount) {
         dns.addLabel(label);

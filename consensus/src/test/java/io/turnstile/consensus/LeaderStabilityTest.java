@@ -1,13 +1,13 @@
 package io.turnstile.consensus;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeaderStabilityTest {
   private final TestCluster cluster = new TestCluster(1, 3, TestCluster.NO_REPLACEMENT, 1 << 20);

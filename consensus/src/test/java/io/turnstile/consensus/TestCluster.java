@@ -332,9 +332,7 @@ final class TestCluster {
                   nodeId,
                   new NodeDescriptor(new UUID(0, nodeId), address, address, address, zone),
                   LogPosition.ZERO,
-                  joinerNodeIds.contains(nodeId)
-                      ? Optional.empty()
-                      : Optional.of(LogPosition.ZERO),
+                  joinerNodeIds.contains(nodeId) ? Optional.empty() : Optional.of(LogPosition.ZERO),
                   voterNodeIds.contains(nodeId)));
         });
     return new Membership(

@@ -48,8 +48,6 @@ final class TestNode implements Consensus.Listener {
   /** The term that this node sequences, or 0. */
   long leaderTerm;
 
-  
-
   /** How many more records of consensus this node proposes. */
   long remainingRecordCount = Long.MAX_VALUE;
 
@@ -88,7 +86,6 @@ final class TestNode implements Consensus.Listener {
             createView(),
             CONSENSUS_DIRECTORY,
             cluster.tuning);
-    
   }
 
   Cursor getEndCursor() {

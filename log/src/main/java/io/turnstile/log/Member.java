@@ -67,29 +67,22 @@ public record Member(
   }
 
   public Member withDescriptor(NodeDescriptor value) {
-    return new Member(
-        nodeId, value, incarnation, servingSince, isVoter, liveness, isLeaving);
+    return new Member(nodeId, value, incarnation, servingSince, isVoter, liveness, isLeaving);
   }
 
   public Member withServingSince(Optional<LogPosition> value) {
-    return new Member(
-        nodeId, descriptor, incarnation, value, isVoter, liveness, isLeaving);
+    return new Member(nodeId, descriptor, incarnation, value, isVoter, liveness, isLeaving);
   }
 
   public Member withVoter(boolean value) {
-    return new Member(
-        nodeId, descriptor, incarnation, servingSince, value, liveness, isLeaving);
+    return new Member(nodeId, descriptor, incarnation, servingSince, value, liveness, isLeaving);
   }
 
   public Member withLiveness(Liveness value) {
-    return new Member(
-        nodeId, descriptor, incarnation, servingSince, isVoter, value, isLeaving);
+    return new Member(nodeId, descriptor, incarnation, servingSince, isVoter, value, isLeaving);
   }
 
   public Member withLeaving(boolean value) {
-    return new Member(
-        nodeId, descriptor, incarnation, servingSince, isVoter, liveness, value);
+    return new Member(nodeId, descriptor, incarnation, servingSince, isVoter, liveness, value);
   }
-
-
 }

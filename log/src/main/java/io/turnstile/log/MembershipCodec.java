@@ -23,13 +23,16 @@ final class MembershipCodec implements Codec<Membership> {
 
   /** The flag is always written as true, and never read. */
   private record StoredMember(Member member, boolean reservedFlag) {
-    StoredMember(Member member) { this(member, true); }
+    StoredMember(Member member) {
+      this(member, true);
+    }
   }
 
   private record BodyVersion1(
       long term, int sequencerNodeId, int nextNodeId, List<MemberVersion1> members) {
     Body upgrade(int shardCount) {
-      List<StoredMember> upgraded = members.stream().map(MemberVersion1::upgrade).map(StoredMember::new).toList();
+      List<StoredMember> upgraded =
+          members.stream().map(MemberVersion1::upgrade).map(StoredMember::new).toList();
       return new Body(shardCount, term, sequencerNodeId, nextNodeId, upgraded);
     }
   }

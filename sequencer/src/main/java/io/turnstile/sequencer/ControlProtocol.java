@@ -16,8 +16,7 @@ final class ControlProtocol {
 
     record AppendBarrier(int nodeId, boolean retainsSnapshot) implements Command {}
 
-    record SetServing(int nodeId, LogPosition incarnation, boolean isServing)
-        implements Command {}
+    record SetServing(int nodeId, LogPosition incarnation, boolean isServing) implements Command {}
 
     /** {@code isDrained} is true only if the node itself sends the command. */
     record RemoveNode(int nodeId, boolean isDrained) implements Command {}

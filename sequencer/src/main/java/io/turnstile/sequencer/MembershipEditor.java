@@ -204,9 +204,7 @@ final class MembershipEditor {
     if (isViewOutdated(viewPosition, member)) {
       respondWithNewerView(response);
     } else if (change.isServing()) {
-      setServingSince(
-          member,
-          member.servingSince().or(() -> Optional.of(getNextPosition())));
+      setServingSince(member, member.servingSince().or(() -> Optional.of(getNextPosition())));
       respondAfterCommit(response);
     } else if (isIrreplaceable(member)) {
       rejectLastVoter(member, response);

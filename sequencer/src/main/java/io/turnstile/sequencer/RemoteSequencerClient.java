@@ -55,14 +55,12 @@ public final class RemoteSequencerClient implements SequencerClient {
 
   @Override
   public CompletableFuture<Void> announceServing(int nodeId, LogPosition incarnation) {
-    return execute(
-        new Command.SetServing(nodeId, incarnation, /* isServing= */ true));
+    return execute(new Command.SetServing(nodeId, incarnation, /* isServing= */ true));
   }
 
   @Override
   public CompletableFuture<Void> withdrawFromService(int nodeId, LogPosition incarnation) {
-    return execute(
-        new Command.SetServing(nodeId, incarnation, /* isServing= */ false));
+    return execute(new Command.SetServing(nodeId, incarnation, /* isServing= */ false));
   }
 
   @Override

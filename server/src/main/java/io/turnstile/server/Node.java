@@ -194,7 +194,10 @@ public final class Node {
             archives,
             security,
             server::getConnectionCount);
-    new HttpServer(routes, security.map(PgSecurity.class::cast))
+    var loadWeight =
+        new LoadWeightService(environment, network, core, writeStatistics, statusService);
+    loadWeight.start();
+    new HttpServer(routes, security.map(PgSecurity.class::cast), loadWeight::requestPercent)
         .listen(resolve(configuration.httpListenAddress()));
     logger.info(
         "Listening: peers={} sql={} http={} security={} dataDirectory={}",

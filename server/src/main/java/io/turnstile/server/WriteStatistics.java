@@ -48,13 +48,18 @@ public final class WriteStatistics {
     if (intervals.isEmpty()) {
       return new Summary(0, 0, 0);
     }
-    var window = new Histogram(SIGNIFICANT_DIGITS);
-    intervals.forEach(interval -> window.add(interval.latencyMicros()));
+    Histogram window = getRecentLatencyMicros();
     double seconds = Math.max(1, lastSampleNanos - intervals.getFirst().startNanos()) / 1e9;
     return new Summary(
         totalLatencyMicros.getTotalCount(),
         Math.round(window.getTotalCount() / seconds),
         window.getValueAtPercentile(99) / 1000.0);
+  }
+
+  synchronized Histogram getRecentLatencyMicros() {
+    var window = new Histogram(SIGNIFICANT_DIGITS);
+    intervals.forEach(interval -> window.add(interval.latencyMicros()));
+    return window;
   }
 
   /** Returns a copy of all latencies since the process started. */

@@ -9,7 +9,6 @@ import io.turnstile.log.Voter;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,6 @@ public final class Election {
 
     Attempt(boolean isPreVote) {
       this.isPreVote = isPreVote;
-      
     }
   }
 
@@ -161,8 +159,7 @@ public final class Election {
   private void startPreVote() {
     postponeAttempt(RETRY_DELAY);
     requestVotes(
-        attempt != null && attempt.isPreVote ? attempt : new Attempt(true),
-        VoteKind.PRE_VOTE);
+        attempt != null && attempt.isPreVote ? attempt : new Attempt(true), VoteKind.PRE_VOTE);
   }
 
   private void startVote() {

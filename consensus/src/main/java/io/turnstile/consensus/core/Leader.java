@@ -102,8 +102,7 @@ public final class Leader {
   /**
    * {@code predecessorNodeId} has proposed the log's last batch and sent it to this node, or is 0.
    */
-  Leader(
-      RaftNode node, LogState logState, int predecessorNodeId) {
+  Leader(RaftNode node, LogState logState, int predecessorNodeId) {
     this.node = node;
     term = node.getTerm();
     lastProgressTick = node.getTick();
@@ -148,10 +147,6 @@ public final class Leader {
                     Objects.requireNonNull(replicators.get(other)).getLastResponseTick(),
                     node.getTuning().election()));
   }
-
-
-
-
 
   public List<Voter> getCommittedVoters() {
     return committedVoters;
@@ -264,11 +259,8 @@ public final class Leader {
         && hasProgressedWithin(nodeId, SUCCESSOR_MAX_SILENCE);
   }
 
-  /**
-   * Completes when this node no longer leads, or at once if no eligible voter can succeed it.
-   */
-  public CompletableFuture<Void> transferLeadership(
-      IntPredicate isEligible) {
+  /** Completes when this node no longer leads, or at once if no eligible voter can succeed it. */
+  public CompletableFuture<Void> transferLeadership(IntPredicate isEligible) {
     if (state == State.STARTING || state == State.ACCEPTING) {
       Optional<FollowerReplicator> candidate =
           replicators.values().stream()

@@ -332,8 +332,7 @@ public final class RaftNode {
 
   void becomeLeader(LogState state) {
     logger.info("Elected in term={} by voters={}", getTerm(), Quorums.getNodeIds(state.voters()));
-    var elected =
-        new Leader(this, state, follower.findProposerOf(state.last()));
+    var elected = new Leader(this, state, follower.findProposerOf(state.last()));
     leader = elected;
     recordLeaderContact(nodeId, 0);
     elected.start();

@@ -46,7 +46,7 @@ final class EventLoopIo implements RaftIo {
   private final Executor logReader;
   private final AtomicBoolean isFlushQueued = new AtomicBoolean();
   private volatile long lastFlushNanos;
-private Vote durableVote = Vote.NONE;
+  private Vote durableVote = Vote.NONE;
   private Vote requestedVote = Vote.NONE;
 
   /** Those that wait for {@code requestedVote}, whose write has not begun. */
@@ -124,13 +124,19 @@ private Vote durableVote = Vote.NONE;
   }
 
   /** Returns how long the last flush of the log took, with its wait for the previous one. */
-long getLastFlushNanos() { return lastFlushNanos; }
+  long getLastFlushNanos() {
+    return lastFlushNanos;
+  }
 
-@Override public void flushLog() {
+  @Override
+  public void flushLog() {
     if (isFlushQueued.compareAndSet(false, true)) {
       long startNanos = environment.getClock().getMonotonicNanos();
-logWriter.execute( () -> { isFlushQueued.set(false); log.flush();
-lastFlushNanos = environment.getClock().getMonotonicNanos() - startNanos;
+      logWriter.execute(
+          () -> {
+            isFlushQueued.set(false);
+            log.flush();
+            lastFlushNanos = environment.getClock().getMonotonicNanos() - startNanos;
             loop.execute(onLogFlushed);
           });
     }

@@ -44,7 +44,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,7 +155,7 @@ public final class RaftConsensus implements Consensus {
       node.getGate().openAtCommittedEntry(EntryId.getLast(log.getState()));
     }
     var selector = new LeaderSelector(nodeId);
-var prober =
+    var prober =
         new LatencyProber(
             node,
             environment.getClock(),
@@ -167,7 +166,8 @@ var prober =
                     ConsensusProtocol.PING,
                     new PingRequest(peer.nodeId()),
                     ConsensusTuning.RPC),
-            io::getLastFlushNanos, window -> handleLatencyWindow(selector, window));
+            io::getLastFlushNanos,
+            window -> handleLatencyWindow(selector, window));
     var started = new Parts(node, new GateOpener(node, membershipView, requiredPosition));
     publishStatus(started);
     parts = started;
@@ -179,8 +179,6 @@ var prober =
     loop.execute(() -> runTick(started));
     loop.execute(prober::start);
   }
-
-
 
   public ConsensusStatus getStatus() {
     return status;
@@ -458,8 +456,13 @@ var prober =
     Leader leader = node.getLeader().filter(Leader::isAccepting).orElse(null);
     Membership view = membershipView.getCommittedMembership().orElse(null);
     if (leader != null && view != null) {
-      selector.findSuccessor(microsByNodeId, view, nodeId -> leader.canSucceed(nodeId) && canLead(nodeId))
-          .ifPresent(successorNodeId -> { var _ = leader.transferLeadership(successorNodeId::equals); });
+      selector
+          .findSuccessor(
+              microsByNodeId, view, nodeId -> leader.canSucceed(nodeId) && canLead(nodeId))
+          .ifPresent(
+              successorNodeId -> {
+                var _ = leader.transferLeadership(successorNodeId::equals);
+              });
     }
   }
 

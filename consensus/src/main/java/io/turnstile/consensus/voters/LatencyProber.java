@@ -1,8 +1,6 @@
 package io.turnstile.consensus.voters;
 
-import java.util.function.LongSupplier;
 import io.turnstile.consensus.core.ConsensusProtocol.PingResponse;
-import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.log.Voter;
 import io.turnstile.runtime.Clock;
@@ -16,12 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Measures this node's {@link QuorumLatency} while the cluster is under load, by pinging the voters
- * in turn. Only voters do, and an idle
- * cluster sends no pings.
+ * in turn. Only voters do, and an idle cluster sends no pings.
  */
 public final class LatencyProber {
   static final Duration WINDOW = Duration.ofMillis(500);
@@ -43,7 +40,9 @@ public final class LatencyProber {
   private long windowStartPosition;
   private int pingCount;
 
-  /** {@code onWindow} receives this node's and its peers' latencies after each window under load. */
+  /**
+   * {@code onWindow} receives this node's and its peers' latencies after each window under load.
+   */
   public LatencyProber(
       RaftNode node,
       Clock clock,
@@ -57,7 +56,6 @@ public final class LatencyProber {
     this.sendPing = sendPing;
     this.lastFlushNanos = lastFlushNanos;
     this.onWindow = onWindow;
-    
   }
 
   /** Runs on any thread. */
@@ -69,8 +67,6 @@ public final class LatencyProber {
     windowStartPosition = getCommittedPosition();
     var _ = loop.schedule(WINDOW, this::startWindow);
   }
-
-
 
   private void startWindow() {
     long position = getCommittedPosition();
@@ -93,8 +89,8 @@ public final class LatencyProber {
   private void runTick() {
     long dueNanos = clock.getMonotonicNanos() + PING_INTERVAL.toNanos();
     pingNextVoter();
-latency.recordFlush(TimeUnit.NANOSECONDS.toMicros(lastFlushNanos.getAsLong()));
-var _ =
+    latency.recordFlush(TimeUnit.NANOSECONDS.toMicros(lastFlushNanos.getAsLong()));
+    var _ =
         loop.schedule(
             PING_INTERVAL,
             () -> {
@@ -127,9 +123,10 @@ var _ =
   }
 
   private void recordReport(int nodeId, PingResponse report) {
-report.commitMicros().ifPresent(micros -> microsByNodeId.put(nodeId, micros)); }
+    report.commitMicros().ifPresent(micros -> microsByNodeId.put(nodeId, micros));
+  }
 
-private long getMicrosSince(long startNanos) {
+  private long getMicrosSince(long startNanos) {
     return TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - startNanos);
   }
 

@@ -1,19 +1,23 @@
 package io.turnstile.consensus.voters;
 
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.function.IntPredicate;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.time.Duration;
-import io.turnstile.log.Membership;
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Decides when a leader hands over to a faster voter, by a CUSUM test on the voters' {@link QuorumLatency}. Each window adds to a follower's score the logarithm of how much faster it is than the leader, less a margin. So a large difference decides within seconds, a small one only if it lasts, and a single pause never. See journal/leader-placement.md.
+ * Decides when a leader hands over to a faster voter, by a CUSUM test on the voters' {@link
+ * QuorumLatency}. Each window adds to a follower's score the logarithm of how much faster it is
+ * than the leader, less a margin. So a large difference decides within seconds, a small one only if
+ * it lasts, and a single pause never. See journal/leader-placement.md.
  */
 public final class LeaderSelector {
   private static final Logger logger = LoggerFactory.getLogger(LeaderSelector.class);
@@ -27,8 +31,10 @@ public final class LeaderSelector {
   /** Applies where the work of a join, or of another node on the same host, can be the cause. */
   private static final long DISTURBED_BASE_MICROS = 20_000;
 
-  private static final long TERM_MEMORY_WINDOW_COUNT = Duration.ofMinutes(10).dividedBy(LatencyProber.WINDOW);
-  private static final long WARM_UP_WINDOW_COUNT = Duration.ofSeconds(5).dividedBy(LatencyProber.WINDOW);
+  private static final long TERM_MEMORY_WINDOW_COUNT =
+      Duration.ofMinutes(10).dividedBy(LatencyProber.WINDOW);
+  private static final long WARM_UP_WINDOW_COUNT =
+      Duration.ofSeconds(5).dividedBy(LatencyProber.WINDOW);
   private static final int BACKOFF_FACTOR = 4;
   private static final int MAX_BACKOFF_COUNT = 3;
 
@@ -62,37 +68,54 @@ public final class LeaderSelector {
   }
 
   /** On the leader, scores the window and returns the voter that should lead instead, if any. */
-  public Optional<Integer> findSuccessor(Map<Integer, Long> microsByNodeId, Membership view, IntPredicate canSucceed) {
+  public Optional<Integer> findSuccessor(
+      Map<Integer, Long> microsByNodeId, Membership view, IntPredicate canSucceed) {
     logger.debug("leaderNodeId={} commitMicrosByNodeId={}", nodeId, microsByNodeId);
     Long leaderMicros = microsByNodeId.get(nodeId);
     if (leaderMicros == null) {
       return Optional.empty();
     }
-    microsByNodeId.forEach((otherNodeId, micros) -> {
-      double baseMicros = isDisturbed(view, otherNodeId) ? DISTURBED_BASE_MICROS : BASE_MICROS;
-      double step = Math.log((leaderMicros + baseMicros) / (micros + baseMicros) / MARGIN_RATIO);
-      double score = scoresByNodeId.getOrDefault(otherNodeId, 0.0) + Math.min(step, MAX_WINDOW_SCORE);
-      scoresByNodeId.put(otherNodeId, Math.clamp(score, 0, TRANSFER_SCORE));
-    });
-    Optional<Integer> best = microsByNodeId.keySet().stream().filter(canSucceed::test)
-        .max(Comparator.comparingDouble(this::getScore).thenComparingLong(other -> -microsByNodeId.getOrDefault(other, 0L)));
+    microsByNodeId.forEach(
+        (otherNodeId, micros) -> {
+          double baseMicros = isDisturbed(view, otherNodeId) ? DISTURBED_BASE_MICROS : BASE_MICROS;
+          double step =
+              Math.log((leaderMicros + baseMicros) / (micros + baseMicros) / MARGIN_RATIO);
+          double score =
+              scoresByNodeId.getOrDefault(otherNodeId, 0.0) + Math.min(step, MAX_WINDOW_SCORE);
+          scoresByNodeId.put(otherNodeId, Math.clamp(score, 0, TRANSFER_SCORE));
+        });
+    Optional<Integer> best =
+        microsByNodeId.keySet().stream()
+            .filter(canSucceed::test)
+            .max(
+                Comparator.comparingDouble(this::getScore)
+                    .thenComparingLong(other -> -microsByNodeId.getOrDefault(other, 0L)));
     double bestScore = best.map(this::getScore).orElse(MAX_WINDOW_SCORE);
     hasBeenFastInTerm |= termWindowCount >= WARM_UP_WINDOW_COUNT && bestScore == 0;
     if (bestScore < TRANSFER_SCORE || isBackingOff()) {
       return Optional.empty();
     }
-    logger.info("nodeId={} should be a faster leader than nodeId={}: commitMicrosByNodeId={}", best.orElseThrow(), nodeId, microsByNodeId);
+    logger.info(
+        "nodeId={} should be a faster leader than nodeId={}: commitMicrosByNodeId={}",
+        best.orElseThrow(),
+        nodeId,
+        microsByNodeId);
     return best;
   }
 
-  /** A leader that has been slow throughout its term may be slowed by the role, as its successor would be. */
+  /**
+   * A leader that has been slow throughout its term may be slowed by the role, as its successor
+   * would be.
+   */
   private boolean isBackingOff() {
     int backoffCount = Math.clamp(termStartIndexes.size() - 1, 0, MAX_BACKOFF_COUNT);
-    return !hasBeenFastInTerm && termWindowCount < WARM_UP_WINDOW_COUNT * Math.powExact(BACKOFF_FACTOR, backoffCount);
+    return !hasBeenFastInTerm
+        && termWindowCount < WARM_UP_WINDOW_COUNT * Math.powExact(BACKOFF_FACTOR, backoffCount);
   }
 
   private boolean isDisturbed(Membership view, int otherNodeId) {
-    return view.members().stream().anyMatch(Member::isJoining) || findHost(view, nodeId).equals(findHost(view, otherNodeId));
+    return view.members().stream().anyMatch(Member::isJoining)
+        || findHost(view, nodeId).equals(findHost(view, otherNodeId));
   }
 
   private double getScore(int otherNodeId) {

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 
 /**
  * How fast a node would commit as the leader: its mean round trip to the farthest voter that a
- * majority needs, plus its median time to flush the log, plus the delay of its timers if most of them are late. It grows with distance, a slow disk and
- * the wait for a processor.
+ * majority needs, plus its median time to flush the log, plus the delay of its timers if most of
+ * them are late. It grows with distance, a slow disk and the wait for a processor.
  */
 final class QuorumLatency {
   /** A shorter delay can be the leader's own work, which would move with the leadership. */
@@ -19,7 +19,7 @@ final class QuorumLatency {
   private final Map<Integer, LongSummaryStatistics> roundTripMicrosByNodeId = new TreeMap<>();
   private final LongSummaryStatistics timerDelayMicros = new LongSummaryStatistics();
   private final List<Long> flushMicros = new ArrayList<>();
-private int lateTimerCount;
+  private int lateTimerCount;
 
   void recordRoundTrip(int nodeId, long micros) {
     roundTripMicrosByNodeId
@@ -27,9 +27,11 @@ private int lateTimerCount;
         .accept(micros);
   }
 
-  void recordFlush(long micros) { flushMicros.add(micros); }
+  void recordFlush(long micros) {
+    flushMicros.add(micros);
+  }
 
-void recordTimerDelay(long micros) {
+  void recordTimerDelay(long micros) {
     timerDelayMicros.accept(micros);
     lateTimerCount += micros >= LATE_TIMER_MICROS ? 1 : 0;
   }
@@ -40,8 +42,9 @@ void recordTimerDelay(long micros) {
         2L * lateTimerCount > timerDelayMicros.getCount()
             ? (long) timerDelayMicros.getAverage()
             : 0;
-    long medianFlushMicros = flushMicros.stream().sorted().skip(flushMicros.size() / 2).findFirst().orElse(0L);
-return roundTripMicrosByNodeId.values().stream()
+    long medianFlushMicros =
+        flushMicros.stream().sorted().skip(flushMicros.size() / 2).findFirst().orElse(0L);
+    return roundTripMicrosByNodeId.values().stream()
         .map(roundTrips -> (long) roundTrips.getAverage() + medianFlushMicros + timerMicros)
         .sorted()
         .skip(Math.max(0, voterCount / 2 - 1))

@@ -8,14 +8,12 @@ import io.turnstile.consensus.voters.VoterPlanner.Change;
 import io.turnstile.consensus.voters.VoterPlanner.Condition;
 import io.turnstile.consensus.voters.VoterPlanner.Node;
 import io.turnstile.consensus.voters.VoterPlanner.Pool;
-import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
 import io.turnstile.log.VoterEligibility;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +22,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,10 +92,6 @@ public final class VoterManager {
     results.forEach(result -> result.completeExceptionally(new Consensus.NotLeaderException()));
   }
 
-
-
-
-
   private void completeDemotion(int nodeId) {
     Objects.requireNonNull(pendingDemotions.remove(nodeId)).complete(null);
   }
@@ -117,8 +110,7 @@ public final class VoterManager {
     List<Node> voters =
         current.stream().map(voter -> describeVoter(voter.nodeId(), membership)).toList();
     Pool pool = createPool(membership, current);
-    switch (VoterPlanner.planChange(leaderNodeId, voters, pool)
-        .orElse(null)) {
+    switch (VoterPlanner.planChange(leaderNodeId, voters, pool).orElse(null)) {
       case Change.Add(int nodeId) ->
           continuePromotion(Voter.of(membership.findMember(nodeId).orElseThrow()));
       case Change.Remove(int nodeId) ->
@@ -138,10 +130,6 @@ public final class VoterManager {
       }
     }
   }
-
-
-
-
 
   private Pool createPool(Membership membership, List<Voter> voters) {
     List<Node> candidates = new ArrayList<>();

@@ -24,6 +24,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * The HTTP listener, on one thread of its own. With security it accepts both TLS and plain text on
@@ -41,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
   private final Map<String, Route> routes;
+  private final IntSupplier weightPercent;
   private final Optional<PgSecurity> security;
   private final Optional<BasicAuthenticator> authenticator;
 
@@ -58,7 +60,8 @@ public final class HttpServer implements AutoCloseable {
   private final SequencedMap<Channel, RequestHandler> connections =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  public HttpServer(NodeRoutes routes, Optional<PgSecurity> security) {
+  public HttpServer(NodeRoutes routes, Optional<PgSecurity> security, IntSupplier weightPercent) {
+    this.weightPercent = weightPercent;
     this.routes = routes.createRoutes();
     this.security = security;
     authenticator = security.map(value -> new BasicAuthenticator(value, loginExecutor));
@@ -106,6 +109,7 @@ public final class HttpServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
+            new AgentCheckHandler(weightPercent),
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
             new HttpObjectAggregator(MAX_BODY_BYTES),
