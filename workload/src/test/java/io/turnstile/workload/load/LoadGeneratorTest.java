@@ -37,7 +37,10 @@ final class LoadGeneratorTest {
     server = new PostgresServer(directory);
     server.execute("ALTER DATABASE turnstile SET deadlock_timeout = '10ms'");
     endpoints = List.of(server.getEndpoint());
-    new SaleLoader(new SaleLayout(3, 2000), 100_000).load(endpoints, 2);
+    new SaleLoader(new SaleLayout(3, 2000), 100_000, SaleOptions.Mix.SHOP).load(endpoints, 2);
+    // The shop's data leaves this table of random-update empty.
+    server.execute(
+        "INSERT INTO order_history SELECT n, gen_random_uuid(), 1, 1, now(), '', '', '', '', '', '', 0 FROM generate_series(0, 124) n");
   }
 
   @AfterAll
