@@ -98,3 +98,13 @@ An `OR` across the tables of a join also implies one on each table, which is add
 
 Merging simple views into the reading query was drafted and dropped: `GROUP BY` would have seen through a view's columns, and
 accepted statements that PostgreSQL refuses.
+
+## Conditions on another relation
+
+ORMs filter orders by their customer's email with `LEFT JOIN`, with `EXISTS`, or through a view, and each form scanned
+all orders. `JoinRewriter` handles the three.
+
+- A view is planned again with the condition. Merging it into the outer join tree would also serve join conditions, but
+  changes name resolution, grouping checks and locking, where a mistake is a wrong answer.
+- `EXISTS` becomes `IN` only if its own conditions fix a unique key. Without statistics, `status = 'active'` looks just as
+  selective, and would load every customer to test one order.

@@ -133,3 +133,30 @@ SELECT x.id, y.id FROM spans x LEFT JOIN spans y ON (x.id = 5 AND y.id = 6) OR (
 SELECT x.id, y.id FROM spans x JOIN spans y ON y.id = x.k OR y.k = x.id WHERE x.id < 6
 UPDATE spans SET k = k + 1 WHERE k = 1 OR k = 2 OR id = 1 RETURNING id, k
 DELETE FROM spans WHERE k = 3 OR id BETWEEN 2 AND 4 RETURNING id
+
+-- Conditions that move into an outer join, a view or EXISTS, and those that must not.
+CREATE TABLE jc (id int PRIMARY KEY, email varchar(9) UNIQUE, tier int); CREATE TABLE jo (id int PRIMARY KEY, c_id bigint, fee int); CREATE INDEX ON jo (c_id)
+INSERT INTO jc VALUES (1, 'a', 1), (2, 'b', NULL), (3, NULL, 0); INSERT INTO jo VALUES (1, 1, 1), (2, 1, 0), (3, 2, NULL), (4, NULL, 2), (5, 9, 2), (6, 3, 0)
+CREATE VIEW jv AS SELECT o.id, o.fee, c.email, c.tier FROM jo o LEFT JOIN jc c ON c.id = o.c_id; CREATE VIEW jw (n) AS SELECT * FROM jv
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE email = 'a' UNION ALL SELECT -n, email FROM jw WHERE email = 'a'
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE email IS NULL UNION ALL SELECT -n, email FROM jw WHERE email IS NULL
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE email IS NOT NULL AND NOT tier > 0 UNION ALL SELECT -n, email FROM jw WHERE email IS NOT NULL AND NOT tier > 0
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE email IN ('a', 'b') OR fee = 2 UNION ALL SELECT -n, email FROM jw WHERE email IN ('a', 'b') OR fee = 2
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE coalesce(tier, 1) = 1 UNION ALL SELECT -n, email FROM jw WHERE coalesce(tier, 1) = 1
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE (tier > 0) IS NOT TRUE UNION ALL SELECT -n, email FROM jw WHERE (tier > 0) IS NOT TRUE
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE tier NOT IN (SELECT 1 WHERE false) UNION ALL SELECT -n, email FROM jw WHERE tier NOT IN (SELECT 1 WHERE false)
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE (fee, tier) > (1, 0) UNION ALL SELECT -n, email FROM jw WHERE (fee, tier) > (1, 0)
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE (tier, fee) <> (1, 1) UNION ALL SELECT -n, email FROM jw WHERE (tier, fee) <> (1, 1)
+SELECT o.id, email FROM jo o LEFT JOIN jc c ON c.id = o.c_id WHERE concat(email, 'x') = 'x' UNION ALL SELECT -n, email FROM jw WHERE concat(email, 'x') = 'x'
+SELECT * FROM jo LEFT JOIN jw ON n = id AND 'a' = email
+SELECT * FROM (SELECT id FROM jo ORDER BY id LIMIT 2) q WHERE id > 1
+SELECT * FROM (SELECT id FROM jo ORDER BY id DESC) q WHERE id < 4 LIMIT 1
+SELECT * FROM (SELECT id, count(*) OVER () FROM jo) q WHERE id = 1
+SELECT * FROM (SELECT DISTINCT ON (c_id) id FROM jo ORDER BY c_id, id) q WHERE id = 2
+SELECT id, (SELECT count(*) FROM (SELECT fee FROM jo WHERE c_id = jc.id) q WHERE fee = 0) FROM jc
+SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE c.id = o.c_id AND email = 'a')
+SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE o.c_id = c.id AND tier = fee AND email = 'a')
+SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE tier = fee AND email = 'b')
+SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE c.id = o.c_id AND tier > fee AND email = 'a')
+SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE c.id = o.c_id AND email = 'a' OFFSET 1)
+SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE c.id = o.c_id AND email = 'z' HAVING true)

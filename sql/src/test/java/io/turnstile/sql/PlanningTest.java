@@ -21,6 +21,8 @@ class PlanningTest {
         "CREATE TABLE seats (event_id int, seat_id int, owner text, price int, PRIMARY KEY (event_id, seat_id))");
     database.query("CREATE INDEX by_owner ON seats (owner)");
     database.query("CREATE TABLE events (event_id int PRIMARY KEY, price int)");
+    database.query(
+        "CREATE VIEW owners (name) AS SELECT owner, e.price FROM events e JOIN seats USING (event_id)");
     database.query("INSERT INTO events SELECT g, g FROM generate_series(1, 20) g");
     database.query(
         "INSERT INTO seats SELECT e, s, e || '-' || s, s FROM generate_series(1, 20) e, generate_series(1, 50) s");
@@ -49,6 +51,9 @@ class PlanningTest {
           25   | SELECT * FROM seats WHERE event_id = 1 AND (seat_id BETWEEN 1 AND 12 OR seat_id BETWEEN 31 AND 42)
           15   | SELECT * FROM seats x, seats y WHERE (x.owner = '1-1' AND y.owner = '2-2') OR (x.owner = '3-3' AND y.owner = '4-4')
           5    | SELECT * FROM events JOIN seats USING (event_id) WHERE owner = '3-4'
+          5    | SELECT * FROM events e LEFT JOIN seats s USING (event_id) WHERE owner = '3-4'
+          4    | SELECT * FROM events e WHERE EXISTS (SELECT 1 FROM seats s WHERE s.price = e.event_id AND s.event_id = 3 AND seat_id = 4)
+          6    | SELECT * FROM owners WHERE name = '3-4'
           42   | SELECT * FROM events e LEFT JOIN seats s ON s.event_id = e.event_id AND seat_id = 1
           1022 | SELECT sum(e.price) FROM seats JOIN events e USING (event_id) WHERE seats.price <> 0
           2022 | SELECT count(*) FROM events e JOIN seats s ON s.price = e.price

@@ -59,7 +59,7 @@ final class JoinPlanner {
       boolean hasLimit,
       boolean isInnerSide) {
     this.state = state;
-    this.tree = tree;
+    this.tree = new JoinRewriter(state).rewriteTree(tree);
     this.order = order;
     this.hasLimit = hasLimit;
     this.isInnerSide = isInnerSide;
@@ -256,7 +256,7 @@ final class JoinPlanner {
   }
 
   /** Returns the equalities between {@code slots}, on the left, and other rows, on the right. */
-  private static List<Comparison> findHashConditions(List<Expression> conditions, BitSet slots) {
+  static List<Comparison> findHashConditions(List<Expression> conditions, BitSet slots) {
     List<Comparison> result = new ArrayList<>();
     for (Expression condition : conditions) {
       if (condition instanceof Comparison comparison

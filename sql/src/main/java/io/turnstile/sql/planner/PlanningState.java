@@ -6,6 +6,7 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.executor.CommonTableScan;
+import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.ResultCache;
 import io.turnstile.sql.expression.Expression;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,7 @@ final class PlanningState {
 
   private final Set<String> sequenceNames = new HashSet<>();
   private final SequencedMap<Integer, Expression> foldedConstants = new LinkedHashMap<>();
+  private final IdentityHashMap<PlanNode, Relation.JoinTree> joinTrees = new IdentityHashMap<>();
   private boolean canRemoveReferencedKeys;
   private BitSet capturedSlots = new BitSet();
   private @Nullable ViewAnalyzer viewAnalyzer;
@@ -182,6 +185,15 @@ final class PlanningState {
 
   List<CommonTableScan> getModifications() {
     return modifications;
+  }
+
+  /** Records that {@code node} computes {@code tree}, and can be replaced by another plan of it. */
+  void putJoinTree(PlanNode node, Relation.JoinTree tree) {
+    joinTrees.put(node, tree);
+  }
+
+  Relation.@Nullable JoinTree findJoinTree(PlanNode node) {
+    return joinTrees.get(node);
   }
 
   int getSlotCount() {

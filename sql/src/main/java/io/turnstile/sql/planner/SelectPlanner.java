@@ -216,6 +216,11 @@ final class SelectPlanner {
           JoinPlanner.planJoins(
               state, tree, windows.isEmpty() ? sortKeys : List.of(), query.limit() != null);
       node = joins.node();
+      if (sortKeys.isEmpty()
+          && Stream.concat(tree.conjuncts().stream(), outputs.expressions().stream())
+              .noneMatch(Expression::isVolatile)) {
+        state.putJoinTree(node, tree);
+      }
       isOrdered = joins.isOrdered() && setFunctions.isEmpty() && windows.isEmpty();
     }
     if (!windows.isEmpty()) {
