@@ -47,6 +47,9 @@ async def main():
         async with pool.acquire() as connection, connection.transaction():
             rows = [row async for row in connection.cursor("SELECT * FROM async_seats", prefetch=7)]
         assert [(row["state"], row["tags"], row["doors_open"].hour) for row in rows] == [("sold", ["web"], 19)] * SEAT_COUNT
+        await pool.execute("TRUNCATE async_seats")
+        await pool.copy_records_to_table("async_seats", records=rows)
+        assert await pool.fetch("SELECT * FROM async_seats") == rows
     print("passed")
 
 

@@ -48,6 +48,23 @@ def check_copy_and_pipeline(connection):
     with cursor.copy("COPY (SELECT * FROM python_rows WHERE id >= 100 ORDER BY id) TO STDOUT") as copy:
         copy.set_types(["int4", "text"])
         assert list(copy.rows()) == rows
+    binary_rows = [(200, "Zoë" * 200_000), (201, None), (202, "")]
+    with cursor.copy("COPY python_rows FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types(["int4", "text"])
+        for row in binary_rows:
+            copy.write_row(row)
+    with cursor.copy("COPY (SELECT * FROM python_rows WHERE id >= 200 ORDER BY id) TO STDOUT BINARY") as copy:
+        copy.set_types(["int4", "text"])
+        assert list(copy.rows()) == binary_rows
+    header = b"PGCOPY\n\xff\r\n" + bytes(9)
+    for data, expected_state in [(b"1\ttext\n", "22P04"), (header + b"\0\1", "22P04"), (header + b"\0\2\0\0\0\4\0", "22P04"),
+                                 (header + b"\xff\xff\0", "22P04"), (header + b"\0\2\x7f\0\0\0", "54000")]:
+        try:
+            with connection.transaction(), cursor.copy("COPY python_rows FROM STDIN BINARY") as copy:
+                copy.write(data)
+            raise AssertionError(f"data={data} was accepted")
+        except psycopg.Error as error:
+            assert error.sqlstate == expected_state, error
     with connection.pipeline():
         cursors = [connection.execute("DELETE FROM python_rows WHERE id = %s RETURNING id", [index]) for index in range(20)]
     assert [cursor.fetchone()[0] for cursor in cursors] == list(range(20))

@@ -51,3 +51,17 @@ SELECT pg_get_expr(adbin, adrelid), adrelid::regclass FROM pg_attrdef
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'
 SELECT format_type('public.state[]'::regtype, -1), pg_table_is_visible('public.seats'::regclass)
 SELECT relname, reltype > 0, typname, typtype, typcategory, typrelid = c.oid FROM pg_class c LEFT JOIN pg_type t ON t.oid = reltype WHERE relnamespace = 'public'::regnamespace
+
+-- What Sequelize, Prisma, Drizzle, TypeORM and jOOQ send.
+RESET search_path
+CREATE TABLE framework_seat (id int PRIMARY KEY)
+SET TIME ZONE INTERVAL '-03:05' HOUR TO MINUTE
+SELECT current_setting('TimeZone'), '2027-01-01 00:00+00'::timestamptz::text
+SET TIME ZONE INTERVAL '1 day'
+SET TIME ZONE 'UTC'
+SELECT schemaname, relid = 'framework_seat'::regclass FROM pg_catalog.pg_statio_all_tables WHERE relname = 'framework_seat'
+CREATE SCHEMA IF NOT EXISTS "public"
+CREATE SCHEMA public
+SELECT ('"' || current_database() || '"."public".framework_seat')::regclass, (current_database() || '.public.framework_seat')::regclass
+SELECT * FROM pg_policies
+SELECT information_schema._pg_char_max_length(1043, 14), information_schema._pg_char_max_length(1043, -1), information_schema._pg_char_max_length(1700, 14)

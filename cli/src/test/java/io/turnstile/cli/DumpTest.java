@@ -64,6 +64,11 @@ final class DumpTest {
     String restored = formatPostgresUrl("postgres");
     runPsql(original, "--file=" + ClientCluster.SCRIPT_DIRECTORY.resolve("box_office.sql"));
     copyDatabase(original, "turnstile");
+    String archive = directory.resolve("dump.custom").toString();
+    clients.runSuccessfully(
+        "pg_dump", "--dbname=turnstile", "--format=custom", "--file=" + archive);
+    clients.runSuccessfully(
+        "pg_restore", "--dbname=turnstile", "--clean", "--exit-on-error", archive);
     copyDatabase("turnstile", restored);
     String expectedRows = readRows(original);
     assertThat(expectedRows.lines().count()).isGreaterThan(8000);

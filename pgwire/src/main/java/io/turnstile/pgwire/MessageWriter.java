@@ -211,8 +211,12 @@ final class MessageWriter {
   }
 
   /** Writes {@code CopyInResponse} or {@code CopyOutResponse} for the text format. */
-  void writeCopyResponse(Type type, int columnCount) {
-    startMessage(type).writeByte(0).writeShort(columnCount).writeZero(2 * columnCount);
+  void writeCopyResponse(Type type, int columnCount, boolean isBinary) {
+    int formatCode = isBinary ? 1 : 0;
+    startMessage(type).writeByte(formatCode).writeShort(columnCount);
+    for (int index = 0; index < columnCount; index++) {
+      buffer.writeShort(formatCode);
+    }
     endMessage();
   }
 

@@ -251,9 +251,9 @@ final class QueryProtocol implements ClientConnection {
   }
 
   @Override
-  public void startCopyIn(int columnCount) {
+  public void startCopyIn(int columnCount, boolean isBinary) {
     reserveMemory(COPY_BUFFER_BYTES);
-    writer.writeCopyResponse(MessageWriter.Type.COPY_IN_RESPONSE, columnCount);
+    writer.writeCopyResponse(MessageWriter.Type.COPY_IN_RESPONSE, columnCount, isBinary);
     executor.flush();
   }
 
@@ -296,8 +296,8 @@ final class QueryProtocol implements ClientConnection {
   }
 
   @Override
-  public void startCopyOut(int columnCount) {
-    writer.writeCopyResponse(MessageWriter.Type.COPY_OUT_RESPONSE, columnCount);
+  public void startCopyOut(int columnCount, boolean isBinary) {
+    writer.writeCopyResponse(MessageWriter.Type.COPY_OUT_RESPONSE, columnCount, isBinary);
   }
 
   @Override

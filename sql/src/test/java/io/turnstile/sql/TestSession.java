@@ -84,7 +84,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
   public void sendNotice(boolean isWarning, SqlException notice) {}
 
   @Override
-  public void startCopyIn(int columnCount) {
+  public void startCopyIn(int columnCount, boolean isBinary) {
     throw new UnsupportedOperationException("COPY needs the wire protocol");
   }
 
@@ -94,7 +94,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
   }
 
   @Override
-  public void startCopyOut(int columnCount) {
+  public void startCopyOut(int columnCount, boolean isBinary) {
     throw new UnsupportedOperationException("COPY needs the wire protocol");
   }
 

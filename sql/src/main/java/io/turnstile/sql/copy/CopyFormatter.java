@@ -21,6 +21,7 @@ public final class CopyFormatter {
   private final boolean[] isForcedQuote;
   private final CharsetEncoder encoder;
   private final StringBuilder record = new StringBuilder();
+  private boolean isBinaryHeaderSent;
 
   public CopyFormatter(List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
     this.columns = columns;
@@ -40,7 +41,16 @@ public final class CopyFormatter {
     return Optional.of(finishRecord());
   }
 
+  public Optional<byte[]> formatTrailer() {
+    return options.isBinary()
+        ? Optional.of(addBinaryHeader(BinaryRecords.encodeTrailer()))
+        : Optional.empty();
+  }
+
   public byte[] formatRow(@Nullable Object[] row) {
+    if (options.isBinary()) {
+      return addBinaryHeader(BinaryRecords.encodeRecord(columns, row));
+    }
     for (int index = 0; index < columns.size(); index++) {
       Object value = row[index];
       appendField(
@@ -49,6 +59,13 @@ public final class CopyFormatter {
           isForcedQuote[index]);
     }
     return finishRecord();
+  }
+
+  /** Drivers expect the header in the same message as the first record. */
+  private byte[] addBinaryHeader(byte[] binaryRecord) {
+    byte[] message = isBinaryHeaderSent ? binaryRecord : BinaryRecords.prependHeader(binaryRecord);
+    isBinaryHeaderSent = true;
+    return message;
   }
 
   private void appendField(int index, @Nullable String text, boolean isQuoteForced) {

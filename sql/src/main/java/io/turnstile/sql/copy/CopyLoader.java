@@ -5,9 +5,12 @@ import io.turnstile.sql.RowInserter;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.FunctionContext;
+import io.turnstile.sql.type.BinaryFormat;
+import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,26 +46,56 @@ public final class CopyLoader {
    * @param memoryReserver receives the bytes that an unusually long record is about to allocate
    */
   public long loadRows(Supplier<byte @Nullable []> source, LongConsumer memoryReserver) {
-    var reader = new RecordReader(source, memoryReserver, options);
+    if (options.isBinary()) {
+      var reader = new BinaryRecords(source, memoryReserver);
+      runWithContext(() -> loadBinaryRows(reader), reader::getRecordNumber);
+    } else {
+      var reader = new RecordReader(source, memoryReserver, options);
+      runWithContext(() -> loadTextRows(reader), reader::getLineNumber);
+    }
+    return inserter.finish();
+  }
+
+  private void runWithContext(Runnable loading, LongSupplier lineNumber) {
     try {
-      CharBuffer record = reader.readRecord();
-      if (record != null && options.header() != CopyOptions.Header.ABSENT) {
-        checkHeader(record);
-        record = reader.readRecord();
-      }
-      for (; record != null; record = reader.readRecord()) {
-        context.checkCancellation();
-        inserter.insertRow(parseRow(record));
-      }
+      loading.run();
     } catch (SqlException exception) {
       throw exception.withContext(
           "COPY "
               + tableName
               + ", line "
-              + reader.getLineNumber()
+              + lineNumber.getAsLong()
               + (parsedColumnIndex < 0 ? "" : ", column " + columns.get(parsedColumnIndex).name()));
     }
-    return inserter.finish();
+  }
+
+  private void loadTextRows(RecordReader reader) {
+    CharBuffer record = reader.readRecord();
+    if (record != null && options.header() != CopyOptions.Header.ABSENT) {
+      checkHeader(record);
+      record = reader.readRecord();
+    }
+    for (; record != null; record = reader.readRecord()) {
+      context.checkCancellation();
+      inserter.insertRow(parseRow(record));
+    }
+  }
+
+  private void loadBinaryRows(BinaryRecords reader) {
+    reader.readHeader();
+    for (@Nullable Object[] values = reader.readRecord(columns.size());
+        values != null;
+        values = reader.readRecord(columns.size())) {
+      for (parsedColumnIndex = 0; parsedColumnIndex < values.length; parsedColumnIndex++) {
+        if (values[parsedColumnIndex] instanceof byte[] field) {
+          values[parsedColumnIndex] =
+              BinaryFormat.decode(columns.get(parsedColumnIndex).type(), ByteBuffer.wrap(field));
+        }
+      }
+      parsedColumnIndex = -1;
+      context.checkCancellation();
+      inserter.insertRow(values);
+    }
   }
 
   private void checkHeader(CharBuffer record) {

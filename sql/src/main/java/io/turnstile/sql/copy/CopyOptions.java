@@ -17,6 +17,7 @@ import java.util.Set;
  * @param forcedColumns column names by {@code force_*} option; an empty list means all columns
  */
 public record CopyOptions(
+    boolean isBinary,
     boolean isCsv,
     char delimiter,
     String nullText,
@@ -33,7 +34,8 @@ public record CopyOptions(
     MATCH
   }
 
-  private static final Set<String> COMMON_OPTIONS =
+  private static final Set<String> BINARY_OPTIONS = Set.of("format", "freeze");
+  private static final Set<String> TEXT_OPTIONS =
       Set.of("format", "delimiter", "null", "header", "encoding", "freeze");
   private static final Set<String> CSV_INPUT_OPTIONS =
       Set.of("quote", "escape", "force_not_null", "force_null");
@@ -66,14 +68,13 @@ public record CopyOptions(
   /** Validates the options as written; {@code *} is an empty list of values. */
   public static CopyOptions create(Map<String, List<String>> options, boolean isInput) {
     String format = getValue(options, "format", "text");
-    if (!format.equals("text") && !format.equals("csv")) {
-      throw format.equals("binary")
-          ? SqlException.createUnsupported("COPY in binary format")
-          : createInvalid("COPY format \"" + format + "\" not recognized");
+    if (!Set.of("text", "csv", "binary").contains(format)) {
+      throw createInvalid("COPY format \"" + format + "\" not recognized");
     }
+    boolean isBinary = format.equals("binary");
     boolean isCsv = format.equals("csv");
     for (String name : options.keySet()) {
-      if (!COMMON_OPTIONS.contains(name)
+      if (!(isBinary ? BINARY_OPTIONS : TEXT_OPTIONS).contains(name)
           && !(isCsv && (isInput ? CSV_INPUT_OPTIONS : CSV_OUTPUT_OPTIONS).contains(name))) {
         throw SqlException.createUnsupported(
             "option \""
@@ -106,6 +107,7 @@ public record CopyOptions(
     Map<String, List<String>> forcedColumns = new HashMap<>(options);
     forcedColumns.keySet().removeIf(name -> !name.startsWith("force_"));
     return new CopyOptions(
+        isBinary,
         isCsv,
         delimiter,
         nullText,

@@ -23,11 +23,11 @@ final class RecordReader {
     CR
   }
 
-  private static final int MAX_RECORD_BYTES = Limits.MAX_VALUE_LENGTH;
-  private static final int UNRESERVED_BUFFER_BYTES = 256 << 10;
+  static final int MAX_RECORD_BYTES = Limits.MAX_VALUE_LENGTH;
+  static final int UNRESERVED_BUFFER_BYTES = 256 << 10;
 
   /** The byte buffer, the decoded characters and the field values. */
-  private static final int HEAP_BYTES_PER_BUFFER_BYTE = 3;
+  static final int HEAP_BYTES_PER_BUFFER_BYTE = 3;
 
   private final Supplier<byte @Nullable []> source;
   private final LongConsumer memoryReserver;

@@ -1,5 +1,6 @@
 package io.turnstile.sql.ddl;
 
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddEnumLabel;
@@ -34,6 +35,11 @@ public final class SchemaChanges {
       case CreateSequence create -> new SequenceChanges(editor).createStandaloneSequence(create);
       case AlterSequence alter -> new SequenceChanges(editor).alterSequence(alter);
       case CreateView create -> new ViewChanges(editor).createView(create);
+      case SchemaStatement.CreatePublicSchema create ->
+          editor.failUnless(
+              create.isIfNotExists(),
+              SqlState.DUPLICATE_SCHEMA,
+              "schema \"public\" already exists");
       case CreateEnum create -> new EnumChanges(editor).createEnum(create);
       case AddEnumLabel add -> new EnumChanges(editor).addLabel(add);
       case RenameEnumLabel rename -> new EnumChanges(editor).renameLabel(rename);
@@ -55,6 +61,7 @@ public final class SchemaChanges {
       case CreateSequence _ -> "CREATE SEQUENCE";
       case AlterSequence _ -> "ALTER SEQUENCE";
       case CreateView _ -> "CREATE VIEW";
+      case SchemaStatement.CreatePublicSchema _ -> "CREATE SCHEMA";
       case CreateEnum _ -> "CREATE TYPE";
       case AddEnumLabel _, RenameEnumLabel _ -> "ALTER TYPE";
       case Rename rename -> "ALTER " + rename.objectType();

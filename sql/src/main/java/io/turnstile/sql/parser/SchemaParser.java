@@ -57,6 +57,13 @@ final class SchemaParser {
       }
       return parseCreateView(true);
     }
+    if (tokens.accept("schema")) {
+      boolean isIfNotExists = tokens.accept("if", "not", "exists");
+      if (!tokens.parseLabel().equals(QualifiedName.PUBLIC_SCHEMA)) {
+        throw SqlException.createUnsupported("a schema other than public");
+      }
+      return new SchemaStatement.CreatePublicSchema(isIfNotExists);
+    }
     if (tokens.accept("unique", "index")) {
       return tables.parseCreateIndex(true);
     }

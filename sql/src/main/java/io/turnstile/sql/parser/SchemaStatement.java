@@ -38,6 +38,8 @@ public sealed interface SchemaStatement extends Statement {
   record CreateView(String name, boolean isReplacing, List<String> columnNames, String queryText)
       implements SchemaStatement {}
 
+  record CreatePublicSchema(boolean isIfNotExists) implements SchemaStatement {}
+
   record CreateEnum(String name, List<String> labels) implements SchemaStatement {}
 
   /** Adds {@code label} before or after {@code neighbor}, or last if that is null. */

@@ -89,9 +89,7 @@ final class JoinRewriter {
   private Relation pushConditions(Relation relation, List<Expression> conjuncts) {
     if (!(relation instanceof Relation.Derived derived)
         || !(derived.node() instanceof Projection projection)
-        || !(state.findJoinTree(projection.input()) instanceof JoinTree inner)) {
-      return relation;
-    }
+        ) { return relation; } JoinTree inner = state.findJoinTree(projection.input()).orElse(null); if (inner == null) { return relation; }
     List<Expression> pushedConditions =
         conjuncts.stream()
             .filter(conjunct -> !conjunct.isVolatile())
@@ -156,9 +154,7 @@ final class JoinRewriter {
     if (!(condition instanceof Subplan subplan)
         || subplan.kind() != SubplanKind.EXISTS
         || subplan.query().isVolatile()
-        || !(state.findJoinTree(subplan.query().root()) instanceof JoinTree inner)) {
-      return condition;
-    }
+        ) { return condition; } JoinTree inner = state.findJoinTree(subplan.query().root()).orElse(JoinTree.EMPTY);
     BitSet outerSlots = subplan.query().outerSlots();
     List<Expression> correlated =
         inner.conjuncts().stream()

@@ -192,8 +192,7 @@ final class PlanningState {
     joinTrees.put(node, tree);
   }
 
-  Relation.@Nullable JoinTree findJoinTree(PlanNode node) {
-    return joinTrees.get(node);
+  Optional<Relation.JoinTree> findJoinTree(PlanNode node) { return Optional.ofNullable(joinTrees.get(node));
   }
 
   int getSlotCount() {

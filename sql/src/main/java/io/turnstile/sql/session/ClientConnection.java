@@ -17,12 +17,12 @@ public interface ClientConnection {
   void sendNotice(boolean isWarning, SqlException notice);
 
   /** Asks the client for {@code COPY} data. */
-  void startCopyIn(int columnCount);
+  void startCopyIn(int columnCount, boolean isBinary);
 
   /** Returns the next chunk of {@code COPY} data, or null after the last. */
   byte @Nullable [] readCopyData();
 
-  void startCopyOut(int columnCount);
+  void startCopyOut(int columnCount, boolean isBinary);
 
   void writeCopyData(byte[] record);
 

@@ -245,7 +245,7 @@ final class CommandExecutor {
                 engine.createInserter(
                     transaction, copy.tableName(), copy.columnNames(), context))) {
       var loader = new CopyLoader(copy.tableName(), inserter, copy.options(), context);
-      client.startCopyIn(inserter.getColumns().size());
+      client.startCopyIn(inserter.getColumns().size(), copy.options().isBinary());
       return loader.loadRows(client::readCopyData, client::reserveMemory);
     }
   }
@@ -265,7 +265,7 @@ final class CommandExecutor {
     copy.tableName().ifPresent(this::requireCopyableTable);
     try (StatementResult result = executeStatement(copy.query(), new Object[0], false)) {
       var formatter = new CopyFormatter(result.getColumns(), copy.options(), context.getTimeZone());
-      client.startCopyOut(result.getColumns().size());
+      client.startCopyOut(result.getColumns().size(), copy.options().isBinary());
       formatter.formatHeader().ifPresent(client::writeCopyData);
       long rowCount = 0;
       for (@Nullable Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
@@ -273,6 +273,7 @@ final class CommandExecutor {
         client.writeCopyData(formatter.formatRow(row));
         rowCount++;
       }
+      formatter.formatTrailer().ifPresent(client::writeCopyData);
       client.endCopyOut();
       return rowCount;
     }

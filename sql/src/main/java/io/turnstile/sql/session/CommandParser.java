@@ -2,15 +2,19 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
+import io.turnstile.sql.type.Interval;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -210,7 +214,13 @@ final class CommandParser {
         !stream.isAt("session", "authorization")
             && !stream.accept("session")
             && stream.accept("local");
-    stream.refuse("SET", "transaction snapshot", "time zone interval");
+    stream.refuse("SET", "transaction snapshot");
+    if (stream.accept("time", "zone", "interval")) {
+      return new Command.ChangeSettings(
+          "SET",
+          List.of(new Command.Assignment("timezone", Optional.of(parseIntervalOffset()))),
+          isLocal);
+    }
     if (stream.accept("transaction")) {
       return new Command.ChangeSettings("SET", parseTransactionModes(""), true);
     }
@@ -238,6 +248,17 @@ final class CommandParser {
             ? Optional.empty()
             : Optional.of(String.join(", ", stream.parseList(() -> parseOptionValue(stream))));
     return new Command.ChangeSettings("SET", List.of(new Command.Assignment(name, value)), isLocal);
+  }
+
+  private String parseIntervalOffset() {
+    var offset = (Interval) SqlType.INTERVAL.parseText(stream.parseString(), ZoneOffset.UTC);
+    stream.accept("hour", "to", "minute");
+    if (offset.months() != 0 || offset.days() != 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "a time zone interval cannot have months or days");
+    }
+    return SettingDefinitions.formatPosixZone(
+        TimeUnit.MICROSECONDS.toMinutes(offset.microseconds()));
   }
 
   private String parseSettingName() {

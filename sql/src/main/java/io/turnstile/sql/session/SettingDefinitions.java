@@ -174,13 +174,17 @@ final class SettingDefinitions {
     return TimeZones.findByName(value).orElseThrow(() -> createInvalidValue("TimeZone", value));
   }
 
+  static String formatPosixZone(long minutesEast) {
+    long minutes = Math.abs(minutesEast);
+    String offset =
+        "%02d".formatted(minutes / 60) + (minutes % 60 == 0 ? "" : ":%02d".formatted(minutes % 60));
+    return minutesEast < 0 ? "<-" + offset + ">+" + offset : "<+" + offset + ">-" + offset;
+  }
+
   /** A plain number counts hours east of UTC, unlike the POSIX form that replaces it. */
   private static String normalizeTimeZone(String value) {
     if (HOUR_OFFSET.matcher(value).matches()) {
-      int minutes = (int) (Math.abs(Double.parseDouble(value)) * 60);
-      String offset =
-          "%02d".formatted(minutes / 60) + (minutes % 60 == 0 ? "" : ":" + minutes % 60);
-      return value.startsWith("-") ? "<-" + offset + ">+" + offset : "<+" + offset + ">-" + offset;
+      return formatPosixZone((long) (Double.parseDouble(value) * 60));
     }
     ZoneId zone = parseTimeZone(value);
     return zone.getId().equalsIgnoreCase(value)

@@ -22,6 +22,7 @@ import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.systemcatalog.CatalogFunction.Arguments;
 import io.turnstile.sql.type.ObjectReference;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +95,18 @@ public final class CatalogFunctions {
                   .findOid(arguments.getText(0))
                   .map(new ObjectReferences(catalog, type)::resolveOid));
     }
+    add(
+        "_pg_char_max_length",
+        List.of(OID, INT4),
+        INT4,
+        (catalog, arguments) ->
+            catalog
+                .findType(arguments.getNumber(0))
+                .filter(
+                    type ->
+                        (type == SqlType.VARCHAR || type == SqlType.CHAR)
+                            && arguments.getNumber(1) != TypeModifiers.NONE)
+                .map(_ -> (long) TypeModifiers.getLength((int) arguments.getNumber(1))));
     add("format_type", List.of(OID, INT4), TEXT, CatalogFunctions::formatType);
     add(
         "pg_table_is_visible",

@@ -2,6 +2,7 @@ package io.turnstile.sql.systemcatalog;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
@@ -11,10 +12,15 @@ import io.turnstile.sql.type.TypeModifiers;
 import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Resolves the names and OIDs of {@code regclass} and its siblings. */
 final class ObjectReferences {
+  /** The database's name before a schema's. */
+  private static final Pattern DATABASE_QUALIFIER =
+      Pattern.compile("^(\"?)" + SystemFunctions.DATABASE_NAME + "\\1\\.(?=(\"?)\\w+\\2\\.)");
+
   private final SystemCatalog catalog;
   private final SqlType type;
 
@@ -53,7 +59,8 @@ final class ObjectReferences {
                       .map(definition -> SqlType.ofEnum(definition.toEnumType())))
           .map(found -> (long) (name.isArray() ? found.getArrayType() : found).getOid());
     }
-    QualifiedName name = Parser.parseQualifiedName(text);
+    QualifiedName name =
+        Parser.parseQualifiedName(DATABASE_QUALIFIER.matcher(text).replaceFirst(""));
     return type == SqlType.REGCLASS
         ? catalog.findRelation(name).map(RelationEntry::oid)
         : Optional.ofNullable(listSimpleNames().get(name.name()));

@@ -93,12 +93,12 @@ public final class TypeModifiers {
     return switch (type.getKind()) {
       case NUMERIC -> name + "(" + getPrecision(modifier) + "," + getScale(modifier) + ")";
       case TIME, TIMESTAMP, TIMESTAMPTZ -> name.replaceFirst(" ", "(" + modifier + ") ");
-      default -> name + "(" + (modifier - HEADER_SIZE) + ")";
+      default -> name + "(" + getLength(modifier) + ")";
     };
   }
 
   private static String applyLength(SqlType type, int modifier, String text, boolean isExplicit) {
-    int limit = modifier - HEADER_SIZE;
+    int limit = getLength(modifier);
     int length = Strings.countCharacters(text);
     if (length <= limit) {
       return type == SqlType.CHAR && length < limit ? text + " ".repeat(limit - length) : text;
@@ -127,6 +127,10 @@ public final class TypeModifiers {
     }
     long unit = Math.powExact(10L, MAX_TIMESTAMP_PRECISION - precision);
     return (timestamp + Long.signum(timestamp) * (unit / 2)) / unit * unit;
+  }
+
+  public static int getLength(int modifier) {
+    return modifier - HEADER_SIZE;
   }
 
   public static int getPrecision(int modifier) {

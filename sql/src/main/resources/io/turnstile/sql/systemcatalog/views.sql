@@ -59,7 +59,7 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   (CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_nullable,
   (CASE WHEN t.typcategory = 'A' THEN 'ARRAY' WHEN t.typtype = 'e' THEN 'USER-DEFINED'
     ELSE format_type(t.oid, NULL) END)::varchar AS data_type,
-  CASE WHEN t.typname IN ('varchar', 'bpchar') AND a.atttypmod >= 0 THEN a.atttypmod - 4 END AS character_maximum_length,
+  information_schema._pg_char_max_length(t.oid, a.atttypmod) AS character_maximum_length,
   CASE WHEN t.typname IN ('text', 'varchar', 'bpchar')
     THEN CASE WHEN a.atttypmod < 0 THEN 1 << 30 ELSE 4 * (a.atttypmod - 4) END END AS character_octet_length,
   CASE WHEN t.typname IN ('int2', 'int4', 'int8') THEN 8 * t.typlen
@@ -152,3 +152,8 @@ SELECT current_database() AS table_catalog, 'public'::name AS table_schema, c.re
 FROM pg_constraint k
 JOIN pg_class c ON c.oid = CASE k.contype WHEN 'f' THEN k.confrelid ELSE k.conrelid END
 JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (coalesce(k.confkey, k.conkey));
+
+pg_catalog.pg_statio_all_tables
+SELECT c.oid AS relid, n.nspname AS schemaname, c.relname
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'r';
