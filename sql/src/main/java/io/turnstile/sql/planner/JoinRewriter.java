@@ -88,8 +88,13 @@ final class JoinRewriter {
    */
   private Relation pushConditions(Relation relation, List<Expression> conjuncts) {
     if (!(relation instanceof Relation.Derived derived)
-        || !(derived.node() instanceof Projection projection)
-        ) { return relation; } JoinTree inner = state.findJoinTree(projection.input()).orElse(null); if (inner == null) { return relation; }
+        || !(derived.node() instanceof Projection projection)) {
+      return relation;
+    }
+    JoinTree inner = state.findJoinTree(projection.input()).orElse(null);
+    if (inner == null) {
+      return relation;
+    }
     List<Expression> pushedConditions =
         conjuncts.stream()
             .filter(conjunct -> !conjunct.isVolatile())
@@ -153,8 +158,10 @@ final class JoinRewriter {
   private Expression decorrelateExists(Expression condition) {
     if (!(condition instanceof Subplan subplan)
         || subplan.kind() != SubplanKind.EXISTS
-        || subplan.query().isVolatile()
-        ) { return condition; } JoinTree inner = state.findJoinTree(subplan.query().root()).orElse(JoinTree.EMPTY);
+        || subplan.query().isVolatile()) {
+      return condition;
+    }
+    JoinTree inner = state.findJoinTree(subplan.query().root()).orElse(JoinTree.EMPTY);
     BitSet outerSlots = subplan.query().outerSlots();
     List<Expression> correlated =
         inner.conjuncts().stream()

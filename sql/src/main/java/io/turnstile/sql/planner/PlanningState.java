@@ -192,7 +192,8 @@ final class PlanningState {
     joinTrees.put(node, tree);
   }
 
-  Optional<Relation.JoinTree> findJoinTree(PlanNode node) { return Optional.ofNullable(joinTrees.get(node));
+  Optional<Relation.JoinTree> findJoinTree(PlanNode node) {
+    return Optional.ofNullable(joinTrees.get(node));
   }
 
   int getSlotCount() {
