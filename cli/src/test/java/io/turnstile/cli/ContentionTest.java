@@ -59,13 +59,13 @@ final class ContentionTest {
                       "CREATE INDEX ON seats (price)")) {
                 softly
                     .assertThatCode(
-                        () -> commitWithRetries(statement, each -> each.execute(change)))
+                        () -> commitWithRetries(statement, 1, each -> each.execute(change)))
                     .as(change)
                     .doesNotThrowAnyException();
               }
               softly
                   .assertThatCode(
-                      () -> commitWithRetries(statement, ContentionTest::readRangesAndWrite))
+                      () -> commitWithRetries(statement, MAX_ATTEMPT_COUNT, ContentionTest::readRangesAndWrite))
                   .as("400 range reads")
                   .doesNotThrowAnyException();
             });
@@ -205,7 +205,7 @@ final class ContentionTest {
     statement.execute("INSERT INTO reports DEFAULT VALUES");
   }
 
-  private void commitWithRetries(Statement statement, Body body) throws Exception {
+  private void commitWithRetries(Statement statement, int maxAttemptCount, Body body) throws Exception {
     for (int attemptNumber = 1; ; attemptNumber++) {
       int initialWriteCount = writeCount.get();
       TestCluster.waitUntil("the writers run", () -> writeCount.get() > initialWriteCount + 20);
@@ -217,7 +217,7 @@ final class ContentionTest {
         return;
       } catch (SQLException exception) {
         statement.getConnection().rollback();
-        if (!exception.getSQLState().equals("40001") || attemptNumber == MAX_ATTEMPT_COUNT) {
+        if (!exception.getSQLState().equals("40001") || attemptNumber == maxAttemptCount) {
           throw exception;
         }
       }

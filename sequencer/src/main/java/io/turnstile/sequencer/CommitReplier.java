@@ -69,13 +69,11 @@ final class CommitReplier {
     lastVoterChangePosition = position;
   }
 
-  void addStrictReads(long readCount) {
-    policy.addStrictReads(readCount);
-  }
+  
 
   void addCommit(OriginSession session, long requestId, long position) {
     unsyncedCommits.addLast(new LoggedCommit(session, requestId, position));
-    policy.addCommit();
+    
   }
 
   /** Returns whether any reply is early. Replies are sent after the running task. */

@@ -10,15 +10,14 @@ import java.time.Duration;
 final class EarlyReplyPolicy {
   private static final int MAX_DELAY_SCORE = 64;
   private static final int FAST_BATCH_PENALTY = 4;
-  private static final int MIN_COMMITS_PER_STRICT_READ = 4;
-  private static final int MAX_COMMIT_SURPLUS = 1024;
+  
 
   private final long minQuorumDelayNanos;
 
   /** Rises while more than four in five batches wait that long for the followers. */
   private int delayScore = MAX_DELAY_SCORE / 2;
 
-  private long commitSurplus;
+  
 
   /** See {@link SequencerConfiguration#minQuorumDelay}. */
   EarlyReplyPolicy(Duration minQuorumDelay) {
@@ -26,7 +25,7 @@ final class EarlyReplyPolicy {
   }
 
   boolean shouldReplyEarly() {
-    return minQuorumDelayNanos == 0 || (delayScore > MAX_DELAY_SCORE / 2 && commitSurplus >= 0);
+    return minQuorumDelayNanos == 0 || delayScore > MAX_DELAY_SCORE / 2;
   }
 
   /** Records the time from a batch's fsync on this node to its commit. */
@@ -35,12 +34,5 @@ final class EarlyReplyPolicy {
     delayScore = Math.clamp(delayScore + change, 0, MAX_DELAY_SCORE);
   }
 
-  void addCommit() {
-    commitSurplus = Math.min(commitSurplus + 1, MAX_COMMIT_SURPLUS);
-  }
-
-  void addStrictReads(long readCount) {
-    commitSurplus =
-        Math.max(commitSurplus - MIN_COMMITS_PER_STRICT_READ * readCount, -MAX_COMMIT_SURPLUS);
-  }
+  
 }

@@ -21,7 +21,10 @@ import java.util.function.Supplier;
 
 /** The sequencer's end of one {@link CommitProtocol} session. Owned by its event loop. */
 final class OriginSession {
-  private final SessionId id;
+  private static final int BUSY_REPLY_COUNT = 16;
+private static final long BUSY_PERIOD_NANOS = 125_000_000;
+
+private final SessionId id;
   private final EventLoop eventLoop;
   private final Clock clock;
   private final Credits.Account creditAccount;
@@ -35,7 +38,9 @@ final class OriginSession {
   private long lastCallNanos;
   private long lastResponseNanos;
   private int callIntervalMicros;
-  private int recentReplyCount;
+  private long replyCount;
+private long periodStartNanos;
+private long busyUntilNanos;
   private int unansweredProbeCount;
   private boolean isFlushScheduled;
   private boolean isResponseDue;
@@ -54,6 +59,8 @@ final class OriginSession {
     this.clock = clock;
     lastCallNanos = clock.getMonotonicNanos();
     lastResponseNanos = lastCallNanos;
+periodStartNanos = lastCallNanos;
+busyUntilNanos = lastCallNanos;
   }
 
   SessionId getId() {
@@ -100,7 +107,7 @@ final class OriginSession {
   void sendReply(long requestId, Outcome outcome) {
     if (!isClosed) {
       readyReplies.add(new Reply(requestId, outcome));
-      recentReplyCount++;
+      countReply();
       scheduleFlush();
     }
   }
@@ -119,12 +126,15 @@ final class OriginSession {
     return sentCommittedPosition;
   }
 
-  /** Returns the number of replies since the last call. */
-  int pollReplyCount() {
-    int replyCount = recentReplyCount;
-    recentReplyCount = 0;
-    return replyCount;
-  }
+  /** Returns whether the origin has had many replies recently. A joiner has none. */
+boolean isBusy() { return clock.getMonotonicNanos() - busyUntilNanos < 0; }
+
+private void countReply() {
+if (++replyCount % BUSY_REPLY_COUNT == 0) {
+long nowNanos = clock.getMonotonicNanos();
+if (nowNanos - periodStartNanos < BUSY_PERIOD_NANOS) { busyUntilNanos = nowNanos + BUSY_PERIOD_NANOS; }
+periodStartNanos = nowNanos;
+} }
 
   void setCallIntervalMicros(int intervalMicros) {
     callIntervalMicros = intervalMicros;

@@ -8,8 +8,8 @@ package io.turnstile.sequencer;
 final class Pacing {
   private static final int BATCHES_PER_COMMIT_LATENCY = 3;
 
-  /** Every member decodes and applies each batch, also where the network is fast. */
-  private static final long INTERVAL_NANOS_PER_MEMBER = 50_000;
+  /** Each batch costs every busy origin a reply and an apply, also where the network is fast. */
+private static final long INTERVAL_NANOS_PER_BUSY_ORIGIN = 50_000;
 
   private static final long MAX_BATCH_INTERVAL_NANOS = 2_500_000;
   private static final long MAX_CALL_INTERVAL_NANOS = 4_000_000;
@@ -23,7 +23,7 @@ final class Pacing {
   private static final int SMOOTHING_SAMPLE_COUNT = 64;
 
   private long commitLatencyNanos;
-  private int memberCount;
+  private int busyOriginCount;
 
   /** Records the time from a batch's proposal to its commit. */
   void addCommitLatency(long latencyNanos) {
@@ -32,8 +32,7 @@ final class Pacing {
     commitLatencyNanos += (boundedNanos - commitLatencyNanos) / SMOOTHING_SAMPLE_COUNT;
   }
 
-  void setMemberCount(int count) {
-    memberCount = count;
+  void setBusyOriginCount(int count) { busyOriginCount = count;
   }
 
   /** Returns the least time from a batch of {@code recordCount} records to the next. */
@@ -44,7 +43,7 @@ final class Pacing {
   }
 
   /** Returns the least time between two calls of an origin that awaits replies. */
-  long getCallIntervalNanos(int busyOriginCount) {
+  long getCallIntervalNanos() {
     return Math.min(
         getFullIntervalNanos() * busyOriginCount / CALLS_PER_BATCH, MAX_CALL_INTERVAL_NANOS);
   }
@@ -53,7 +52,7 @@ final class Pacing {
     return Math.min(
         Math.max(
             commitLatencyNanos / BATCHES_PER_COMMIT_LATENCY,
-            memberCount * INTERVAL_NANOS_PER_MEMBER),
+            busyOriginCount * INTERVAL_NANOS_PER_BUSY_ORIGIN),
         MAX_BATCH_INTERVAL_NANOS);
   }
 }

@@ -10,31 +10,24 @@ final class EarlyReplyPolicyTest {
 
   @Test
   void repliesEarlyOnASlowNetworkDespiteOccasionalFastBatches() {
-    addBatches(10, 0);
+    addBatches(10);
     assertThat(policy.shouldReplyEarly()).isTrue();
   }
 
   @Test
   void doesNotReplyEarlyIfOnlySomeBatchesAreSlow() {
-    addBatches(10, 0);
-    addBatches(2, 0);
+    addBatches(10);
+    addBatches(2);
     assertThat(policy.shouldReplyEarly()).isFalse();
   }
 
-  @Test
-  void doesNotReplyEarlyWhileStrictReadsAreFrequent() {
-    addBatches(10, 1);
-    assertThat(policy.shouldReplyEarly()).isFalse();
-    addBatches(10, 0);
-    assertThat(policy.shouldReplyEarly()).isTrue();
-  }
+  
 
-  /** Adds batches of one commit each, of which every {@code fastPeriod}th has no delay. */
-  private void addBatches(int fastPeriod, int readsPerCommit) {
+  /** Adds batches, of which every {@code fastPeriod}th has no delay. */
+  private void addBatches(int fastPeriod) {
     for (int i = 0; i < 2000; i++) {
       policy.addQuorumDelay(i % fastPeriod == 0 ? 0 : 3_000_000);
-      policy.addCommit();
-      policy.addStrictReads(readsPerCommit);
+      
     }
   }
 }

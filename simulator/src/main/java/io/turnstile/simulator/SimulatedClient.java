@@ -200,7 +200,7 @@ final class SimulatedClient {
         begin,
         transaction -> {
           var recorded = new RecordedTransaction(transaction);
-          CompletableFuture<Void> relationLocks = transaction.lockContendedRelations();
+          CompletableFuture<Void> relationLocks = transaction.lockRelations(Set.of());
           if (!relationLocks.isDone()) {
             simulation.countEvent("lockEscalations");
           }

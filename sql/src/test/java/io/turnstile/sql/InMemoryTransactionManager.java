@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.KeyLayout;
@@ -382,7 +383,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
-    public CompletableFuture<Void> lockContendedRelations() {
+    public CompletableFuture<Void> lockRelations(Set<Long> relationIds) {
       return CompletableFuture.completedFuture(null);
     }
 

@@ -1,5 +1,6 @@
 package io.turnstile.transaction;
 
+import java.util.Set;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
@@ -114,10 +115,10 @@ public interface Transaction extends AutoCloseable {
   CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 
   /**
-   * Locks the relations in which the client's large transactions keep losing, usually none.
-   * Precedes the first read.
-   */
-  CompletableFuture<Void> lockContendedRelations();
+   * Makes all writers wait, in {@code relationIds} and in the relations where the client's large transactions keep losing.
+ * Then moves to a snapshot with their last writes, or fails with {@code CONFLICT}.
+ */
+CompletableFuture<Void> lockRelations(Set<Long> relationIds);
 
   /** Returns whether the statement should finish its reads and call {@link #lockContendedReads}. */
   boolean shouldLockReads();

@@ -167,7 +167,7 @@ final class SerializabilityTest {
           execution.savepoint = transaction.createSavepoint();
           cluster.loop.onCompletion(
               transaction
-                  .lockContendedRelations()
+                  .lockRelations(Set.of())
                   .thenCompose(
                       _ -> {
                         if (execution.shouldPrefetchReadIndex

@@ -1,5 +1,6 @@
 package io.turnstile.transaction;
 
+import java.util.Set;
 import static io.turnstile.transaction.TestKeys.createKey;
 import static io.turnstile.transaction.TestKeys.decodeValue;
 import static io.turnstile.transaction.TestKeys.encodeValue;
@@ -76,7 +77,7 @@ final class StarvationTest {
     List<Boolean> outcomes = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
       try (Transaction load = cluster.beginStrict(1, history)) {
-        simulation.await(load.lockContendedRelations());
+        simulation.await(load.lockRelations(Set.of()));
         outcomes.add(tryLoadAndIncrement(load));
       }
     }
@@ -92,7 +93,7 @@ final class StarvationTest {
     Transaction earlier = cluster.beginStrict(2);
     loadRows(earlier, () -> {});
     Transaction escalated = cluster.beginStrict(1, history);
-    simulation.await(escalated.lockContendedRelations());
+    simulation.await(escalated.lockRelations(Set.of()));
     CompletableFuture<LogPosition> earlierCommit = earlier.commit();
     simulation.runFor(Duration.ofMillis(100));
 

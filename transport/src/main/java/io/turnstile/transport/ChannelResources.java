@@ -76,7 +76,7 @@ final class ChannelResources implements AutoCloseable {
   EventLoopGroup getGroup(TrafficClass trafficClass) {
     return switch (trafficClass) {
       case CONTROL -> controlGroup;
-      case COMMIT -> commitGroup;
+      case COMMIT, READ_INDEX -> commitGroup;
       case LOG -> logGroup;
       case BULK -> bulkGroup;
     };

@@ -8,5 +8,7 @@ public enum TrafficClass {
   COMMIT,
   /** Batches, in Raft appends and in the tail. */
   LOG,
-  BULK
+  BULK,
+/** Between origins and voters, which serve it apart from the thread that acknowledges appends. */
+READ_INDEX
 }

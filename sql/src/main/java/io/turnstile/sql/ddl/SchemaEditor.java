@@ -1,5 +1,6 @@
 package io.turnstile.sql.ddl;
 
+import java.util.stream.Collectors;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -217,7 +218,9 @@ public final class SchemaEditor {
       TableDefinition writtenTable,
       TablePlanner planner,
       RowVisitor visitor) {
-    var codec = new RowCodec(storedTable);
+    // Under steady writes, an unlocked scan would never commit.
+context.await(transaction.lockRelations(storedTable.indexes().stream().map(IndexDefinition::relationId).collect(Collectors.toSet())));
+var codec = new RowCodec(storedTable);
     TableWriter writer =
         planner.createWriter(writtenTable.retainConstraints(writtenTable::isValidated), false);
     try (Frame frame = createFrame(planner);

@@ -1,5 +1,6 @@
 package io.turnstile.sql.session;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.turnstile.log.LogPosition;
@@ -252,7 +253,7 @@ final class StorageTransaction {
     transaction = started;
     initialSavepoint = started.createSavepoint();
     started.setLockTimeout(settings.getLockTimeout());
-    context.await(started.lockContendedRelations());
+    context.await(started.lockRelations(Set.of()));
     return started;
   }
 

@@ -1,5 +1,6 @@
 package io.turnstile.transaction.attempt;
 
+import java.util.HashSet;
 import io.turnstile.log.KeyRange;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -134,9 +135,11 @@ final class AttemptLocks {
         new Transaction.Selection(IntStream.range(0, selectedCount).boxed().toList(), List.of()));
   }
 
-  CompletableFuture<Void> lockContendedRelations() {
-    Set<Long> relationIds = contention.chooseRelationsToLock();
-    if (relationIds.isEmpty()) {
+  CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {
+Set<Long> relationIds = new HashSet<>(remote.getLockedRelationIds());
+relationIds.addAll(requestedIds);
+relationIds.addAll(contention.chooseRelationsToLock());
+if (relationIds.size() == remote.getLockedRelationIds().size()) {
       return CompletableFuture.completedFuture(null);
     }
     attempt.lifecycle().limitDuration();

@@ -1,5 +1,6 @@
 package io.turnstile.transaction.attempt;
 
+import java.util.Set;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
@@ -202,9 +203,7 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public CompletableFuture<Void> lockContendedRelations() {
-    return runWhileActive(locks::lockContendedRelations);
-  }
+  public CompletableFuture<Void> lockRelations(Set<Long> relationIds) { return runWhileActive(() -> locks.lockRelations(relationIds)); }
 
   @Override
   public boolean shouldLockReads() {

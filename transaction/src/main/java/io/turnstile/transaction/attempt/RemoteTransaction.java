@@ -86,7 +86,9 @@ public final class RemoteTransaction {
     return forwardedValues;
   }
 
-  void setLockTimeout(Optional<Duration> timeout) {
+  Set<Long> getLockedRelationIds() { return lockedRelationIds; }
+
+void setLockTimeout(Optional<Duration> timeout) {
     lockTimeout = timeout;
   }
 

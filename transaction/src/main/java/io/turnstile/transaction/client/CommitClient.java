@@ -63,7 +63,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final QuorumReads quorumReads;
   private final QuorumCommits quorumCommits;
-  private final AtomicInteger strictReadCount = new AtomicInteger();
+  
   private final SendQueue sendQueue = new SendQueue();
   private final Map<Long, PendingOperation> awaitingReply = new LinkedHashMap<>();
   private long sessionRecoveryCount;
@@ -134,7 +134,7 @@ public final class CommitClient implements SessionClient.Listener {
 
   /** Returns a read index obtained after this call. */
   public CompletableFuture<Long> requestReadIndex() {
-    strictReadCount.incrementAndGet();
+    
     return quorumReads.requestReadIndex();
   }
 
@@ -162,10 +162,7 @@ public final class CommitClient implements SessionClient.Listener {
     return sendQueue.getSentBytes();
   }
 
-  @Override
-  public int pollStrictReadCount() {
-    return strictReadCount.getAndSet(0);
-  }
+  
 
   @Override
   public void onSessionOpened(long term, long epochStartPosition) {

@@ -40,8 +40,7 @@ final class SessionClient {
     /** Returns the size of all commits of this session. */
     CommitBytes getSentBytes();
 
-    /** Returns the number of requests for a read index since the last call of this method. */
-    int pollStrictReadCount();
+    
 
     /** No commit that was sent in an earlier session is after {@code epochStartPosition}. */
     void onSessionOpened(long term, long epochStartPosition);
@@ -118,7 +117,7 @@ final class SessionClient {
                 current.nextSequenceNumber++,
                 listener.getAppliedPosition(),
                 listener.getSentBytes(),
-                listener.pollStrictReadCount(),
+                
                 requests),
             CommitProtocol.SESSION_TIMEOUT),
         replies -> handleReplies(current, replies),
