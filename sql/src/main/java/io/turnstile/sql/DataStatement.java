@@ -1,5 +1,7 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.executor.SkipLockedQueue;
+import java.util.Optional;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
@@ -96,17 +98,25 @@ final class DataStatement implements SqlStatement {
   public StatementResult execute(
       Transaction transaction, @Nullable Object[] parameters, ExecutionContext context) {
     transaction.startStatement(getStatementId());
-    if (properties.effects().contains(Parser.Effect.SKIP_LOCKED)
-        && (context.isInWritableBlock() || !transaction.trySelectWithoutLocks())) {
-      context.await(transaction.moveToCurrentSnapshot());
-    }
-    return StatementRepeater.runStatement(
-        transaction, context, isReadOnly(), () -> executeOnce(transaction, parameters, context));
-  }
+    if (!properties.effects().contains(Parser.Effect.SKIP_LOCKED) || (!context.isInWritableBlock() && transaction.trySelectWithoutLocks())) {
+return runStatement(transaction, parameters, context, Optional.empty());
+}
+// Others may be waiting for a transaction that has locks, so it does not queue.
+try (SkipLockedQueue.Ticket ticket = transaction.hasWritesOrLocks() ? null : entry.getSkipLockedQueue().awaitAdmission(context)) {
+if (ticket != null && ticket.hasWaited()) {
+// Replaces a read index from before the admission.
+transaction.prefetchReadIndex();
+}
+context.await(transaction.moveToCurrentSnapshot());
+return runStatement(transaction, parameters, context, Optional.ofNullable(ticket));
+}
+}
 
-  private StatementResult executeOnce(
-      Transaction transaction, @Nullable Object[] parameters, ExecutionContext context) {
-    StatementPlan plan = entry.getPlan(text, literals, transaction, services.memoryPool());
+private StatementResult runStatement(Transaction transaction, @Nullable Object[] parameters, ExecutionContext context, Optional<SkipLockedQueue.Ticket> ticket) {
+return StatementRepeater.runStatement(transaction, context, isReadOnly(), () -> executeOnce(transaction, parameters, context, ticket));
+}
+
+private StatementResult executeOnce(Transaction transaction, @Nullable Object[] parameters, ExecutionContext context, Optional<SkipLockedQueue.Ticket> ticket) { StatementPlan plan = entry.getPlan(text, literals, transaction, services.memoryPool());
     Frame frame =
         createFrame(
             plan,
@@ -114,7 +124,8 @@ final class DataStatement implements SqlStatement {
             parameters,
             context,
             DeferredActions.create(plan.canRemoveReferencedKeys()));
-    var result = new PlanResult(plan, frame, properties);
+    frame.setTicket(ticket);
+var result = new PlanResult(plan, frame, properties);
     if (!properties.effects().isEmpty()) {
       try {
         result.materialize();

@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.CarrierThreads;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Lexer;
@@ -36,6 +37,7 @@ final class StatementCache {
     private final Parser.Properties properties;
     private final List<SqlType> parameterTypes;
     private final long statementId;
+private final SkipLockedQueue skipLockedQueue = new SkipLockedQueue();
 
     /** The newest first. They differ in their pinned literals or in the schema. */
     private volatile List<StatementPlan> plans = List.of();
@@ -50,7 +52,9 @@ final class StatementCache {
       return statementId;
     }
 
-    Parser.Properties getProperties() {
+    SkipLockedQueue getSkipLockedQueue() { return skipLockedQueue; }
+
+Parser.Properties getProperties() {
       return properties;
     }
 

@@ -387,7 +387,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
       return CompletableFuture.completedFuture(null);
     }
 
-    @Override
+    @Override public boolean hasWritesOrLocks() { synchronized (locks) { return !writes.isEmpty() || locks.values().stream().anyMatch(lock -> lock.owner.equals(this)); } }
+
+@Override
     public boolean shouldLockReads() {
       return false;
     }

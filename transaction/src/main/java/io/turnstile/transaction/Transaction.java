@@ -120,7 +120,10 @@ public interface Transaction extends AutoCloseable {
  */
 CompletableFuture<Void> lockRelations(Set<Long> relationIds);
 
-  /** Returns whether the statement should finish its reads and call {@link #lockContendedReads}. */
+  /** Returns whether the transaction has written, or has requested any lock. */
+boolean hasWritesOrLocks();
+
+/** Returns whether the statement should finish its reads and call {@link #lockContendedReads}. */
   boolean shouldLockReads();
 
   /**

@@ -1,5 +1,6 @@
 package io.turnstile.sql.executor;
 
+import java.util.Optional;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.transaction.Transaction;
@@ -25,7 +26,7 @@ public record LockRows(
     int[] keySlots,
     int[] slots,
     int rowBoundSlot,
-    AtomicInteger skippedCountEstimate)
+    AtomicInteger skippedCountEstimate, Optional<SharedScan> sharedScan)
     implements PlanNode {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
@@ -42,8 +43,9 @@ public record LockRows(
     boolean needsSpares = isSkipping && frame.getTransaction().isSnapshotStrict();
     int spareCount =
         needsSpares ? MIN_SPARE_CANDIDATE_COUNT + skippedCountEstimate.get() * 3 / 2 : 0;
-    int skippedCount = 0;
-    try (RowCursor cursor = input.open(frame)) {
+    int totalPassedCount = 0;
+    Optional<SharedScan.Cursor> sharedCursor = frame.getTicket().filter(SkipLockedQueue.Ticket::tryShareScan).flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
+try (RowCursor cursor = sharedCursor.isPresent() ? sharedCursor.get() : input.open(frame)) {
       boolean hasMoreRows = true;
       while (hasMoreRows && lockedRows.size() < rowBound) {
         int neededCount = (int) Math.min(rowBound - lockedRows.size(), MAX_BATCH_SIZE);
@@ -61,8 +63,9 @@ public record LockRows(
           break;
         }
         if (isSkipping) {
-          skippedCount +=
-              lockAvailableRows(frame, keys, rows, neededCount, lockedRows, changedKeys);
+          int passedCount = lockAvailableRows(frame, keys, rows, neededCount, lockedRows, changedKeys);
+sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));
+totalPassedCount += passedCount;
           spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
         } else if (frame
             .getContext()
@@ -74,10 +77,14 @@ public record LockRows(
       }
     }
     if (needsSpares) {
-      // A moving average. A lost update between threads is harmless.
+      int skippedCount = totalPassedCount - lockedRows.size();
+// A moving average. A lost update between threads is harmless.
       skippedCountEstimate.set(
           (7 * skippedCountEstimate.get() + Math.min(skippedCount, MAX_BATCH_SIZE)) / 8);
-    }
+frame.getTicket().ifPresent(ticket -> ticket.reportSkipCount(skippedCountEstimate.get())); }
+if (lockedRows.size() < rowBound && sharedCursor.filter(SharedScan.Cursor::hasOmittedRows).isPresent()) {
+// An omitted row may be free again, and the next run omits none.
+throw new StaleSnapshotException(); }
     if (lockedRows.size() < rowBound && !changedKeys.isEmpty()) {
       lockChangedRows(frame, changedKeys.stream().limit(rowBound - lockedRows.size()).toList());
       throw new StaleSnapshotException();
@@ -97,7 +104,7 @@ public record LockRows(
     }
   }
 
-  /** Adds the granted rows to {@code lockedRows}, and returns the number of skipped candidates. */
+  /** Adds the granted rows to {@code lockedRows}, and returns the number of candidates passed. */
   private static int lockAvailableRows(
       Frame frame,
       List<byte[]> keys,
@@ -115,9 +122,9 @@ public record LockRows(
       transaction.get(keys.get(index));
       lockedRows.add(rows.get(index));
     }
-    int examinedCount =
+    return 
         grantedIndexes.size() < neededCount ? keys.size() : grantedIndexes.getLast() + 1;
-    return examinedCount - grantedIndexes.size();
+    
   }
 
   @Override

@@ -60,7 +60,7 @@ public final class StreamingOperators {
           cursor,
           () -> {
             while (cursor.advance()) {
-              if (isMatch(frame)) {
+              if (isMatch(conjuncts, frame)) {
                 return true;
               }
             }
@@ -68,7 +68,7 @@ public final class StreamingOperators {
           });
     }
 
-    private boolean isMatch(Frame frame) {
+    static boolean isMatch(List<Expression> conjuncts, Frame frame) {
       for (int i = 0; i < conjuncts.size(); i++) {
         if (!conjuncts.get(i).isTrue(frame)) {
           return false;

@@ -1,5 +1,7 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.executor.SkipLockedQueue;
+import java.util.Optional;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.transaction.Transaction;
 import java.util.IdentityHashMap;
@@ -36,6 +38,7 @@ public final class Frame implements AutoCloseable {
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Expression, Long> largestResultBytes;
   private int processedRowCount;
+private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
   /**
    * Creates the frame of a statement.
@@ -75,7 +78,11 @@ public final class Frame implements AutoCloseable {
     return services;
   }
 
-  public WriteBuffer getWrites() {
+  public Optional<SkipLockedQueue.Ticket> getTicket() { return ticket; }
+
+public void setTicket(Optional<SkipLockedQueue.Ticket> newTicket) { ticket = newTicket; }
+
+public WriteBuffer getWrites() {
     return writes;
   }
 

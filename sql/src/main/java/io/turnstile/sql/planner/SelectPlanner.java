@@ -1,5 +1,6 @@
 package io.turnstile.sql.planner;
 
+import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
@@ -264,7 +265,7 @@ final class SelectPlanner {
               lockedKeySlots,
               laterSlots.stream().toArray(),
               rowBoundSlot,
-              new AtomicInteger());
+              new AtomicInteger(), SharedScan.tryCreate(node, Immutability::isImmutable));
     }
     if (query.offset() != null) {
       node = projectVolatileOutputs(node);

@@ -205,7 +205,9 @@ public final class OriginTransaction implements Transaction {
   @Override
   public CompletableFuture<Void> lockRelations(Set<Long> relationIds) { return runWhileActive(() -> locks.lockRelations(relationIds)); }
 
-  @Override
+  @Override public boolean hasWritesOrLocks() { return !writes.isEmpty() || remote.mayHoldLocks(); }
+
+@Override
   public boolean shouldLockReads() {
     return attempt.contention().shouldLockReads(statementId);
   }

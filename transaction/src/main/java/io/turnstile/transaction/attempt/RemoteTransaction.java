@@ -50,6 +50,7 @@ public final class RemoteTransaction {
   private @Nullable ReadFootprint lastSubmittedReads;
   private volatile boolean hasSequencerState;
   private volatile boolean hasYielded;
+private volatile boolean mayHoldLocks;
   private volatile @Nullable CompletableFuture<Outcome> lastOutcome;
 
   public RemoteTransaction(
@@ -87,6 +88,8 @@ public final class RemoteTransaction {
   }
 
   Set<Long> getLockedRelationIds() { return lockedRelationIds; }
+
+boolean mayHoldLocks() { return mayHoldLocks; }
 
 void setLockTimeout(Optional<Duration> timeout) {
     lockTimeout = timeout;
@@ -283,6 +286,7 @@ void setLockTimeout(Optional<Duration> timeout) {
   }
 
   private Outcome throwIfLockFailed(Outcome outcome) {
+if (!(outcome instanceof Outcome.SelectionRefused)) { mayHoldLocks = true; }
     if (outcome instanceof Outcome.Deadlock) {
       lockedHashes.clear();
       lockedRelationIds = Set.of();
