@@ -184,3 +184,12 @@ The pause after a kill of the sequencer was 0.24 to 0.32 s [before](independent-
 another way of timing. **Whether the code has regressed is not known.**
 
 BBR, which these machines use, paces the commit connections at over 1 Gbit/s, so it adds no delay.
+
+## Joiners on the commit path
+
+| Way | Change | Evidence |
+|---|---|---|
+| The least batch interval was 50 us for each session, and a joiner opens one before it copies | Only origins with 16 replies in 125 ms count | `IdleOriginsTest`, in simulated time with hops of 0.15 ms: twenty joiners took 42% of the commits before, and under 5% now |
+| One strict read for four commits switched early replies off, so new replicas' readers decided the writers' latency | Rule deleted | It did not work either: a replica reported its reads four times a second, each report was capped, and 1,024 commits undid it |
+| Voters answered 9,000 `getTerm` calls a second on the thread that acknowledges appends | A traffic class of its own, served by the commit thread | Not measured alone |
+| Five new replicas subscribe to the four followers | None | Tried: a first level of eight instead of twelve. It adds a level at 128 nodes, where one departure then moves 9.2 subscriptions instead of under 8, and saves a follower about one packet for each batch |

@@ -83,3 +83,8 @@ for each statement, which [hot-rows.md](hot-rows.md#starvation) had rejected. Th
 - After 32 requests, or for over 1,024 rows, nothing is locked, so a JDBC batch of a thousand updates does not become a thousand round trips.
 
 A block that has already shown its client the old row must still fail, and the learned locks remain for that.
+
+## A migration locks its table
+
+Tables were locked only after three conflicts in one session, and a migration tool connects anew for each attempt: at 50 inserts a second, five attempts of five failed. A schema
+change that reads its table inside its transaction now locks that table first, as PostgreSQL does. Online changes still lock nothing.

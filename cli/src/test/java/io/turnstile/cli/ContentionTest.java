@@ -65,7 +65,9 @@ final class ContentionTest {
               }
               softly
                   .assertThatCode(
-                      () -> commitWithRetries(statement, MAX_ATTEMPT_COUNT, ContentionTest::readRangesAndWrite))
+                      () ->
+                          commitWithRetries(
+                              statement, MAX_ATTEMPT_COUNT, ContentionTest::readRangesAndWrite))
                   .as("400 range reads")
                   .doesNotThrowAnyException();
             });
@@ -205,7 +207,8 @@ final class ContentionTest {
     statement.execute("INSERT INTO reports DEFAULT VALUES");
   }
 
-  private void commitWithRetries(Statement statement, int maxAttemptCount, Body body) throws Exception {
+  private void commitWithRetries(Statement statement, int maxAttemptCount, Body body)
+      throws Exception {
     for (int attemptNumber = 1; ; attemptNumber++) {
       int initialWriteCount = writeCount.get();
       TestCluster.waitUntil("the writers run", () -> writeCount.get() > initialWriteCount + 20);

@@ -18,18 +18,14 @@ import java.util.function.Predicate;
  *
  * <p>The roots are the voters other than the sequencer. Below them come the serving nodes, oldest
  * first, and below those the nodes that do not serve, of which only two subscribe to existing
- * nodes. A root has two children, and each further level is three times as wide as the one above. A node takes the next parent on a hash
+ * nodes. Each level is three times as wide as the one above. A node takes the next parent on a hash
  * ring that has fewer than four children, so one change of membership moves few subscriptions.
  * Nodes that are down or leaving are left out.
  */
 final class RelayTree {
   static final int MAX_CHILD_COUNT = 4;
 
-  
-/** A voter relays on the thread that acknowledges appends. */
-private static final int MAX_VOTER_CHILD_COUNT = 2;
-
-private static final int LEVEL_GROWTH = 3;
+  private static final int LEVEL_GROWTH = 3;
   private static final int FIRST_JOINER_LEVEL_WIDTH = 2;
   private static final int ALTERNATIVE_COUNT = 2;
 
@@ -85,7 +81,7 @@ private static final int LEVEL_GROWTH = 3;
       addAncestors(feeders, FIRST_JOINER_LEVEL_WIDTH, 1, joiners);
       addAlternatives(serving);
     } else if (!self.orElseThrow().isVoter()) {
-      addAncestors(roots, MAX_VOTER_CHILD_COUNT * Math.max(1, roots.size()), MAX_VOTER_CHILD_COUNT, serving);
+      addAncestors(roots, LEVEL_GROWTH * Math.max(1, roots.size()), MAX_CHILD_COUNT, serving);
     }
     voters.stream().filter(voter -> voter.nodeId() != nodeId).forEach(preferred::add);
     List<Member> others =

@@ -69,11 +69,8 @@ final class CommitReplier {
     lastVoterChangePosition = position;
   }
 
-  
-
   void addCommit(OriginSession session, long requestId, long position) {
     unsyncedCommits.addLast(new LoggedCommit(session, requestId, position));
-    
   }
 
   /** Returns whether any reply is early. Replies are sent after the running task. */

@@ -10,14 +10,11 @@ import java.time.Duration;
 final class EarlyReplyPolicy {
   private static final int MAX_DELAY_SCORE = 64;
   private static final int FAST_BATCH_PENALTY = 4;
-  
 
   private final long minQuorumDelayNanos;
 
   /** Rises while more than four in five batches wait that long for the followers. */
   private int delayScore = MAX_DELAY_SCORE / 2;
-
-  
 
   /** See {@link SequencerConfiguration#minQuorumDelay}. */
   EarlyReplyPolicy(Duration minQuorumDelay) {
@@ -33,6 +30,4 @@ final class EarlyReplyPolicy {
     int change = delayNanos >= minQuorumDelayNanos ? 1 : -FAST_BATCH_PENALTY;
     delayScore = Math.clamp(delayScore + change, 0, MAX_DELAY_SCORE);
   }
-
-  
 }

@@ -33,7 +33,6 @@ final class LeaderTerm {
       SequencerConfiguration configuration,
       SequencerStatistics statistics) {}
 
-  
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
 
   /** A count and not a timeout, so that a pause of this node ends no session. */
@@ -161,7 +160,7 @@ final class LeaderTerm {
       int nodeId = session.getId().nodeId();
       flowControl.reportAppliedPosition(
           nodeId, membershipEditor.isVoter(nodeId) ? requests.appliedPosition() : 0);
-      
+
       session.getCreditAccount().setReceivedBytes(requests.sentBytes());
       requests.requests().forEach(request -> processor.processRequest(session, request));
     } else {
@@ -184,8 +183,9 @@ final class LeaderTerm {
   /** Paces the origins, sends heartbeats, and ends the sessions and locks of silent origins. */
   void checkSessions() {
     blockingNodeIds = LockService.findBlockingNodeIds(sessions.values());
-    pacing.setBusyOriginCount((int) sessions.values().stream().filter(OriginSession::isBusy).count());
-int callIntervalMicros = (int) (pacing.getCallIntervalNanos() / 1000);
+    pacing.setBusyOriginCount(
+        (int) sessions.values().stream().filter(OriginSession::isBusy).count());
+    int callIntervalMicros = (int) (pacing.getCallIntervalNanos() / 1000);
     for (OriginSession session : sessions.values()) {
       session.setCallIntervalMicros(callIntervalMicros);
       if (session.isExpired()

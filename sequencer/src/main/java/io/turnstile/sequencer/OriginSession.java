@@ -22,9 +22,9 @@ import java.util.function.Supplier;
 /** The sequencer's end of one {@link CommitProtocol} session. Owned by its event loop. */
 final class OriginSession {
   private static final int BUSY_REPLY_COUNT = 16;
-private static final long BUSY_PERIOD_NANOS = 125_000_000;
+  private static final long BUSY_PERIOD_NANOS = 125_000_000;
 
-private final SessionId id;
+  private final SessionId id;
   private final EventLoop eventLoop;
   private final Clock clock;
   private final Credits.Account creditAccount;
@@ -39,8 +39,8 @@ private final SessionId id;
   private long lastResponseNanos;
   private int callIntervalMicros;
   private long replyCount;
-private long periodStartNanos;
-private long busyUntilNanos;
+  private long periodStartNanos;
+  private long busyUntilNanos;
   private int unansweredProbeCount;
   private boolean isFlushScheduled;
   private boolean isResponseDue;
@@ -59,8 +59,8 @@ private long busyUntilNanos;
     this.clock = clock;
     lastCallNanos = clock.getMonotonicNanos();
     lastResponseNanos = lastCallNanos;
-periodStartNanos = lastCallNanos;
-busyUntilNanos = lastCallNanos;
+    periodStartNanos = lastCallNanos;
+    busyUntilNanos = lastCallNanos;
   }
 
   SessionId getId() {
@@ -127,14 +127,19 @@ busyUntilNanos = lastCallNanos;
   }
 
   /** Returns whether the origin has had many replies recently. A joiner has none. */
-boolean isBusy() { return clock.getMonotonicNanos() - busyUntilNanos < 0; }
+  boolean isBusy() {
+    return clock.getMonotonicNanos() - busyUntilNanos < 0;
+  }
 
-private void countReply() {
-if (++replyCount % BUSY_REPLY_COUNT == 0) {
-long nowNanos = clock.getMonotonicNanos();
-if (nowNanos - periodStartNanos < BUSY_PERIOD_NANOS) { busyUntilNanos = nowNanos + BUSY_PERIOD_NANOS; }
-periodStartNanos = nowNanos;
-} }
+  private void countReply() {
+    if (++replyCount % BUSY_REPLY_COUNT == 0) {
+      long nowNanos = clock.getMonotonicNanos();
+      if (nowNanos - periodStartNanos < BUSY_PERIOD_NANOS) {
+        busyUntilNanos = nowNanos + BUSY_PERIOD_NANOS;
+      }
+      periodStartNanos = nowNanos;
+    }
+  }
 
   void setCallIntervalMicros(int intervalMicros) {
     callIntervalMicros = intervalMicros;

@@ -9,7 +9,7 @@ final class Pacing {
   private static final int BATCHES_PER_COMMIT_LATENCY = 3;
 
   /** Each batch costs every busy origin a reply and an apply, also where the network is fast. */
-private static final long INTERVAL_NANOS_PER_BUSY_ORIGIN = 50_000;
+  private static final long INTERVAL_NANOS_PER_BUSY_ORIGIN = 50_000;
 
   private static final long MAX_BATCH_INTERVAL_NANOS = 2_500_000;
   private static final long MAX_CALL_INTERVAL_NANOS = 4_000_000;
@@ -32,7 +32,8 @@ private static final long INTERVAL_NANOS_PER_BUSY_ORIGIN = 50_000;
     commitLatencyNanos += (boundedNanos - commitLatencyNanos) / SMOOTHING_SAMPLE_COUNT;
   }
 
-  void setBusyOriginCount(int count) { busyOriginCount = count;
+  void setBusyOriginCount(int count) {
+    busyOriginCount = count;
   }
 
   /** Returns the least time from a batch of {@code recordCount} records to the next. */

@@ -21,13 +21,10 @@ final class EarlyReplyPolicyTest {
     assertThat(policy.shouldReplyEarly()).isFalse();
   }
 
-  
-
   /** Adds batches, of which every {@code fastPeriod}th has no delay. */
   private void addBatches(int fastPeriod) {
     for (int i = 0; i < 2000; i++) {
       policy.addQuorumDelay(i % fastPeriod == 0 ? 0 : 3_000_000);
-      
     }
   }
 }

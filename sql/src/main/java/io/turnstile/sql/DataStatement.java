@@ -1,8 +1,7 @@
 package io.turnstile.sql;
 
-import io.turnstile.sql.executor.SkipLockedQueue;
-import java.util.Optional;
 import io.turnstile.sql.executor.CommonTableScan;
+import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
@@ -13,6 +12,7 @@ import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -98,25 +98,42 @@ final class DataStatement implements SqlStatement {
   public StatementResult execute(
       Transaction transaction, @Nullable Object[] parameters, ExecutionContext context) {
     transaction.startStatement(getStatementId());
-    if (!properties.effects().contains(Parser.Effect.SKIP_LOCKED) || (!context.isInWritableBlock() && transaction.trySelectWithoutLocks())) {
-return runStatement(transaction, parameters, context, Optional.empty());
-}
-// Others may be waiting for a transaction that has locks, so it does not queue.
-try (SkipLockedQueue.Ticket ticket = transaction.hasWritesOrLocks() ? null : entry.getSkipLockedQueue().awaitAdmission(context)) {
-if (ticket != null && ticket.hasWaited()) {
-// Replaces a read index from before the admission.
-transaction.prefetchReadIndex();
-}
-context.await(transaction.moveToCurrentSnapshot());
-return runStatement(transaction, parameters, context, Optional.ofNullable(ticket));
-}
-}
+    if (!properties.effects().contains(Parser.Effect.SKIP_LOCKED)
+        || (!context.isInWritableBlock() && transaction.trySelectWithoutLocks())) {
+      return runStatement(transaction, parameters, context, Optional.empty());
+    }
+    // Others may be waiting for a transaction that has locks, so it does not queue.
+    try (SkipLockedQueue.Ticket ticket =
+        transaction.hasWritesOrLocks()
+            ? null
+            : entry.getSkipLockedQueue().awaitAdmission(context)) {
+      if (ticket != null && ticket.hasWaited()) {
+        // Replaces a read index from before the admission.
+        transaction.prefetchReadIndex();
+      }
+      context.await(transaction.moveToCurrentSnapshot());
+      return runStatement(transaction, parameters, context, Optional.ofNullable(ticket));
+    }
+  }
 
-private StatementResult runStatement(Transaction transaction, @Nullable Object[] parameters, ExecutionContext context, Optional<SkipLockedQueue.Ticket> ticket) {
-return StatementRepeater.runStatement(transaction, context, isReadOnly(), () -> executeOnce(transaction, parameters, context, ticket));
-}
+  private StatementResult runStatement(
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      Optional<SkipLockedQueue.Ticket> ticket) {
+    return StatementRepeater.runStatement(
+        transaction,
+        context,
+        isReadOnly(),
+        () -> executeOnce(transaction, parameters, context, ticket));
+  }
 
-private StatementResult executeOnce(Transaction transaction, @Nullable Object[] parameters, ExecutionContext context, Optional<SkipLockedQueue.Ticket> ticket) { StatementPlan plan = entry.getPlan(text, literals, transaction, services.memoryPool());
+  private StatementResult executeOnce(
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      Optional<SkipLockedQueue.Ticket> ticket) {
+    StatementPlan plan = entry.getPlan(text, literals, transaction, services.memoryPool());
     Frame frame =
         createFrame(
             plan,
@@ -125,7 +142,7 @@ private StatementResult executeOnce(Transaction transaction, @Nullable Object[] 
             context,
             DeferredActions.create(plan.canRemoveReferencedKeys()));
     frame.setTicket(ticket);
-var result = new PlanResult(plan, frame, properties);
+    var result = new PlanResult(plan, frame, properties);
     if (!properties.effects().isEmpty()) {
       try {
         result.materialize();

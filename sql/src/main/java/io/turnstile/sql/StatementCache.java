@@ -37,7 +37,7 @@ final class StatementCache {
     private final Parser.Properties properties;
     private final List<SqlType> parameterTypes;
     private final long statementId;
-private final SkipLockedQueue skipLockedQueue = new SkipLockedQueue();
+    private final SkipLockedQueue skipLockedQueue = new SkipLockedQueue();
 
     /** The newest first. They differ in their pinned literals or in the schema. */
     private volatile List<StatementPlan> plans = List.of();
@@ -52,9 +52,11 @@ private final SkipLockedQueue skipLockedQueue = new SkipLockedQueue();
       return statementId;
     }
 
-    SkipLockedQueue getSkipLockedQueue() { return skipLockedQueue; }
+    SkipLockedQueue getSkipLockedQueue() {
+      return skipLockedQueue;
+    }
 
-Parser.Properties getProperties() {
+    Parser.Properties getProperties() {
       return properties;
     }
 

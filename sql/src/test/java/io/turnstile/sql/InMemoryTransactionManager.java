@@ -1,6 +1,5 @@
 package io.turnstile.sql;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.KeyLayout;
@@ -24,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -387,9 +387,15 @@ public final class InMemoryTransactionManager implements TransactionManager {
       return CompletableFuture.completedFuture(null);
     }
 
-    @Override public boolean hasWritesOrLocks() { synchronized (locks) { return !writes.isEmpty() || locks.values().stream().anyMatch(lock -> lock.owner.equals(this)); } }
+    @Override
+    public boolean hasWritesOrLocks() {
+      synchronized (locks) {
+        return !writes.isEmpty()
+            || locks.values().stream().anyMatch(lock -> lock.owner.equals(this));
+      }
+    }
 
-@Override
+    @Override
     public boolean shouldLockReads() {
       return false;
     }

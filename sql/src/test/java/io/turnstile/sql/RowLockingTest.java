@@ -1,16 +1,16 @@
 package io.turnstile.sql;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.transaction.Transaction;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,16 +104,30 @@ class RowLockingTest {
     }
   }
 
-@Test void queuedBuyersLeaveNoFreeSeatBehind() throws Exception {
-database.query("UPDATE seats SET version = id % 2");
-database.getTransactionManager().setLockListener(() -> LockSupport.parkNanos(5_000_000));
-try (Transaction holder = database.begin(); ExecutorService executor = Executors.newFixedThreadPool(100)) {
-database.query(holder, "SELECT FROM seats WHERE id <= 100 FOR UPDATE");
-// The second round must not rely on what the first has passed.
-for (int round = 0; round < 2; round++) {
-database.query("UPDATE seats SET is_held = false WHERE id > 100");
-List<Future<String>> buyers = IntStream.range(0, 300).mapToObj(index -> HOLD_BEST_SEATS.replace("NOT is_held", "NOT is_held AND version = " + index % 2)).map(statement -> executor.submit(() -> database.query(statement))).toList();
-for (Future<String> buyer : buyers) { buyer.get(); }
-assertThat(database.query("SELECT count(*), min(id), max(id) FROM seats WHERE is_held")).isEqualTo("600,101,700");
-} } }
+  @Test
+  void queuedBuyersLeaveNoFreeSeatBehind() throws Exception {
+    database.query("UPDATE seats SET version = id % 2");
+    database.getTransactionManager().setLockListener(() -> LockSupport.parkNanos(5_000_000));
+    try (Transaction holder = database.begin();
+        ExecutorService executor = Executors.newFixedThreadPool(100)) {
+      database.query(holder, "SELECT FROM seats WHERE id <= 100 FOR UPDATE");
+      // The second round must not rely on what the first has passed.
+      for (int round = 0; round < 2; round++) {
+        database.query("UPDATE seats SET is_held = false WHERE id > 100");
+        List<Future<String>> buyers =
+            IntStream.range(0, 300)
+                .mapToObj(
+                    index ->
+                        HOLD_BEST_SEATS.replace(
+                            "NOT is_held", "NOT is_held AND version = " + index % 2))
+                .map(statement -> executor.submit(() -> database.query(statement)))
+                .toList();
+        for (Future<String> buyer : buyers) {
+          buyer.get();
+        }
+        assertThat(database.query("SELECT count(*), min(id), max(id) FROM seats WHERE is_held"))
+            .isEqualTo("600,101,700");
+      }
+    }
+  }
 }

@@ -1,6 +1,5 @@
 package io.turnstile.transaction;
 
-import java.util.Set;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
@@ -9,6 +8,7 @@ import io.turnstile.storage.KeyValueIterator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -115,15 +115,16 @@ public interface Transaction extends AutoCloseable {
   CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 
   /**
-   * Makes all writers wait, in {@code relationIds} and in the relations where the client's large transactions keep losing.
- * Then moves to a snapshot with their last writes, or fails with {@code CONFLICT}.
- */
-CompletableFuture<Void> lockRelations(Set<Long> relationIds);
+   * Makes all writers wait, in {@code relationIds} and in the relations where the client's large
+   * transactions keep losing. Then moves to a snapshot with their last writes, or fails with {@code
+   * CONFLICT}.
+   */
+  CompletableFuture<Void> lockRelations(Set<Long> relationIds);
 
   /** Returns whether the transaction has written, or has requested any lock. */
-boolean hasWritesOrLocks();
+  boolean hasWritesOrLocks();
 
-/** Returns whether the statement should finish its reads and call {@link #lockContendedReads}. */
+  /** Returns whether the statement should finish its reads and call {@link #lockContendedReads}. */
   boolean shouldLockReads();
 
   /**

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 /** Joiners open a session before they serve. Simulated time, on a network with hops of 0.15 ms. */
 final class IdleOriginsTest {
-  private final TestCluster cluster = new TestCluster(1, 12, 1024, TransactionLimits.DEFAULT, 1L << 30, 0.1);
+  private final TestCluster cluster =
+      new TestCluster(1, 12, 1024, TransactionLimits.DEFAULT, 1L << 30, 0.1);
   private int commitCount;
 
   @Test
@@ -32,7 +33,16 @@ final class IdleOriginsTest {
   }
 
   private void commitRepeatedly(int writerIndex) {
-    var _ = cluster.runWithRetries(writerIndex % 12, transaction -> transaction.put(TestKeys.createKey(1, writerIndex), TestKeys.encodeValue(1)))
-        .thenRun(() -> { commitCount++; cluster.runAfterRandomDelay(300, () -> commitRepeatedly(writerIndex)); });
+    var _ =
+        cluster
+            .runWithRetries(
+                writerIndex % 12,
+                transaction ->
+                    transaction.put(TestKeys.createKey(1, writerIndex), TestKeys.encodeValue(1)))
+            .thenRun(
+                () -> {
+                  commitCount++;
+                  cluster.runAfterRandomDelay(300, () -> commitRepeatedly(writerIndex));
+                });
   }
 }

@@ -1,6 +1,5 @@
 package io.turnstile.transaction;
 
-import java.util.Set;
 import static io.turnstile.transaction.TestKeys.createKey;
 import static io.turnstile.transaction.TestKeys.decodeValue;
 import static io.turnstile.transaction.TestKeys.encodeValue;
@@ -13,6 +12,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -150,10 +150,20 @@ final class TestCluster {
   }
 
   TestCluster(
-      long seed, int nodeCount, int windowWriteCount, TransactionLimits limits, long memoryBytes) { this(seed, nodeCount, windowWriteCount, limits, memoryBytes, 0.9); }
+      long seed, int nodeCount, int windowWriteCount, TransactionLimits limits, long memoryBytes) {
+    this(seed, nodeCount, windowWriteCount, limits, memoryBytes, 0.9);
+  }
 
-/** A hop takes between {@code minHopMillis} and twice that, and a quorum a little over two hops. */
-TestCluster(long seed, int nodeCount, int windowWriteCount, TransactionLimits limits, long memoryBytes, double minHopMillis) {
+  /**
+   * A hop takes between {@code minHopMillis} and twice that, and a quorum a little over two hops.
+   */
+  TestCluster(
+      long seed,
+      int nodeCount,
+      int windowWriteCount,
+      TransactionLimits limits,
+      long memoryBytes,
+      double minHopMillis) {
     this.limits = limits;
     this.memoryBytes = memoryBytes;
     simulation = new Simulation(seed);
@@ -162,11 +172,12 @@ TestCluster(long seed, int nodeCount, int windowWriteCount, TransactionLimits li
             .createEventLoop("test");
     random = simulation.getRandom();
     links = new NetworkLinks(simulation, minHopMillis, 2 * minHopMillis);
-int minQuorumMicros = (int) Math.round(2000 * minHopMillis / 0.9);
+    int minQuorumMicros = (int) Math.round(2000 * minHopMillis / 0.9);
     configuration =
         new SequencerConfiguration(
             windowWriteCount, SequencerConfiguration.DEFAULT.maxLockWaitingBytes(), Duration.ZERO);
-    quorumChannel = createOrderedChannel(() -> random.nextInt(minQuorumMicros, 2 * minQuorumMicros));
+    quorumChannel =
+        createOrderedChannel(() -> random.nextInt(minQuorumMicros, 2 * minQuorumMicros));
     var founder = new Member(1, createDescriptor(0), LogPosition.ZERO, Optional.empty(), true);
     membership =
         new Membership(INITIAL_CURSOR.clusterId(), LogPosition.ZERO, 1, 0, 1, 2, List.of(founder));
@@ -179,17 +190,19 @@ int minQuorumMicros = (int) Math.round(2000 * minHopMillis / 0.9);
   }
 
   /** Adds a node that has registered, and does not serve yet. */
-Node addJoiner() {
-var node = new Node(createDescriptor(nodes.size()));
-nodes.add(node);
-node.sequencer.start(nodes.size());
-if (nodes.size() == 1) { electLeader(0, Duration.ZERO); }
-node.start = simulation.await(node.client.startNode(node.descriptor, OptionalInt.empty()));
-node.origin.start(node.start);
-return node;
-}
+  Node addJoiner() {
+    var node = new Node(createDescriptor(nodes.size()));
+    nodes.add(node);
+    node.sequencer.start(nodes.size());
+    if (nodes.size() == 1) {
+      electLeader(0, Duration.ZERO);
+    }
+    node.start = simulation.await(node.client.startNode(node.descriptor, OptionalInt.empty()));
+    node.origin.start(node.start);
+    return node;
+  }
 
-static NodeDescriptor createDescriptor(int index) {
+  static NodeDescriptor createDescriptor(int index) {
     var address = new Address("node" + index, 1);
     return new NodeDescriptor(new UUID(2, index), address, address, address, "zone");
   }

@@ -9,6 +9,6 @@ public enum TrafficClass {
   /** Batches, in Raft appends and in the tail. */
   LOG,
   BULK,
-/** Between origins and voters, which serve it apart from the thread that acknowledges appends. */
-READ_INDEX
+  /** Between origins and voters, which serve it apart from the thread that acknowledges appends. */
+  READ_INDEX
 }

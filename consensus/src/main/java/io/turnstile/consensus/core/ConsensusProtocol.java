@@ -31,7 +31,8 @@ public final class ConsensusProtocol {
       RpcMethod.of("consensus.recover", TrafficClass.CONTROL, RecoverRequest.class, Empty.class);
 
   public static final RpcMethod<TermRequest, TermResponse> GET_TERM =
-      RpcMethod.of("consensus.getTerm", TrafficClass.READ_INDEX, TermRequest.class, TermResponse.class);
+      RpcMethod.of(
+          "consensus.getTerm", TrafficClass.READ_INDEX, TermRequest.class, TermResponse.class);
 
   public static final RpcMethod<SkipRequest, SkipResponse> SKIP =
       RpcMethod.of("consensus.skip", TrafficClass.CONTROL, SkipRequest.class, SkipResponse.class);

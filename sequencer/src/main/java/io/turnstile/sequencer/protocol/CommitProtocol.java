@@ -61,14 +61,12 @@ public final class CommitProtocol {
    * @param sequenceNumber counts the session's calls from 0; a gap ends the session
    * @param appliedPosition the applied watermark of a serving origin, or 0
    * @param sentBytes the session's total, this call included
-   
    */
   public record Requests(
       SessionId sessionId,
       long sequenceNumber,
       long appliedPosition,
       CommitBytes sentBytes,
-      
       List<Request> requests) {}
 
   /**

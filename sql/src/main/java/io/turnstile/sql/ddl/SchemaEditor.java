@@ -1,6 +1,5 @@
 package io.turnstile.sql.ddl;
 
-import java.util.stream.Collectors;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that schema changes share, within one transaction. */
@@ -219,8 +219,12 @@ public final class SchemaEditor {
       TablePlanner planner,
       RowVisitor visitor) {
     // Under steady writes, an unlocked scan would never commit.
-context.await(transaction.lockRelations(storedTable.indexes().stream().map(IndexDefinition::relationId).collect(Collectors.toSet())));
-var codec = new RowCodec(storedTable);
+    context.await(
+        transaction.lockRelations(
+            storedTable.indexes().stream()
+                .map(IndexDefinition::relationId)
+                .collect(Collectors.toSet())));
+    var codec = new RowCodec(storedTable);
     TableWriter writer =
         planner.createWriter(writtenTable.retainConstraints(writtenTable::isValidated), false);
     try (Frame frame = createFrame(planner);

@@ -1,6 +1,5 @@
 package io.turnstile.sql.executor;
 
-import java.util.Optional;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.transaction.Transaction;
@@ -8,6 +7,7 @@ import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ public record LockRows(
     int[] keySlots,
     int[] slots,
     int rowBoundSlot,
-    AtomicInteger skippedCountEstimate, Optional<SharedScan> sharedScan)
+    AtomicInteger skippedCountEstimate,
+    Optional<SharedScan> sharedScan)
     implements PlanNode {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
@@ -44,8 +45,12 @@ public record LockRows(
     int spareCount =
         needsSpares ? MIN_SPARE_CANDIDATE_COUNT + skippedCountEstimate.get() * 3 / 2 : 0;
     int totalPassedCount = 0;
-    Optional<SharedScan.Cursor> sharedCursor = frame.getTicket().filter(SkipLockedQueue.Ticket::tryShareScan).flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
-try (RowCursor cursor = sharedCursor.isPresent() ? sharedCursor.get() : input.open(frame)) {
+    Optional<SharedScan.Cursor> sharedCursor =
+        frame
+            .getTicket()
+            .filter(SkipLockedQueue.Ticket::tryShareScan)
+            .flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
+    try (RowCursor cursor = sharedCursor.isPresent() ? sharedCursor.get() : input.open(frame)) {
       boolean hasMoreRows = true;
       while (hasMoreRows && lockedRows.size() < rowBound) {
         int neededCount = (int) Math.min(rowBound - lockedRows.size(), MAX_BATCH_SIZE);
@@ -63,9 +68,10 @@ try (RowCursor cursor = sharedCursor.isPresent() ? sharedCursor.get() : input.op
           break;
         }
         if (isSkipping) {
-          int passedCount = lockAvailableRows(frame, keys, rows, neededCount, lockedRows, changedKeys);
-sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));
-totalPassedCount += passedCount;
+          int passedCount =
+              lockAvailableRows(frame, keys, rows, neededCount, lockedRows, changedKeys);
+          sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));
+          totalPassedCount += passedCount;
           spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
         } else if (frame
             .getContext()
@@ -78,13 +84,16 @@ totalPassedCount += passedCount;
     }
     if (needsSpares) {
       int skippedCount = totalPassedCount - lockedRows.size();
-// A moving average. A lost update between threads is harmless.
+      // A moving average. A lost update between threads is harmless.
       skippedCountEstimate.set(
           (7 * skippedCountEstimate.get() + Math.min(skippedCount, MAX_BATCH_SIZE)) / 8);
-frame.getTicket().ifPresent(ticket -> ticket.reportSkipCount(skippedCountEstimate.get())); }
-if (lockedRows.size() < rowBound && sharedCursor.filter(SharedScan.Cursor::hasOmittedRows).isPresent()) {
-// An omitted row may be free again, and the next run omits none.
-throw new StaleSnapshotException(); }
+      frame.getTicket().ifPresent(ticket -> ticket.reportSkipCount(skippedCountEstimate.get()));
+    }
+    if (lockedRows.size() < rowBound
+        && sharedCursor.filter(SharedScan.Cursor::hasOmittedRows).isPresent()) {
+      // An omitted row may be free again, and the next run omits none.
+      throw new StaleSnapshotException();
+    }
     if (lockedRows.size() < rowBound && !changedKeys.isEmpty()) {
       lockChangedRows(frame, changedKeys.stream().limit(rowBound - lockedRows.size()).toList());
       throw new StaleSnapshotException();
@@ -122,9 +131,7 @@ throw new StaleSnapshotException(); }
       transaction.get(keys.get(index));
       lockedRows.add(rows.get(index));
     }
-    return 
-        grantedIndexes.size() < neededCount ? keys.size() : grantedIndexes.getLast() + 1;
-    
+    return grantedIndexes.size() < neededCount ? keys.size() : grantedIndexes.getLast() + 1;
   }
 
   @Override

@@ -21,9 +21,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the executions that waited in a {@link SkipLockedQueue} continue one another's scan of a primary
- * key. {@code SKIP LOCKED} may pass a row that was locked or did not qualify at any time during the statement, so
- * an execution can rely on any scan whose snapshot was requested after its own arrival. Thread-safe.
+ * Lets the executions that waited in a {@link SkipLockedQueue} continue one another's scan of a
+ * primary key. {@code SKIP LOCKED} may pass a row that was locked or did not qualify at any time
+ * during the statement, so an execution can rely on any scan whose snapshot was requested after its
+ * own arrival. Thread-safe.
  */
 public final class SharedScan {
   private static final int MAX_RANGE_COUNT = 16;
@@ -35,31 +36,46 @@ public final class SharedScan {
   /** Keys at which executions from {@code admissionNumber} on have left no row to lock. */
   private record PassedRange(KeyRange range, long admissionNumber) {
     PassedRange chooseBetter(PassedRange other) {
-      return admissionNumber > other.admissionNumber || (admissionNumber == other.admissionNumber && isBefore(other.range.end(), range.end())) ? this : other;
+      return admissionNumber > other.admissionNumber
+              || (admissionNumber == other.admissionNumber
+                  && isBefore(other.range.end(), range.end()))
+          ? this
+          : other;
     }
   }
 
   private final TableScan scan;
   private final List<Expression> sharedConditions = new ArrayList<>();
 
-  /** Bounds, which differ between executions but reject no row of their range, and unstable conditions. */
+  /**
+   * Bounds, which differ between executions but reject no row of their range, and unstable
+   * conditions.
+   */
   private final List<Expression> privateConditions = new ArrayList<>();
 
   private final List<Expression> sharedValues = new ArrayList<>();
   private final Map<ScanKey, PassedRange> passedRanges = new ConcurrentHashMap<>();
 
-  private SharedScan(TableScan scan, List<Expression> conditions, Predicate<Expression> isImmutable) {
+  private SharedScan(
+      TableScan scan, List<Expression> conditions, Predicate<Expression> isImmutable) {
     this.scan = scan;
     for (Expression condition : conditions) {
-      boolean isBound = condition instanceof Predicates.Comparison comparison && comparison.operator() != ComparisonOperator.EQUAL && comparison.operator() != ComparisonOperator.NOT_EQUAL;
-      (isBound || !isImmutable.test(condition) ? privateConditions : sharedConditions).add(condition);
+      boolean isBound =
+          condition instanceof Predicates.Comparison comparison
+              && comparison.operator() != ComparisonOperator.EQUAL
+              && comparison.operator() != ComparisonOperator.NOT_EQUAL;
+      (isBound || !isImmutable.test(condition) ? privateConditions : sharedConditions)
+          .add(condition);
     }
     sharedConditions.forEach(this::addValues);
   }
 
   /** Returns empty unless {@code input} is a filtered forward scan of a primary key. */
   public static Optional<SharedScan> tryCreate(PlanNode input, Predicate<Expression> isImmutable) {
-    return input instanceof StreamingOperators.Filter(TableScan scan, List<Expression> conditions) && scan.index().getDefinition().isPrimary() && !scan.isReverse() && !scan.output().isTracked()
+    return input instanceof StreamingOperators.Filter(TableScan scan, List<Expression> conditions)
+            && scan.index().getDefinition().isPrimary()
+            && !scan.isReverse()
+            && !scan.output().isTracked()
         ? Optional.of(new SharedScan(scan, conditions, isImmutable))
         : Optional.empty();
   }
@@ -71,14 +87,22 @@ public final class SharedScan {
     }
     KeyRange range = ranges.getFirst().range();
     @Nullable Object[] values = frame.evaluateAll(sharedValues);
-    return MemoryPool.estimateSizeBytes(values) + range.start().length + range.end().length > MAX_KEY_BYTES
+    return MemoryPool.estimateSizeBytes(values) + range.start().length + range.end().length
+            > MAX_KEY_BYTES
         ? Optional.empty()
-        : Optional.of(new Cursor(frame, ticket, range, new ScanKey(ByteBuffer.wrap(range.end()), Arrays.asList(values))));
+        : Optional.of(
+            new Cursor(
+                frame,
+                ticket,
+                range,
+                new ScanKey(ByteBuffer.wrap(range.end()), Arrays.asList(values))));
   }
 
   private void addValues(Expression expression) {
-    int columnIndex = expression instanceof Leaves.Column column ? column.slot() - scan.output().firstSlot() : -1;
-    if (expression.operands().isEmpty() && (columnIndex < 0 || columnIndex >= scan.output().isNeeded().length)) {
+    int columnIndex =
+        expression instanceof Leaves.Column column ? column.slot() - scan.output().firstSlot() : -1;
+    if (expression.operands().isEmpty()
+        && (columnIndex < 0 || columnIndex >= scan.output().isNeeded().length)) {
       sharedValues.add(expression);
     }
     expression.operands().forEach(this::addValues);
@@ -103,17 +127,29 @@ public final class SharedScan {
       this.key = key;
       PassedRange passed = passedRanges.get(key);
       Stream<KeyRange> parts = Stream.of(range);
-      if (passed != null && passed.admissionNumber > ticket.getArrivalNumber() && isBefore(range.start(), passed.range.end())) {
-        parts = Stream.of(new KeyRange(range.start(), passed.range.start()), new KeyRange(passed.range.end(), range.end()));
+      if (passed != null
+          && passed.admissionNumber > ticket.getArrivalNumber()
+          && isBefore(range.start(), passed.range.end())) {
+        parts =
+            Stream.of(
+                new KeyRange(range.start(), passed.range.start()),
+                new KeyRange(passed.range.end(), range.end()));
         hasOmittedRows = true;
-        startKey = isBefore(range.start(), passed.range.start()) ? range.start() : passed.range.start();
+        startKey =
+            isBefore(range.start(), passed.range.start()) ? range.start() : passed.range.start();
         admissionNumber = Math.min(passed.admissionNumber, ticket.getAdmissionNumber());
       } else {
         hasOmittedRows = false;
         startKey = range.start();
         admissionNumber = ticket.getAdmissionNumber();
       }
-      rows = scan.openRanges(frame, parts.filter(part -> isBefore(part.start(), part.end())).map(part -> new ScanRange(part, false)).toList());
+      rows =
+          scan.openRanges(
+              frame,
+              parts
+                  .filter(part -> isBefore(part.start(), part.end()))
+                  .map(part -> new ScanRange(part, false))
+                  .toList());
     }
 
     @Override
@@ -139,7 +175,11 @@ public final class SharedScan {
         if (passedRanges.size() > MAX_RANGE_COUNT) {
           passedRanges.clear();
         }
-        passedRanges.merge(key, new PassedRange(new KeyRange(startKey, KeyLayout.getSuccessor(rowKey)), admissionNumber), PassedRange::chooseBetter);
+        passedRanges.merge(
+            key,
+            new PassedRange(
+                new KeyRange(startKey, KeyLayout.getSuccessor(rowKey)), admissionNumber),
+            PassedRange::chooseBetter);
       }
     }
 

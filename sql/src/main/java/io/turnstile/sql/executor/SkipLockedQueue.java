@@ -13,11 +13,13 @@ import java.util.concurrent.TimeUnit;
  * journal/hot-rows.md. Thread-safe.
  */
 public final class SkipLockedQueue {
-  private static final int MAX_CONTENDED_COUNT = Math.clamp(4L * Runtime.getRuntime().availableProcessors(), 8, 32);
+  private static final int MAX_CONTENDED_COUNT =
+      Math.clamp(4L * Runtime.getRuntime().availableProcessors(), 8, 32);
   private static final int MAX_UNCONTENDED_SKIP_COUNT = 16;
 
   /** If no execution ends in this time, as when all wait for locks, they no longer count. */
-  private static final Executor STALL_TIMER = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+  private static final Executor STALL_TIMER =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   /** One execution, which takes its snapshot after its admission. */
   public final class Ticket implements AutoCloseable {
@@ -38,7 +40,9 @@ public final class SkipLockedQueue {
       return admissionNumber;
     }
 
-    /** True only for the first scan after a wait: a later one can meet the transaction's own locks. */
+    /**
+     * True only for the first scan after a wait: a later one can meet the transaction's own locks.
+     */
     boolean tryShareScan() {
       boolean isFirstScan = canShareScan;
       canShareScan = false;

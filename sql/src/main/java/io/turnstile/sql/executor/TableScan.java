@@ -37,9 +37,10 @@ public record TableScan(
 
   @Override
   public RowCursor open(Frame frame) {
-    return openRanges(frame, conditions.computeRanges(frame, index)); }
+    return openRanges(frame, conditions.computeRanges(frame, index));
+  }
 
-RowCursor openRanges(Frame frame, List<ScanRange> ranges) {
+  RowCursor openRanges(Frame frame, List<ScanRange> ranges) {
     return new ScanCursor(frame, (isReverse ? ranges.reversed() : ranges).iterator());
   }
 

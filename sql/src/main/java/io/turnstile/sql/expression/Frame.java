@@ -1,11 +1,11 @@
 package io.turnstile.sql.expression;
 
-import io.turnstile.sql.executor.SkipLockedQueue;
-import java.util.Optional;
 import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.transaction.Transaction;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ public final class Frame implements AutoCloseable {
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Expression, Long> largestResultBytes;
   private int processedRowCount;
-private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
+  private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
   /**
    * Creates the frame of a statement.
@@ -78,11 +78,15 @@ private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
     return services;
   }
 
-  public Optional<SkipLockedQueue.Ticket> getTicket() { return ticket; }
+  public Optional<SkipLockedQueue.Ticket> getTicket() {
+    return ticket;
+  }
 
-public void setTicket(Optional<SkipLockedQueue.Ticket> newTicket) { ticket = newTicket; }
+  public void setTicket(Optional<SkipLockedQueue.Ticket> newTicket) {
+    ticket = newTicket;
+  }
 
-public WriteBuffer getWrites() {
+  public WriteBuffer getWrites() {
     return writes;
   }
 

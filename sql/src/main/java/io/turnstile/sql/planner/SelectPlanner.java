@@ -1,12 +1,12 @@
 package io.turnstile.sql.planner;
 
-import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
+import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Distinct;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
@@ -265,7 +265,8 @@ final class SelectPlanner {
               lockedKeySlots,
               laterSlots.stream().toArray(),
               rowBoundSlot,
-              new AtomicInteger(), SharedScan.tryCreate(node, Immutability::isImmutable));
+              new AtomicInteger(),
+              SharedScan.tryCreate(node, Immutability::isImmutable));
     }
     if (query.offset() != null) {
       node = projectVolatileOutputs(node);

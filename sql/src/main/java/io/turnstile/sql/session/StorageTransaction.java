@@ -1,6 +1,5 @@
 package io.turnstile.sql.session;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.turnstile.log.LogPosition;
@@ -16,6 +15,7 @@ import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

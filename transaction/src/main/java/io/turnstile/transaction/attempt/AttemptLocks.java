@@ -1,6 +1,5 @@
 package io.turnstile.transaction.attempt;
 
-import java.util.HashSet;
 import io.turnstile.log.KeyRange;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -8,6 +7,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.contention.ContentionPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -136,10 +136,10 @@ final class AttemptLocks {
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {
-Set<Long> relationIds = new HashSet<>(remote.getLockedRelationIds());
-relationIds.addAll(requestedIds);
-relationIds.addAll(contention.chooseRelationsToLock());
-if (relationIds.size() == remote.getLockedRelationIds().size()) {
+    Set<Long> relationIds = new HashSet<>(remote.getLockedRelationIds());
+    relationIds.addAll(requestedIds);
+    relationIds.addAll(contention.chooseRelationsToLock());
+    if (relationIds.size() == remote.getLockedRelationIds().size()) {
       return CompletableFuture.completedFuture(null);
     }
     attempt.lifecycle().limitDuration();

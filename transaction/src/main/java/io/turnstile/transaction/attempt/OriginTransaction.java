@@ -1,6 +1,5 @@
 package io.turnstile.transaction.attempt;
 
-import java.util.Set;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
@@ -16,6 +15,7 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -203,11 +203,16 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public CompletableFuture<Void> lockRelations(Set<Long> relationIds) { return runWhileActive(() -> locks.lockRelations(relationIds)); }
+  public CompletableFuture<Void> lockRelations(Set<Long> relationIds) {
+    return runWhileActive(() -> locks.lockRelations(relationIds));
+  }
 
-  @Override public boolean hasWritesOrLocks() { return !writes.isEmpty() || remote.mayHoldLocks(); }
+  @Override
+  public boolean hasWritesOrLocks() {
+    return !writes.isEmpty() || remote.mayHoldLocks();
+  }
 
-@Override
+  @Override
   public boolean shouldLockReads() {
     return attempt.contention().shouldLockReads(statementId);
   }

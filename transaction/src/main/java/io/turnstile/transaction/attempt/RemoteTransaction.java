@@ -50,7 +50,7 @@ public final class RemoteTransaction {
   private @Nullable ReadFootprint lastSubmittedReads;
   private volatile boolean hasSequencerState;
   private volatile boolean hasYielded;
-private volatile boolean mayHoldLocks;
+  private volatile boolean mayHoldLocks;
   private volatile @Nullable CompletableFuture<Outcome> lastOutcome;
 
   public RemoteTransaction(
@@ -87,11 +87,15 @@ private volatile boolean mayHoldLocks;
     return forwardedValues;
   }
 
-  Set<Long> getLockedRelationIds() { return lockedRelationIds; }
+  Set<Long> getLockedRelationIds() {
+    return lockedRelationIds;
+  }
 
-boolean mayHoldLocks() { return mayHoldLocks; }
+  boolean mayHoldLocks() {
+    return mayHoldLocks;
+  }
 
-void setLockTimeout(Optional<Duration> timeout) {
+  void setLockTimeout(Optional<Duration> timeout) {
     lockTimeout = timeout;
   }
 
@@ -286,7 +290,9 @@ void setLockTimeout(Optional<Duration> timeout) {
   }
 
   private Outcome throwIfLockFailed(Outcome outcome) {
-if (!(outcome instanceof Outcome.SelectionRefused)) { mayHoldLocks = true; }
+    if (!(outcome instanceof Outcome.SelectionRefused)) {
+      mayHoldLocks = true;
+    }
     if (outcome instanceof Outcome.Deadlock) {
       lockedHashes.clear();
       lockedRelationIds = Set.of();

@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +62,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final QuorumReads quorumReads;
   private final QuorumCommits quorumCommits;
-  
+
   private final SendQueue sendQueue = new SendQueue();
   private final Map<Long, PendingOperation> awaitingReply = new LinkedHashMap<>();
   private long sessionRecoveryCount;
@@ -134,7 +133,7 @@ public final class CommitClient implements SessionClient.Listener {
 
   /** Returns a read index obtained after this call. */
   public CompletableFuture<Long> requestReadIndex() {
-    
+
     return quorumReads.requestReadIndex();
   }
 
@@ -161,8 +160,6 @@ public final class CommitClient implements SessionClient.Listener {
   public CommitBytes getSentBytes() {
     return sendQueue.getSentBytes();
   }
-
-  
 
   @Override
   public void onSessionOpened(long term, long epochStartPosition) {

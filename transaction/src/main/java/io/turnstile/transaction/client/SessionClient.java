@@ -40,8 +40,6 @@ final class SessionClient {
     /** Returns the size of all commits of this session. */
     CommitBytes getSentBytes();
 
-    
-
     /** No commit that was sent in an earlier session is after {@code epochStartPosition}. */
     void onSessionOpened(long term, long epochStartPosition);
 
@@ -117,7 +115,6 @@ final class SessionClient {
                 current.nextSequenceNumber++,
                 listener.getAppliedPosition(),
                 listener.getSentBytes(),
-                
                 requests),
             CommitProtocol.SESSION_TIMEOUT),
         replies -> handleReplies(current, replies),
