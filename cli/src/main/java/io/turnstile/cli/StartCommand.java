@@ -112,8 +112,8 @@ final class StartCommand implements Callable<Integer> {
       names = "--log-retention",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
-      description = "Change log kept for nodes that fall behind. Default: 4GiB.")
-  private long logRetentionBytes = 4096 * MIB;
+      description = "Change log kept for nodes that fall behind. Default: a quarter of the data or 4GiB, as the free disk space allows.")
+  private @Nullable Long logRetentionBytes;
 
   @Option(
       names = "--max-copy-rate",
@@ -225,7 +225,9 @@ final class StartCommand implements Callable<Integer> {
     }
     Options.checkRange("--shards", shardCount, 1, MAX_SHARD_COUNT);
     Options.checkMinimumSize("--memory", memoryBytes, MemoryPlan.MIN_TOTAL_BYTES);
-    Options.checkMinimumSize("--log-retention", logRetentionBytes, MIB);
+    if (logRetentionBytes != null) {
+Options.checkMinimumSize("--log-retention", logRetentionBytes, MIB);
+}
     if (maxCopyBytesPerSecond != null) {
       Options.checkMinimumSize(
           "--max-copy-rate", maxCopyBytesPerSecond, CopyLimits.MIN_BYTES_PER_SECOND);
@@ -248,7 +250,7 @@ final class StartCommand implements Callable<Integer> {
         !shouldNeverVote,
         shardCount,
         memoryBytes,
-        logRetentionBytes,
+logRetentionBytes == null ? OptionalLong.empty() : OptionalLong.of(logRetentionBytes),
         maxCopyBytesPerSecond == null
             ? OptionalLong.empty()
             : OptionalLong.of(maxCopyBytesPerSecond),

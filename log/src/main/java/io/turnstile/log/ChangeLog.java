@@ -95,6 +95,12 @@ public interface ChangeLog {
   /** Creates a pin that retention always respects, for this node's own shards and copies. */
   Pin createPin(LogPosition position);
 
-  /** Creates a pin for a peer's benefit, which is ignored when free disk space is low. */
+  /** Creates a pin for a peer's benefit, which is ignored when the log takes most of the free disk space. */
   Pin createRevocablePin(LogPosition position);
+
+  /** Reports the size of the node's shards, which adaptive retention follows. */
+  void setDataBytes(long sizeBytes);
+
+  /** Estimates the size of the retained batches after {@code position}. */
+  long estimateBytesAfter(LogPosition position);
 }

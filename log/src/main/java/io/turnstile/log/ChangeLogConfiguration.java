@@ -1,5 +1,6 @@
 package io.turnstile.log;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 
 /**
@@ -9,16 +10,18 @@ import java.time.Duration;
  * @param segmentBytes a segment is closed once it reaches this size; the unit of purging
  * @param cacheBytes memory for recent batches; at most half holds batches not yet written
  * @param minFreeBytes below this much free disk space, only irrevocable pins prevent purging
+ * @param isAdaptive whether retention rises above {@code retentionBytes} with the size of the data, and falls below it with the free disk space
  */
 public record ChangeLogConfiguration(
     long retentionBytes,
     Duration retentionAge,
     long segmentBytes,
     long cacheBytes,
-    long minFreeBytes) {
+    long minFreeBytes,
+    boolean isAdaptive) {
   public static final long DEFAULT_CACHE_BYTES = 32 << 20;
 
-  public static final long DEFAULT_MIN_FREE_BYTES = 512 << 20;
+  private static final long DEFAULT_MIN_FREE_BYTES = 512 << 20;
 
   public ChangeLogConfiguration {
     if (retentionBytes < 0 || segmentBytes < 1 || cacheBytes < 1) {
@@ -28,12 +31,17 @@ public record ChangeLogConfiguration(
     }
   }
 
+  public ChangeLogConfiguration(long retentionBytes, Duration retentionAge, long segmentBytes, long cacheBytes, long minFreeBytes) {
+    this(retentionBytes, retentionAge, segmentBytes, cacheBytes, minFreeBytes, false);
+  }
+
   public static ChangeLogConfiguration createDefault(long retentionBytes) {
-    return new ChangeLogConfiguration(
-        retentionBytes,
-        Duration.ofDays(2),
-        Math.clamp(retentionBytes / 8, 4 << 10, 64 << 20),
-        DEFAULT_CACHE_BYTES,
-        DEFAULT_MIN_FREE_BYTES);
+    return createForNode(OptionalLong.of(retentionBytes), DEFAULT_CACHE_BYTES);
+  }
+
+  /** {@code retentionBytes} is {@code --log-retention}; without it, retention is adaptive. */
+  public static ChangeLogConfiguration createForNode(OptionalLong retentionBytes, long cacheBytes) {
+    long bytes = retentionBytes.orElse(4L << 30);
+    return new ChangeLogConfiguration(bytes, Duration.ofDays(30), Math.clamp(bytes / 8, 4 << 10, 64 << 20), cacheBytes, DEFAULT_MIN_FREE_BYTES, retentionBytes.isEmpty());
   }
 }

@@ -12,6 +12,16 @@ final class RetentionPolicy {
   /** After a start, the owners of pins have this long from the first pin to create the others. */
   private static final Duration PIN_CREATION_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Beyond this share of the data, copying all files is faster than replay; see journal/rejoin-choice.md. */
+  private static final double MAX_DATA_SHARE = 0.25;
+
+  // Shares of the disk space that would be free without the log.
+  private static final double MAX_UNPINNED_SPACE_SHARE = 0.25;
+  private static final double MAX_REVOCABLY_PINNED_SPACE_SHARE = 0.75;
+
+  /** The node's disk: its free space, and the size of its shards. */
+  record DiskUsage(long freeBytes, long dataBytes) {}
+
   private final class PositionPin implements ChangeLog.Pin {
     private final boolean isRevocable;
     private volatile LogPosition position;
@@ -57,7 +67,7 @@ final class RetentionPolicy {
   }
 
   synchronized boolean canPurgeOldest(
-      List<Segment> segments, LogPosition durablePosition, boolean isDiskLow) {
+      List<Segment> segments, LogPosition durablePosition, DiskUsage usage) {
     if (segments.size() < 2
         || purgeStartNanos.isEmpty()
         || clock.getMonotonicNanos() - purgeStartNanos.getAsLong() < 0) {
@@ -65,15 +75,20 @@ final class RetentionPolicy {
     }
     Segment oldest = segments.getFirst();
     LogPosition end = oldest.end().position();
+    long remainingBytes = segments.stream().skip(1).mapToLong(Segment::sizeBytes).sum();
+    double spaceShare = remainingBytes / ((double) remainingBytes + usage.freeBytes);
+    boolean isDiskLow = usage.freeBytes < configuration.minFreeBytes();
+    boolean arePinsRevoked = isDiskLow || spaceShare > MAX_REVOCABLY_PINNED_SPACE_SHARE;
     if (!end.isBefore(durablePosition)
-        || pins.stream()
-            .anyMatch(pin -> pin.position.isBefore(end) && !(pin.isRevocable && isDiskLow))) {
+        || pins.stream().anyMatch(pin -> pin.position.isBefore(end) && !(pin.isRevocable && arePinsRevoked))) {
       return false;
     }
-    long remainingBytes = segments.stream().skip(1).mapToLong(Segment::sizeBytes).sum();
+    boolean isTooLarge =
+        configuration.isAdaptive()
+            ? spaceShare > MAX_UNPINNED_SPACE_SHARE || remainingBytes >= Math.max(configuration.retentionBytes(), (long) (usage.dataBytes * MAX_DATA_SHARE))
+            : remainingBytes >= configuration.retentionBytes();
     long ageMicros = clock.getEpochMicros() - oldest.lastWriteEpochMicros();
     return isDiskLow
-        || remainingBytes >= configuration.retentionBytes()
-        || ageMicros > TimeUnit.MICROSECONDS.convert(configuration.retentionAge());
+|| isTooLarge || ageMicros > TimeUnit.MICROSECONDS.convert(configuration.retentionAge());
   }
 }

@@ -17,6 +17,13 @@ record Segment(Cursor start, Cursor end, long sizeBytes, long lastWriteEpochMicr
     return new Segment(start, newEnd, newSizeBytes, epochMicros);
   }
 
+  /** Assumes that all records have one size. */
+  long estimateBytesAfter(LogPosition position) {
+    long recordCount = end.position().value() - start.position().value();
+    long laterCount = Math.clamp(end.position().value() - position.value(), 0, recordCount);
+    return laterCount == 0 ? 0 : sizeBytes * laterCount / recordCount;
+  }
+
   /** Returns those of {@code segments} that start before {@code last}, followed by it. */
   static List<Segment> listThrough(List<Segment> segments, Segment last) {
     List<Segment> result = new ArrayList<>(segments);

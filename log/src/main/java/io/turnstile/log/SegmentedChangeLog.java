@@ -55,6 +55,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private volatile LogPosition durablePosition;
   private volatile LogPosition consensusPosition = LogPosition.ZERO;
   private volatile long freeBytes = Long.MAX_VALUE;
+  private volatile long dataBytes = Long.MAX_VALUE;
   private final AtomicReference<@Nullable String> writeFailure = new AtomicReference<>();
   private volatile boolean isClosed;
 
@@ -359,6 +360,16 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     return retention.createPin(position, true);
   }
 
+  @Override
+  public void setDataBytes(long sizeBytes) {
+    dataBytes = sizeBytes;
+  }
+
+  @Override
+  public long estimateBytesAfter(LogPosition position) {
+    return writer.getSegments().stream().mapToLong(segment -> segment.estimateBytesAfter(position)).sum();
+  }
+
   /** Makes every appended batch durable now, instead of in the background. Blocks. */
   public void sync() {
     synchronized (maintenanceLock) {
@@ -455,7 +466,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       if (isDiskLow) {
         writer.deleteSpareFile();
       }
-      if (!retention.canPurgeOldest(writer.getSegments(), durablePosition, isDiskLow)) {
+      if (!retention.canPurgeOldest(writer.getSegments(), durablePosition, new RetentionPolicy.DiskUsage(freeBytes, dataBytes))) {
         return;
       }
       writer.purgeOldest(isDiskLow);

@@ -282,6 +282,31 @@ class SegmentedChangeLogTest {
   }
 
   @Test
+  void adaptiveRetentionFollowsTheDataAndTheFreeSpace() {
+    configuration = new ChangeLogConfiguration(20_000, Duration.ofDays(1), 4_000, 8_000, 0, true);
+    createLog(1, 600, 300);
+    appendAll(chain);
+    assertThat(getBounds().start()).as("while the data size is unknown").isEqualTo(INITIAL);
+    log.setDataBytes(320_000);
+    assertRetainedBytes(80_000);
+
+    ChangeLog.Pin archivePin = log.createRevocablePin(LogPosition.ZERO);
+    log.setDataBytes(0);
+    assertRetainedBytes(80_000);
+    disk.setCapacityBytes(100_000);
+    assertRetainedBytes(70_000);
+    archivePin.cancel();
+    assertRetainedBytes(20_000);
+    disk.setCapacityBytes(50_000);
+    assertRetainedBytes(10_000);
+  }
+
+  void assertRetainedBytes(long minBytes) {
+    advanceOneSecond();
+    assertThat(log.estimateBytesAfter(LogPosition.ZERO)).isBetween(minBytes, minBytes + 7_000);
+  }
+
+  @Test
   void purgesByAgeOnlyOncePinsExist() {
     configuration = new ChangeLogConfiguration(1 << 30, Duration.ofSeconds(3), 4_000, 8_000, 0);
     createLog(1, 100, 300);

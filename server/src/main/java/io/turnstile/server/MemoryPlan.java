@@ -76,14 +76,8 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
         clients.createShare(shareBytes));
   }
 
-  ChangeLogConfiguration configureChangeLog(long retentionBytes) {
-    var defaults = ChangeLogConfiguration.createDefault(retentionBytes);
-    return new ChangeLogConfiguration(
-        retentionBytes,
-        defaults.retentionAge(),
-        defaults.segmentBytes(),
-        getChangeLogCacheBytes(),
-        defaults.minFreeBytes());
+  ChangeLogConfiguration configureChangeLog(OptionalLong retentionBytes) {
+    return ChangeLogConfiguration.createForNode(retentionBytes, getChangeLogCacheBytes());
   }
 
   /** Chunks in flight take at most half of the direct buffers. */

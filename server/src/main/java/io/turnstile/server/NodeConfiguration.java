@@ -32,7 +32,7 @@ public record NodeConfiguration(
     boolean canVote,
     int shardCount,
     long memoryBytes,
-    long logRetentionBytes,
+    OptionalLong logRetentionBytes,
     OptionalLong maxCopyBytesPerSecond,
     Optional<Duration> minLoggedDuration,
     Optional<Path> secretsDirectory) {

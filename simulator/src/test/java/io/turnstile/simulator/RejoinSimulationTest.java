@@ -1,5 +1,6 @@
 package io.turnstile.simulator;
 
+import io.turnstile.log.ChangeLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
@@ -68,6 +69,27 @@ final class RejoinSimulationTest {
     assertThat(sumStatus(voters, JoinStatus::snapshotBytesSent) - sentBytesBefore)
         .isPositive()
         .isLessThanOrEqualTo(differenceBytes * 3 / 2);
+  }
+
+  @Test
+  void replicaReplaysAShortBacklogAndCopiesInsteadOfALongOne() {
+    var _ = startVoters();
+    SimulatedNode replica = addReplicas(1).getFirst();
+    replica.getCore().getChangeLog().sync();
+    stopNode(replica);
+    replica.startProcess();
+    waitUntilAllServe();
+    assertThat(getStatus(replica).copyRestartCount()).isZero();
+
+    stopNode(replica);
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    ChangeLog sourceLog = cluster.getNodes().getFirst().getCore().getChangeLog();
+    var _ = sourceLog.createPin(LogPosition.ZERO);
+    waitUntil(() -> sourceLog.estimateBytesAfter(position) > 100_000);
+    replica.startProcess();
+    waitUntilAllServe();
+    assertThat(getStatus(replica).lastRestartReason()).contains("copying is faster than replay");
+    assertThat(getStatus(replica).reusedBytes()).isPositive();
   }
 
   @Test

@@ -229,7 +229,7 @@ final class Applier {
   }
 
   private boolean publishSnapshot() {
-    if (!hasAllShards()) {
+    if (!isComplete(shards)) {
       return false;
     }
     Cursor cursor = shards.getFirst().getCursor();
@@ -278,14 +278,14 @@ final class Applier {
   }
 
   private void updateAppliedPosition() {
-    long lowestPosition = hasAllShards() ? Long.MAX_VALUE : 0;
+    long lowestPosition = isComplete(shards) ? Long.MAX_VALUE : 0;
     for (Shard shard : shards) {
       lowestPosition = Math.min(lowestPosition, shard.getPosition().value());
     }
     appliedPosition = new LogPosition(lowestPosition);
   }
 
-  private boolean hasAllShards() {
+  static boolean isComplete(List<Shard> shards) {
     return !shards.isEmpty() && shards.size() == shards.getFirst().getState().shardCount();
   }
 

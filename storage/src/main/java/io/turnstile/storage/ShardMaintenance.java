@@ -1,5 +1,6 @@
 package io.turnstile.storage;
 
+import io.turnstile.log.ChangeLog;
 import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -21,14 +22,16 @@ final class ShardMaintenance {
   private final FileContext context;
   private final EventLoop eventLoop;
   private final Applier applier;
+  private final ChangeLog changeLog;
   private final Scrubber scrubber;
   private volatile long diskBytes;
 
   ShardMaintenance(
-      FileContext context, EventLoop eventLoop, Applier applier, Store.Listener damageListener) {
+      FileContext context, EventLoop eventLoop, Applier applier, ChangeLog changeLog, Store.Listener damageListener) {
     this.context = context;
     this.eventLoop = eventLoop;
     this.applier = applier;
+this.changeLog = changeLog;
     scrubber = new Scrubber(context, damageListener);
   }
 
@@ -99,6 +102,9 @@ final class ShardMaintenance {
           });
     }
     diskBytes = totalBytes.get();
+    if (Applier.isComplete(shards)) {
+ changeLog.setDataBytes(totalBytes.get());
+}
     for (Shard shard :
         FlushSchedule.selectShards(shards, nowNanos, FLUSH_CHECK_INTERVAL, context.tuning())) {
       runShardTask(

@@ -94,7 +94,7 @@ public final class ShardedStore implements Store, AutoCloseable {
     loader = new ShardLoader(context, changeLog, directories, spareFiles);
     checkpoints = new Checkpoints(context);
     applier = new Applier(environment, eventLoop, changeLog, tuning, this::closeFailedShard);
-    maintenance = new ShardMaintenance(context, eventLoop, applier, this::reportDamage);
+    maintenance = new ShardMaintenance(context, eventLoop, applier, changeLog, this::reportDamage);
   }
 
   @Override

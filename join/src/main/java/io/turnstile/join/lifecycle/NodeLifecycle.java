@@ -76,6 +76,8 @@ public final class NodeLifecycle {
   private final JoinProgress progress;
   private final SnapshotCopier copier;
   private final LogSkipper logSkipper;
+  private final RejoinPlanner rejoinPlanner;
+  private final StepRunner planningSteps;
   private final StateMachine machine = new StateMachine();
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
@@ -120,6 +122,8 @@ public final class NodeLifecycle {
             new IdentityObserver());
     progress = new JoinProgress(environment.getClock());
     logSkipper = new LogSkipper(loop, listener, this::stopLogReaders);
+    rejoinPlanner = new RejoinPlanner(node, configuration.limits(), loop, progress);
+    planningSteps = new StepRunner(loop, _ -> false);
     readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress);
     copier =
         new SnapshotCopier(
@@ -252,7 +256,10 @@ public final class NodeLifecycle {
   private void startWithNodeId() {
     progress.setNodeId(getIdentity().nodeId());
     if (hasLog()) {
-      startTail();
+      planningSteps.runStep(
+          "choose between the log and the files",
+          () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId()),
+          reason -> reason.map(text -> new Tail.Loss(text, /* hasDiverged= */ false)).ifPresentOrElse(this::handleTailLost, this::startTail));
     }
     listener.onIdentityKnown(getIdentity().nodeId());
   }
@@ -434,6 +441,7 @@ public final class NodeLifecycle {
 
   private void handleTailLost(Tail.Loss loss) {
     if (!machine.isTailLost()) {
+      planningSteps.cancelSteps();
       hasDiverged = loss.hasDiverged();
       progress.recordRestart("every shard: " + loss.reason());
       logSkipper.start();
