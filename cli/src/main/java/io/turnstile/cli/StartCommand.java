@@ -112,7 +112,8 @@ final class StartCommand implements Callable<Integer> {
       names = "--log-retention",
       paramLabel = "SIZE",
       converter = Units.SizeConverter.class,
-      description = "Change log kept for nodes that fall behind. Default: a quarter of the data or 4GiB, as the free disk space allows.")
+      description =
+          "Change log kept for nodes that fall behind. Default: a quarter of the data or 4GiB, as the free disk space allows.")
   private @Nullable Long logRetentionBytes;
 
   @Option(
@@ -226,8 +227,8 @@ final class StartCommand implements Callable<Integer> {
     Options.checkRange("--shards", shardCount, 1, MAX_SHARD_COUNT);
     Options.checkMinimumSize("--memory", memoryBytes, MemoryPlan.MIN_TOTAL_BYTES);
     if (logRetentionBytes != null) {
-Options.checkMinimumSize("--log-retention", logRetentionBytes, MIB);
-}
+      Options.checkMinimumSize("--log-retention", logRetentionBytes, MIB);
+    }
     if (maxCopyBytesPerSecond != null) {
       Options.checkMinimumSize(
           "--max-copy-rate", maxCopyBytesPerSecond, CopyLimits.MIN_BYTES_PER_SECOND);
@@ -250,7 +251,7 @@ Options.checkMinimumSize("--log-retention", logRetentionBytes, MIB);
         !shouldNeverVote,
         shardCount,
         memoryBytes,
-logRetentionBytes == null ? OptionalLong.empty() : OptionalLong.of(logRetentionBytes),
+        logRetentionBytes == null ? OptionalLong.empty() : OptionalLong.of(logRetentionBytes),
         maxCopyBytesPerSecond == null
             ? OptionalLong.empty()
             : OptionalLong.of(maxCopyBytesPerSecond),

@@ -152,6 +152,9 @@ final class MembershipTest {
       follower.sendSignal("STOP");
     }
     waitUntil("no node is ready", () -> !cluster.isReady(sequencerIndex) && !cluster.isReady(3));
+    // The probe of the commit path fails before the contact with the sequencer expires.
+    waitUntil(
+        "the contact expires", () -> cluster.listMemberIds(3, MemberStatus::sequencer).isEmpty());
     assertThat(cluster.runCommand("node list", 3).output())
         .contains("No sequencer")
         .doesNotContainPattern(" sequencer +SERVING");

@@ -10,7 +10,8 @@ import java.util.OptionalLong;
  * @param chunkSizeBytes the size of the chunks of snapshots that this node creates
  * @param minSkippedLogBytes the log that a node replays in the time that a copy of nothing takes
  */
-public record CopyLimits(OptionalLong maxBytesPerSecond, long bufferBytes, int chunkSizeBytes, long minSkippedLogBytes) {
+public record CopyLimits(
+    OptionalLong maxBytesPerSecond, long bufferBytes, int chunkSizeBytes, long minSkippedLogBytes) {
   public static final long MIN_BYTES_PER_SECOND = 64 << 10;
   public static final int DEFAULT_CHUNK_SIZE_BYTES = 1 << 20;
 

@@ -95,7 +95,10 @@ public interface ChangeLog {
   /** Creates a pin that retention always respects, for this node's own shards and copies. */
   Pin createPin(LogPosition position);
 
-  /** Creates a pin for a peer's benefit, which is ignored when the log takes most of the free disk space. */
+  /**
+   * Creates a pin for a peer's benefit, which is ignored when the log takes most of the free disk
+   * space.
+   */
   Pin createRevocablePin(LogPosition position);
 
   /** Reports the size of the node's shards, which adaptive retention follows. */

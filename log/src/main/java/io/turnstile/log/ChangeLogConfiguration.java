@@ -1,7 +1,7 @@
 package io.turnstile.log;
 
-import java.util.OptionalLong;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * Limits of a {@link SegmentedChangeLog}.
@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param segmentBytes a segment is closed once it reaches this size; the unit of purging
  * @param cacheBytes memory for recent batches; at most half holds batches not yet written
  * @param minFreeBytes below this much free disk space, only irrevocable pins prevent purging
- * @param isAdaptive whether retention rises above {@code retentionBytes} with the size of the data, and falls below it with the free disk space
+ * @param isAdaptive whether retention rises above {@code retentionBytes} with the size of the data,
+ *     and falls below it with the free disk space
  */
 public record ChangeLogConfiguration(
     long retentionBytes,
@@ -31,7 +32,12 @@ public record ChangeLogConfiguration(
     }
   }
 
-  public ChangeLogConfiguration(long retentionBytes, Duration retentionAge, long segmentBytes, long cacheBytes, long minFreeBytes) {
+  public ChangeLogConfiguration(
+      long retentionBytes,
+      Duration retentionAge,
+      long segmentBytes,
+      long cacheBytes,
+      long minFreeBytes) {
     this(retentionBytes, retentionAge, segmentBytes, cacheBytes, minFreeBytes, false);
   }
 
@@ -42,6 +48,12 @@ public record ChangeLogConfiguration(
   /** {@code retentionBytes} is {@code --log-retention}; without it, retention is adaptive. */
   public static ChangeLogConfiguration createForNode(OptionalLong retentionBytes, long cacheBytes) {
     long bytes = retentionBytes.orElse(4L << 30);
-    return new ChangeLogConfiguration(bytes, Duration.ofDays(30), Math.clamp(bytes / 8, 4 << 10, 64 << 20), cacheBytes, DEFAULT_MIN_FREE_BYTES, retentionBytes.isEmpty());
+    return new ChangeLogConfiguration(
+        bytes,
+        Duration.ofDays(30),
+        Math.clamp(bytes / 8, 4 << 10, 64 << 20),
+        cacheBytes,
+        DEFAULT_MIN_FREE_BYTES,
+        retentionBytes.isEmpty());
   }
 }

@@ -12,7 +12,10 @@ final class RetentionPolicy {
   /** After a start, the owners of pins have this long from the first pin to create the others. */
   private static final Duration PIN_CREATION_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Beyond this share of the data, copying all files is faster than replay; see journal/rejoin-choice.md. */
+  /**
+   * Beyond this share of the data, copying all files is faster than replay; see
+   * journal/rejoin-choice.md.
+   */
   private static final double MAX_DATA_SHARE = 0.25;
 
   // Shares of the disk space that would be free without the log.
@@ -80,15 +83,20 @@ final class RetentionPolicy {
     boolean isDiskLow = usage.freeBytes < configuration.minFreeBytes();
     boolean arePinsRevoked = isDiskLow || spaceShare > MAX_REVOCABLY_PINNED_SPACE_SHARE;
     if (!end.isBefore(durablePosition)
-        || pins.stream().anyMatch(pin -> pin.position.isBefore(end) && !(pin.isRevocable && arePinsRevoked))) {
+        || pins.stream()
+            .anyMatch(pin -> pin.position.isBefore(end) && !(pin.isRevocable && arePinsRevoked))) {
       return false;
     }
     boolean isTooLarge =
         configuration.isAdaptive()
-            ? spaceShare > MAX_UNPINNED_SPACE_SHARE || remainingBytes >= Math.max(configuration.retentionBytes(), (long) (usage.dataBytes * MAX_DATA_SHARE))
+            ? spaceShare > MAX_UNPINNED_SPACE_SHARE
+                || remainingBytes
+                    >= Math.max(
+                        configuration.retentionBytes(), (long) (usage.dataBytes * MAX_DATA_SHARE))
             : remainingBytes >= configuration.retentionBytes();
     long ageMicros = clock.getEpochMicros() - oldest.lastWriteEpochMicros();
     return isDiskLow
-|| isTooLarge || ageMicros > TimeUnit.MICROSECONDS.convert(configuration.retentionAge());
+        || isTooLarge
+        || ageMicros > TimeUnit.MICROSECONDS.convert(configuration.retentionAge());
   }
 }

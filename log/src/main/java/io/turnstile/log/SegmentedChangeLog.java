@@ -367,7 +367,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   @Override
   public long estimateBytesAfter(LogPosition position) {
-    return writer.getSegments().stream().mapToLong(segment -> segment.estimateBytesAfter(position)).sum();
+    return writer.getSegments().stream()
+        .mapToLong(segment -> segment.estimateBytesAfter(position))
+        .sum();
   }
 
   /** Makes every appended batch durable now, instead of in the background. Blocks. */
@@ -466,7 +468,10 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       if (isDiskLow) {
         writer.deleteSpareFile();
       }
-      if (!retention.canPurgeOldest(writer.getSegments(), durablePosition, new RetentionPolicy.DiskUsage(freeBytes, dataBytes))) {
+      if (!retention.canPurgeOldest(
+          writer.getSegments(),
+          durablePosition,
+          new RetentionPolicy.DiskUsage(freeBytes, dataBytes))) {
         return;
       }
       writer.purgeOldest(isDiskLow);

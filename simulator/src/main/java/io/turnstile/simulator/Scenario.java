@@ -83,7 +83,11 @@ record Scenario(
             new NodeDescriptor(new UUID(0, 0), address, address, address, ""),
             shouldBootstrap,
             shardCount,
-            new CopyLimits(OptionalLong.empty(), Long.MAX_VALUE, chunkSizeBytes, changeLog.retentionBytes() / 2)),
+            new CopyLimits(
+                OptionalLong.empty(),
+                Long.MAX_VALUE,
+                chunkSizeBytes,
+                changeLog.retentionBytes() / 2)),
         seedAddresses,
         consensusTuning,
         changeLog,

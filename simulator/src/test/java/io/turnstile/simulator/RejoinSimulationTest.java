@@ -1,11 +1,11 @@
 package io.turnstile.simulator;
 
-import io.turnstile.log.ChangeLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;

@@ -27,11 +27,15 @@ final class ShardMaintenance {
   private volatile long diskBytes;
 
   ShardMaintenance(
-      FileContext context, EventLoop eventLoop, Applier applier, ChangeLog changeLog, Store.Listener damageListener) {
+      FileContext context,
+      EventLoop eventLoop,
+      Applier applier,
+      ChangeLog changeLog,
+      Store.Listener damageListener) {
     this.context = context;
     this.eventLoop = eventLoop;
     this.applier = applier;
-this.changeLog = changeLog;
+    this.changeLog = changeLog;
     scrubber = new Scrubber(context, damageListener);
   }
 
@@ -103,8 +107,8 @@ this.changeLog = changeLog;
     }
     diskBytes = totalBytes.get();
     if (Applier.isComplete(shards)) {
- changeLog.setDataBytes(totalBytes.get());
-}
+      changeLog.setDataBytes(totalBytes.get());
+    }
     for (Shard shard :
         FlushSchedule.selectShards(shards, nowNanos, FLUSH_CHECK_INTERVAL, context.tuning())) {
       runShardTask(

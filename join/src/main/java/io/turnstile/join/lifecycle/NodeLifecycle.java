@@ -259,7 +259,10 @@ public final class NodeLifecycle {
       planningSteps.runStep(
           "choose between the log and the files",
           () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId()),
-          reason -> reason.map(text -> new Tail.Loss(text, /* hasDiverged= */ false)).ifPresentOrElse(this::handleTailLost, this::startTail));
+          reason ->
+              reason
+                  .map(text -> new Tail.Loss(text, /* hasDiverged= */ false))
+                  .ifPresentOrElse(this::handleTailLost, this::startTail));
     }
     listener.onIdentityKnown(getIdentity().nodeId());
   }

@@ -1,38 +1,44 @@
 package io.turnstile.join.lifecycle;
 
-import java.util.Optional;
-import org.slf4j.Logger;
-import io.turnstile.log.LogPosition;
-import java.util.concurrent.CompletableFuture;
-import io.turnstile.log.ChangeLog;
-import io.turnstile.runtime.EventLoop;
-import io.turnstile.transport.RpcMethod;
-import java.util.stream.IntStream;
-import io.turnstile.transport.Address;
-import io.turnstile.join.snapshot.SnapshotProtocol;
-import java.util.List;
-import java.time.Duration;
-import io.turnstile.join.JoinProgress;
-import io.turnstile.log.Member;
-import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.CopyLimits;
+import io.turnstile.join.JoinDependencies;
+import io.turnstile.join.JoinProgress;
+import io.turnstile.join.snapshot.SnapshotProtocol;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
-import io.turnstile.transport.TrafficClass;
+import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.RpcMethod;
+import io.turnstile.transport.TrafficClass;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
- * Decides whether a restarted node replays the log that it has missed, or copies the files that have
- * changed. Either gives the same data, and any doubt selects the log. See journal/rejoin-choice.md.
+ * Decides whether a restarted node replays the log that it has missed, or copies the files that
+ * have changed. Either gives the same data, and any doubt selects the log. See
+ * journal/rejoin-choice.md.
  */
 final class RejoinPlanner {
   record BacklogRequest(int nodeId, LogPosition position) {}
 
-  /** The answering node's log after the position, its data, whether the asking node votes, and who serves. */
+  /**
+   * The answering node's log after the position, its data, whether the asking node votes, and who
+   * serves.
+   */
   record Backlog(long logBytes, long dataBytes, boolean isVoter, List<Address> peers) {}
 
   private static final Logger logger = LoggerFactory.getLogger(RejoinPlanner.class);
   private static final RpcMethod<BacklogRequest, Backlog> MEASURE_BACKLOG =
-      RpcMethod.of("join.measureBacklog", TrafficClass.CONTROL, BacklogRequest.class, Backlog.class);
+      RpcMethod.of(
+          "join.measureBacklog", TrafficClass.CONTROL, BacklogRequest.class, Backlog.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** Fetching and applying a byte of log takes as long as copying this many bytes. */
@@ -44,7 +50,12 @@ final class RejoinPlanner {
   RejoinPlanner(JoinDependencies node, CopyLimits limits, EventLoop loop, JoinProgress progress) {
     this.node = node;
     minSkippedLogBytes = limits.minSkippedLogBytes();
-    node.network().register(MEASURE_BACKLOG, loop, request -> CompletableFuture.completedFuture(measureBacklog(request, progress.isServing())));
+    node.network()
+        .register(
+            MEASURE_BACKLOG,
+            loop,
+            request ->
+                CompletableFuture.completedFuture(measureBacklog(request, progress.isServing())));
   }
 
   /** Completes with a reason if copying is cheaper, and never fails. */
@@ -57,13 +68,29 @@ final class RejoinPlanner {
     List<Address> peers = listPeers(view, nodeId);
     var request = new BacklogRequest(nodeId, bounds.end().position());
     var firstAnswer = new CompletableFuture<Backlog>();
-    var _ = Futures.collectAll(peers.stream().map(peer -> node.network().call(peer, MEASURE_BACKLOG, request, CALL_TIMEOUT).thenApply(firstAnswer::complete)).toList())
+    var _ =
+        Futures.collectAll(
+                peers.stream()
+                    .map(
+                        peer ->
+                            node.network()
+                                .call(peer, MEASURE_BACKLOG, request, CALL_TIMEOUT)
+                                .thenApply(firstAnswer::complete))
+                    .toList())
             .whenComplete((_, _) -> firstAnswer.cancel(false));
-    return firstAnswer.thenCompose(backlog -> compareCosts(backlog, view.shardCount())).exceptionally(_ -> Optional.empty());
+    return firstAnswer
+        .thenCompose(backlog -> compareCosts(backlog, view.shardCount()))
+        .exceptionally(_ -> Optional.empty());
   }
 
   private Backlog measureBacklog(BacklogRequest request, boolean isServing) {
-    if (!isServing || node.changeLog().getBounds().orElseThrow().start().position().isAfter(request.position)) {
+    if (!isServing
+        || node.changeLog()
+            .getBounds()
+            .orElseThrow()
+            .start()
+            .position()
+            .isAfter(request.position)) {
       throw new IllegalStateException("the node serves no log after position=" + request.position);
     }
     Membership view = node.membershipView().getMembership().orElseThrow();
@@ -75,7 +102,10 @@ final class RejoinPlanner {
   }
 
   private static List<Address> listPeers(Membership view, int nodeId) {
-    return view.members().stream().filter(member -> member.isServing() && member.nodeId() != nodeId).map(Member::getPeerAddress).toList();
+    return view.members().stream()
+        .filter(member -> member.isServing() && member.nodeId() != nodeId)
+        .map(Member::getPeerAddress)
+        .toList();
   }
 
   private CompletableFuture<Optional<String>> compareCosts(Backlog backlog, int shardCount) {
@@ -84,25 +114,40 @@ final class RejoinPlanner {
     if (backlog.isVoter || breakEvenBytes <= 0) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    return Futures.collectAll(IntStream.range(0, shardCount).mapToObj(shardIndex -> estimateSharedBytes(shardIndex, backlog.peers)).toList())
+    return Futures.collectAll(
+            IntStream.range(0, shardCount)
+                .mapToObj(shardIndex -> estimateSharedBytes(shardIndex, backlog.peers))
+                .toList())
         .thenApply(
             sharedBytes -> {
-              long changedBytes = Math.max(0, backlog.dataBytes - sharedBytes.stream().mapToLong(Long::longValue).sum());
+              long changedBytes =
+                  Math.max(
+                      0, backlog.dataBytes - sharedBytes.stream().mapToLong(Long::longValue).sum());
               String sizes = "logBytes=" + backlog.logBytes + " changedFileBytes=" + changedBytes;
               logger.info("This node has missed {}", sizes);
-              return changedBytes < breakEvenBytes ? Optional.of("copying is faster than replay, with " + sizes) : Optional.empty();
+              return changedBytes < breakEvenBytes
+                  ? Optional.of("copying is faster than replay, with " + sizes)
+                  : Optional.empty();
             });
   }
 
   /** Returns the best source's estimate, and fails if no peer can be a source. */
   private CompletableFuture<Long> estimateSharedBytes(int shardIndex, List<Address> peers) {
-    return node.store().sampleReusableFiles(shardIndex)
+    return node.store()
+        .sampleReusableFiles(shardIndex)
         .thenApply(sample -> new SnapshotProtocol.ComparisonRequest(shardIndex, sample))
-        .thenCompose(request -> Futures.collectAll(peers.stream().map(peer -> compareFiles(peer, request)).toList()))
-        .thenApply(answers -> answers.stream().flatMap(Optional::stream).max(Long::compare).orElseThrow());
+        .thenCompose(
+            request ->
+                Futures.collectAll(
+                    peers.stream().map(peer -> compareFiles(peer, request)).toList()))
+        .thenApply(
+            answers -> answers.stream().flatMap(Optional::stream).max(Long::compare).orElseThrow());
   }
 
-  private CompletableFuture<Optional<Long>> compareFiles(Address peer, SnapshotProtocol.ComparisonRequest request) {
-    return node.network().call(peer, SnapshotProtocol.COMPARE_FILES, request, CALL_TIMEOUT).handle((sharedBytes, _) -> Optional.ofNullable(sharedBytes));
+  private CompletableFuture<Optional<Long>> compareFiles(
+      Address peer, SnapshotProtocol.ComparisonRequest request) {
+    return node.network()
+        .call(peer, SnapshotProtocol.COMPARE_FILES, request, CALL_TIMEOUT)
+        .handle((sharedBytes, _) -> Optional.ofNullable(sharedBytes));
   }
 }
