@@ -67,3 +67,16 @@ environment, which no image or reboot keeps.
 
 Three or more whole machines that were a poll quorum of the voters, all booted from images of that time or stopped since then, and cut off from every newer
 node, look exactly like that cluster after a power loss.
+
+## Checks
+
+| Rule removed | Random seeds that fail |
+|---|---|
+| The wait of old images | 8 of 1,500: leader completeness (6), election safety (2) |
+| The second-to-last voter stays | 3 of 300 |
+
+With all rules, 5,900 seeds passed. About one seed in twelve restores two disks at once in a cluster with five voters.
+
+One run with five processes forced the second history, by `confirm-move` on both images. After the healing the three intact voters logged the foreign
+view, ignored it, and kept serving their rows, also after a full restart. The two images exited with their directories unchanged. In 0.2.0 every node
+had exited or taken itself for removed.
