@@ -14,5 +14,4 @@ public record JoinConfiguration(
     Machine machine,
     NodeDescriptor descriptor,
     boolean shouldBootstrap,
-    int shardCount,
-    CopyLimits limits) {}
+    int shardCount) {}

@@ -2,6 +2,7 @@ package io.turnstile.join;
 
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.JoinStatus.State;
+import io.turnstile.join.snapshot.CopyContext;
 import io.turnstile.join.snapshot.CopyProgress;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Clock;
@@ -12,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The counters behind {@link JoinStatus}. Thread-safe. */
-public final class JoinProgress {
+public final class JoinProgress implements CopyContext.LocalNode {
   private static final Logger logger = LoggerFactory.getLogger(JoinProgress.class);
 
   private final Clock clock;
@@ -42,10 +43,12 @@ public final class JoinProgress {
     nodeId = newNodeId;
   }
 
+  @Override
   public synchronized int getNodeId() {
     return nodeId;
   }
 
+  @Override
   public synchronized boolean isServing() {
     return phase == Phase.SERVING;
   }

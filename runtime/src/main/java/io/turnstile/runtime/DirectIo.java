@@ -8,61 +8,53 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes that bypass the page cache, whose allocation can cost more CPU than receiving
- * the bytes (journal/joiner-cpu.md). They fail for a range that is unaligned or over 1 MiB, and on
- * a file system without direct I/O. The caller then repeats the operation in the ordinary way,
- * which reports any other cause.
+ * the bytes (journal/joiner-cpu.md). They fail for an unaligned range or buffer, and on a file
+ * system without direct I/O. The caller then repeats the operation in the ordinary way, which
+ * reports any other cause.
  */
 public final class DirectIo {
-  private static final int BLOCK_BYTES = 4096;
-  private static final int MAX_TRANSFER_BYTES = 1 << 20;
-
-  /** Direct I/O needs an aligned address, which a pooled network buffer does not have. */
-  private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
-      ThreadLocal.withInitial(
-          () ->
-              ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + BLOCK_BYTES)
-                  .alignedSlice(BLOCK_BYTES));
+  /** The alignment of offsets, lengths and buffer addresses. */
+  public static final int BLOCK_BYTES = 4096;
 
   private DirectIo() {}
 
-  /** Returns the range in a buffer that is valid until this thread's next call, or null. */
-  public static @Nullable ByteBuffer tryRead(Path file, long offset, int lengthBytes) {
-    if (!isSupportedRange(offset, lengthBytes)) {
-      return null;
+  /** Returns whether it filled {@code target}. */
+  public static boolean tryRead(Path file, ByteBuffer target, long offset) {
+    if (!isAligned(target, offset)) {
+      return false;
     }
-    ByteBuffer buffer = ALIGNED_BUFFER.get().clear().limit(lengthBytes);
     try (FileChannel input = FileChannel.open(file, findDirectOption())) {
-      return input.read(buffer, offset) == lengthBytes ? buffer.flip() : null;
+      return input.read(target.duplicate(), offset) == target.remaining();
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
-      return null;
+      return false;
     }
   }
 
   /** Returns whether it wrote all of {@code bytes}, which it does not consume. */
   static boolean tryWrite(Path file, ByteBuffer bytes, long offset, FileAttribute<?> permissions) {
-    if (!isSupportedRange(offset, bytes.remaining())) {
+    if (!isAligned(bytes, offset)) {
       return false;
     }
-    ByteBuffer buffer = ALIGNED_BUFFER.get().clear().put(bytes.duplicate()).flip();
+
     try (FileChannel output =
         FileChannel.open(
             file,
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, findDirectOption()),
             permissions)) {
-      return output.write(buffer, offset) == bytes.remaining();
+      return output.write(bytes.duplicate(), offset) == bytes.remaining();
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
       return false;
     }
   }
 
-  private static boolean isSupportedRange(long offset, int lengthBytes) {
+  private static boolean isAligned(ByteBuffer buffer, long offset) {
     return offset % BLOCK_BYTES == 0
-        && lengthBytes % BLOCK_BYTES == 0
-        && lengthBytes <= MAX_TRANSFER_BYTES;
+        && buffer.remaining() % BLOCK_BYTES == 0
+        && buffer.isDirect()
+        && buffer.alignmentOffset(buffer.position(), BLOCK_BYTES) == 0;
   }
 
   /**

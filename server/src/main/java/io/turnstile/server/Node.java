@@ -1,5 +1,6 @@
 package io.turnstile.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinStatus;
@@ -18,6 +19,7 @@ import io.turnstile.server.http.NodeRoutes;
 import io.turnstile.server.security.NodeSecrets;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.server.warmup.CodeWarmer;
+import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
@@ -26,6 +28,7 @@ import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
@@ -105,8 +108,8 @@ public final class Node {
             node.environment,
             configuration.dataDirectory(),
             nodeSecrets.map(PgSecurity.class::cast),
-            node.core.getLifecycle()::getStatus)
-        .start(node::hasOtherJoinersOnHost);
+            new WarmUpGate(node::sampleWarmUpState))
+        .start();
     return node;
   }
 
@@ -134,19 +137,13 @@ public final class Node {
     logger.info("Stopped");
   }
 
-  private boolean hasOtherJoinersOnHost() {
-    String host = configuration.advertisedAddress().host();
-    return core.getMembershipView()
-        .getMembership()
-        .filter(
-            view ->
-                view.members().stream()
-                        .filter(
-                            member ->
-                                member.isJoining() && member.getPeerAddress().host().equals(host))
-                        .count()
-                    > 1)
-        .isPresent();
+  private WarmUpGate.Sample sampleWarmUpState() {
+    PgServer server = sqlServer;
+    return new WarmUpGate.Sample(
+        core.getLifecycle().getStatus(),
+        core.getStore().getDiskBytes(),
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getCpuLoad(),
+        server == null || server.getConnectionCount() > 0);
   }
 
   private synchronized void drainClients() {
@@ -252,8 +249,8 @@ public final class Node {
                 configuration.advertisedAddress()),
             descriptor,
             configuration.shouldBootstrap() && configuration.canVote(),
-            configuration.shardCount(),
-            memory.configureCopies(configuration.maxCopyBytesPerSecond())),
+            configuration.shardCount()),
+        memory.configureCopies(configuration.maxCopyBytesPerSecond()),
         configuration.seedAddresses(),
         ConsensusTuning.DEFAULT,
         memory.configureChangeLog(configuration.logRetentionBytes()),

@@ -3,6 +3,7 @@ package io.turnstile.server;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.migration.RatisMigration;
+import io.turnstile.join.CopyLimits;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.lifecycle.NodeLifecycle;
@@ -48,6 +49,7 @@ public final class NodeCore {
   /** The settings of each part. */
   public record Configuration(
       JoinConfiguration join,
+      CopyLimits copyLimits,
       List<Address> seedAddresses,
       ConsensusTuning consensusTuning,
       ChangeLogConfiguration changeLog,
@@ -90,7 +92,7 @@ public final class NodeCore {
             engineFactory,
             directory.resolve("shards"),
             StoreTuning.DEFAULT.withChecksumSegmentBytes(
-                configuration.join().limits().chunkSizeBytes()));
+                configuration.copyLimits().chunkSizeBytes()));
     membershipView =
         PersistentMembershipView.open(
             environment,
@@ -134,6 +136,7 @@ public final class NodeCore {
             new JoinDependencies(
                 environment, network, changeLog, store, membershipView, tail, sequencerClient),
             configuration.join(),
+            configuration.copyLimits(),
             configuration.seedAddresses(),
             liveness,
             new LifecycleListener());

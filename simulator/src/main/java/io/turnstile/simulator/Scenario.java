@@ -82,12 +82,9 @@ record Scenario(
             machine,
             new NodeDescriptor(new UUID(0, 0), address, address, address, ""),
             shouldBootstrap,
-            shardCount,
-            new CopyLimits(
-                OptionalLong.empty(),
-                Long.MAX_VALUE,
-                chunkSizeBytes,
-                changeLog.retentionBytes() / 2)),
+            shardCount),
+        new CopyLimits(
+            OptionalLong.empty(), Long.MAX_VALUE, chunkSizeBytes, changeLog.retentionBytes() / 2),
         seedAddresses,
         consensusTuning,
         changeLog,

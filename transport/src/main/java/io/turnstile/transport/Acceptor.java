@@ -3,8 +3,12 @@ package io.turnstile.transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.flow.FlowControlHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -14,7 +18,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts peer connections, and moves each to the event loops of its traffic class. */
+/** Accepts peer connections, and after the handshake moves each to its traffic class's thread. */
 final class Acceptor extends ChannelInitializer<Channel> {
   private static final Logger logger = LoggerFactory.getLogger(Acceptor.class);
   private static final Duration PREAMBLE_TIMEOUT = Duration.ofSeconds(10);
@@ -31,7 +35,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
   int bind(Address address) {
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(resources.getGroup(TrafficClass.CONTROL))
+            .group(resources.getAcceptGroup())
             .channel(ChannelResources.getServerChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(this)
@@ -74,29 +78,41 @@ final class Acceptor extends ChannelInitializer<Channel> {
   }
 
   private void answerPreamble(Channel channel, Preamble peer) {
-    TrafficClass trafficClass = peer.trafficClass();
     Preamble answer = Preamble.createAnswer(peer, resources.usesTls());
+    ChannelFuture write = channel.writeAndFlush(answer.encode());
+    if (answer.findMismatch(peer).isPresent()) {
+      var _ = write.addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    // Holds the requests that arrive together with the end of the handshake.
+    var earlyRequests =
+        new FlowControlHandler() {
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            logger.debug("Refused address={}: {}", channel.remoteAddress(), cause.toString());
+            var _ = context.close();
+          }
+        };
+    channel.pipeline().addLast(earlyRequests);
     Runnable serve =
         () -> {
-          var _ = channel.writeAndFlush(answer.encode());
-          var _ =
-              resources.startFraming(
-                  channel, false, trafficClass, connectionFactory.apply(channel));
-        };
-    if (answer.findMismatch(peer).isPresent()) {
-      var _ =
           channel
-              .writeAndFlush(answer.encode())
-              .addListener(io.netty.channel.ChannelFutureListener.CLOSE);
-    } else if (trafficClass != TrafficClass.CONTROL) {
-      continueAfter(
-          channel.deregister(),
-          () ->
-              continueAfter(
-                  resources.getGroup(getServingClass(trafficClass)).register(channel), serve));
-    } else {
-      serve.run();
-    }
+              .pipeline()
+              .addLast(
+                  new FrameDecoder(
+                      connectionFactory.apply(channel), ChannelResources.BULK_ALLOCATOR));
+          channel.config().setAutoRead(true);
+          channel.pipeline().remove(earlyRequests);
+        };
+    EventLoopGroup group = resources.getGroup(getServingClass(peer.trafficClass()));
+    continueAfter(
+        channel,
+        resources.startTls(channel, /* isClient= */ false),
+        () ->
+            continueAfter(
+                channel,
+                channel.deregister(),
+                () -> continueAfter(channel, group.register(channel), serve)));
   }
 
   /**
@@ -108,14 +124,15 @@ final class Acceptor extends ChannelInitializer<Channel> {
     return trafficClass == TrafficClass.COMMIT ? TrafficClass.LOG : trafficClass;
   }
 
-  private static void continueAfter(ChannelFuture step, Runnable next) {
+  private static void continueAfter(
+      Channel channel, io.netty.util.concurrent.Future<?> step, Runnable next) {
     var _ =
         step.addListener(
             _ -> {
-              if (step.isSuccess()) {
+              if (step.isSuccess() && channel.isOpen()) {
                 next.run();
               } else {
-                var _ = step.channel().close();
+                var _ = channel.close();
               }
             });
   }

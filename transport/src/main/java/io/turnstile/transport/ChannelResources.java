@@ -2,6 +2,7 @@ package io.turnstile.transport;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -17,9 +18,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.turnstile.runtime.DirectIo;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The threads, buffer pool and socket settings that the connections of one node share. */
 final class ChannelResources implements AutoCloseable {
@@ -31,6 +34,13 @@ final class ChannelResources implements AutoCloseable {
   /** Two direct arenas of 4 MiB chunks; a 1 MiB slice is always pooled. */
   private static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 0, 2, 8192, 9, 64, 16, false);
+
+  /** Its buffers are aligned for direct I/O. */
+  static final ByteBufAllocator BULK_ALLOCATOR =
+      new PooledByteBufAllocator(true, 0, 1, 8192, 9, 0, 0, false, DirectIo.BLOCK_BYTES);
+
+  /** Accepts connections and runs their TLS handshakes, each of which takes milliseconds. */
+  private final EventLoopGroup acceptGroup = createGroup("peer-accept", 1);
 
   private final EventLoopGroup controlGroup = createGroup("peer-control", 1);
 
@@ -62,7 +72,8 @@ final class ChannelResources implements AutoCloseable {
   static void configureChannel(Channel channel) {
     var configuration = channel.config();
     configuration.setAllocator(ALLOCATOR).setAutoRead(false).setWriteBufferWaterMark(WATER_MARK);
-    configuration.setRecvByteBufAllocator(new SwitchableReceiveAllocator());
+    configuration.setRecvByteBufAllocator(
+        new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(16));
     configuration.setOption(ChannelOption.TCP_NODELAY, true);
     configuration.setOption(ChannelOption.SO_KEEPALIVE, true);
   }
@@ -82,6 +93,10 @@ final class ChannelResources implements AutoCloseable {
     };
   }
 
+  EventLoopGroup getAcceptGroup() {
+    return acceptGroup;
+  }
+
   void reloadTls() {
     tls = tls.map(contexts -> TlsContexts.load(contexts.files()));
   }
@@ -94,34 +109,21 @@ final class ChannelResources implements AutoCloseable {
     return new Preamble(Preamble.MAX_VERSION, trafficClass, usesTls());
   }
 
-  /** Starts TLS, if configured, and framing. The result completes when frames can be sent. */
-  io.netty.util.concurrent.Future<?> startFraming(
-      Channel channel,
-      boolean isClient,
-      TrafficClass trafficClass,
-      FrameDecoder.Listener listener) {
-    var decoder = new FrameDecoder(listener);
-    channel.pipeline().addLast(decoder);
-    io.netty.util.concurrent.Future<?> handshake = channel.newSucceededFuture();
-    if (tls.isPresent()) {
-      SslHandler handler = tls.get().createHandler(isClient, ALLOCATOR);
-      channel.pipeline().addFirst(handler);
-      handshake = handler.handshakeFuture();
-    } else if (isClient && trafficClass == TrafficClass.BULK) {
-      channel
-          .config()
-          .<SwitchableReceiveAllocator>getRecvByteBufAllocator()
-          .setSource(decoder::allocateInPlace);
+  /** Starts TLS, if configured. The result completes when frames can be sent. */
+  io.netty.util.concurrent.Future<?> startTls(Channel channel, boolean isClient) {
+    if (tls.isEmpty()) {
+      return channel.newSucceededFuture();
     }
-    channel.config().setAutoRead(true);
-    return handshake;
+    SslHandler handler = tls.get().createHandler(isClient, ALLOCATOR);
+    channel.pipeline().addFirst(handler).firstContext().read();
+    return handler.handshakeFuture();
   }
 
   /** Closes all channels. */
   @Override
   public void close() {
-    Arrays.stream(TrafficClass.values())
-        .map(trafficClass -> getGroup(trafficClass).shutdownGracefully(0, 1, TimeUnit.SECONDS))
+    Stream.concat(Stream.of(acceptGroup), Arrays.stream(TrafficClass.values()).map(this::getGroup))
+        .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(shutdown -> shutdown.awaitUninterruptibly(5, TimeUnit.SECONDS));
   }

@@ -108,10 +108,13 @@ final class Dialer {
                 .ifPresentOrElse(
                     mismatch ->
                         result.completeExceptionally(new IncompatiblePeerException(mismatch)),
-                    () ->
-                        continueAfter(
-                            resources.startFraming(channel, true, trafficClass, listener),
-                            _ -> result.complete(channel))));
+                    () -> startFraming(channel)));
+  }
+
+  private void startFraming(Channel channel) {
+    channel.pipeline().addLast(new FrameDecoder(listener, ChannelResources.BULK_ALLOCATOR));
+    channel.config().setAutoRead(true);
+    continueAfter(resources.startTls(channel, /* isClient= */ true), _ -> result.complete(channel));
   }
 
   private <T> void continueAfter(io.netty.util.concurrent.Future<T> step, Consumer<T> next) {

@@ -28,45 +28,22 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int INITIAL_BODY_BYTES = 256 << 10;
 
   private final Listener listener;
+  private final ByteBufAllocator bulkAllocator;
   private final ByteBuf header = Unpooled.buffer(Frame.HEADER_BYTES, Frame.HEADER_BYTES);
   private @Nullable Frame frame;
   private @Nullable ByteBuf body;
 
-  /** The unfilled part of {@code body}, while the socket reads into it. */
-  private @Nullable ByteBuf receiveSlice;
-
-  FrameDecoder(Listener listener) {
+  FrameDecoder(Listener listener, ByteBufAllocator bulkAllocator) {
+    this.bulkAllocator = bulkAllocator;
     this.listener = listener;
   }
 
-  /**
-   * Returns the buffer for the next socket read, so that a header is read alone and bulk data lands
-   * directly in its final buffer. Valid only when no other handler precedes this one.
-   */
-  ByteBuf allocateInPlace(ByteBufAllocator allocator) {
-    receiveSlice = null;
-    if (frame == null || body == null) {
-      return allocator.ioBuffer(header.writableBytes(), header.writableBytes());
-    }
-    if (frame.type() != Frame.Type.BULK_DATA) {
-      return allocator.ioBuffer(
-          Math.min(frame.bodyBytes() - body.writerIndex(), INITIAL_BODY_BYTES));
-    }
-    receiveSlice = body.retainedSlice(body.writerIndex(), body.writableBytes()).clear();
-    return receiveSlice;
-  }
-
   @Override
-  @SuppressWarnings("ReferenceEquality") // Only the identical slice is already inside the body.
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     try {
-      if (input == receiveSlice && body != null) {
-        body.writerIndex(body.writerIndex() + input.readableBytes());
-        input.skipBytes(input.readableBytes());
-      }
-      receiveSlice = null;
-      while (context.channel().isOpen() && decodeFrame(context.alloc(), input)) {
+
+      while (context.channel().isOpen() && decodeFrame(input)) {
         frame = null;
       }
       listener.onBytesReceived(frame != null);
@@ -92,7 +69,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns whether it delivered a frame; otherwise it has consumed all of {@code input}. */
-  private boolean decodeFrame(ByteBufAllocator allocator, ByteBuf input) {
+  private boolean decodeFrame(ByteBuf input) {
     if (frame == null) {
       header.writeBytes(input, Math.min(header.writableBytes(), input.readableBytes()));
       if (header.isWritable()) {
@@ -104,7 +81,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     int bodyBytes = frame.bodyBytes();
     if (body == null) {
       if (frame.type() == Frame.Type.BULK_DATA) {
-        body = allocator.directBuffer(bodyBytes, bodyBytes);
+        body = bulkAllocator.directBuffer(bodyBytes, bodyBytes);
       } else if (input.readableBytes() >= bodyBytes) {
         listener.onFrame(frame, input.readSlice(bodyBytes));
         return true;

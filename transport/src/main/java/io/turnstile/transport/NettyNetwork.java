@@ -81,8 +81,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         new Acceptor(
             network.resources,
             channel ->
-                new ServerConnection(
-                    channel, tls.isPresent(), network.handlers::get, network.clusterId::get));
+                new ServerConnection(channel, network.handlers::get, network.clusterId::get));
     try {
       network.port = acceptor.bind(address);
     } catch (RuntimeException e) {

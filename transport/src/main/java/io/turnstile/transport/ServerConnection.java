@@ -2,13 +2,12 @@ package io.turnstile.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.DefaultFileRegion;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.DirectIo;
 import io.turnstile.runtime.MalformedDataException;
+import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.UUID;
@@ -33,7 +32,7 @@ final class ServerConnection implements FrameDecoder.Listener {
 
   private final Channel channel;
   private final FrameWriter frameWriter;
-  private final boolean usesTls;
+
   private final IntFunction<@Nullable MethodHandler<?, ?>> handlers;
   private final Supplier<@Nullable UUID> clusterId;
 
@@ -47,12 +46,11 @@ final class ServerConnection implements FrameDecoder.Listener {
 
   ServerConnection(
       Channel channel,
-      boolean usesTls,
       IntFunction<@Nullable MethodHandler<?, ?>> handlers,
       Supplier<@Nullable UUID> clusterId) {
     this.channel = channel;
     frameWriter = new FrameWriter(channel);
-    this.usesTls = usesTls;
+
     this.handlers = handlers;
     this.clusterId = clusterId;
     outbox = new Outbox<>(channel.eventLoop(), this::drainOutbox);
@@ -159,24 +157,9 @@ final class ServerConnection implements FrameDecoder.Listener {
     channel.flush();
   }
 
-  /** One file is open at a time; the socket's send buffer keeps the link busy between two. */
+  /** One slice is in memory at a time; the socket's send buffer keeps the link busy between two. */
   private void writeFile(ByteBuf header, FileSlice slice) throws IOException {
-    FileChannel file = FileChannel.open(slice.file());
-    Object contents = null;
-    try {
-      if (slice.offset() < 0 || file.size() - slice.lengthBytes() < slice.offset()) {
-        throw new java.io.EOFException(
-            "slice=" + slice + " is outside fileSizeBytes=" + file.size());
-      }
-      contents =
-          usesTls
-              ? readSlice(file, slice)
-              : new DefaultFileRegion(file, slice.offset(), slice.lengthBytes());
-    } finally {
-      if (!(contents instanceof DefaultFileRegion)) {
-        file.close();
-      }
-    }
+    ByteBuf contents = readSlice(slice);
     frameWriter.write(header);
     isSendingFile = true;
     var _ =
@@ -193,20 +176,20 @@ final class ServerConnection implements FrameDecoder.Listener {
                 });
   }
 
-  private ByteBuf readSlice(FileChannel file, FileSlice slice) throws IOException {
-    ByteBuf buffer = channel.alloc().directBuffer(slice.lengthBytes(), slice.lengthBytes());
+  private static ByteBuf readSlice(FileSlice slice) throws IOException {
+    int lengthBytes = slice.lengthBytes();
+    ByteBuf buffer = ChannelResources.BULK_ALLOCATOR.directBuffer(lengthBytes, lengthBytes);
     try {
-      ByteBuffer uncached =
-          slice.isUncached()
-              ? DirectIo.tryRead(slice.file(), slice.offset(), slice.lengthBytes())
-              : null;
-      if (uncached != null) {
-        buffer.writeBytes(uncached);
+      if (slice.isUncached()
+          && DirectIo.tryRead(slice.file(), buffer.nioBuffer(0, lengthBytes), slice.offset())) {
+        return buffer.writerIndex(lengthBytes).retain();
       }
-      while (buffer.isWritable()) {
-        if (buffer.writeBytes(file, slice.offset() + buffer.writerIndex(), buffer.writableBytes())
-            < 0) {
-          throw new java.io.EOFException("the file ends inside slice=" + slice);
+      try (FileChannel file = FileChannel.open(slice.file())) {
+        while (buffer.isWritable()) {
+          if (buffer.writeBytes(file, slice.offset() + buffer.writerIndex(), buffer.writableBytes())
+              < 0) {
+            throw new EOFException("slice=" + slice + " is outside fileSizeBytes=" + file.size());
+          }
         }
       }
       return buffer.retain();

@@ -56,14 +56,13 @@ class FrameDecoderTest {
   /** Feeds {@code stream} in random pieces, and checks that all direct memory is released. */
   static Recorder decode(byte[] stream, SplittableRandom random) {
     var recorder = new Recorder();
-    var decoder = new FrameDecoder(recorder);
+
     var allocator = new UnpooledByteBufAllocator(true);
-    var channel = new EmbeddedChannel(decoder);
+    var channel = new EmbeddedChannel(new FrameDecoder(recorder, allocator));
     channel.config().setAllocator(allocator);
-    boolean isInPlace = random.nextBoolean();
+
     for (int offset = 0; offset < stream.length && channel.isOpen(); ) {
-      ByteBuf input =
-          isInPlace ? decoder.allocateInPlace(allocator) : allocator.directBuffer(1 << 16);
+      ByteBuf input = allocator.directBuffer(1 << 16);
       int length =
           Math.min(
               Math.min(input.writableBytes(), stream.length - offset),

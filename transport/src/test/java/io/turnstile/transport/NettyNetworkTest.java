@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
 import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.DirectIo;
 import io.turnstile.transport.RpcException.Reason;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -150,6 +151,9 @@ class NettyNetworkTest {
                     .mismatch(ByteBuffer.wrap(contents, (int) range.offset, range.length)))
             .isEqualTo(-1);
         assertThat(data.getChecksum()).isEqualTo(range.length);
+        if (range.length > 0) {
+          assertThat(data.getBytes().alignmentOffset(0, DirectIo.BLOCK_BYTES)).isZero();
+        }
       }
     }
     assertThat(getFailure(absent).getReason()).isEqualTo(Reason.HANDLER_FAILED);
@@ -279,7 +283,7 @@ class NettyNetworkTest {
   }
 
   /** Sends a preamble with {@code version}, and returns the version of the peer's. */
-  private int exchangePreambles(Socket socket, int version) throws Exception {
+  int exchangePreambles(Socket socket, int version) throws Exception {
     socket.setSoTimeout(5_000);
     var preamble = new Preamble(version, TrafficClass.COMMIT, getTls().isPresent());
     socket.getOutputStream().write(ByteBufUtil.getBytes(preamble.encode()));

@@ -3,12 +3,19 @@ package io.turnstile.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.turnstile.runtime.SystemEnvironment;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 
 /** Repeats all network tests over TLS, and checks who is refused. */
@@ -26,6 +33,33 @@ class TlsNetworkTest extends NettyNetworkTest {
     try (var caller = NettyNetwork.createClient(Optional.empty())) {
       assertThat(getFailure(caller.call(address, ECHO, new byte[1], TIMEOUT)))
           .hasMessageContaining("--secrets-dir");
+    }
+  }
+
+  @Test
+  void completesAHandshakeWithoutTheSequencersThread() throws Exception {
+    var resume = new CompletableFuture<Boolean>();
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
+                .trustManager(tls.certificateAuthority().toFile())
+                .build();
+    try (var environment = new SystemEnvironment();
+        var socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+      server.createEventLoop(environment, "sequencer", TrafficClass.LOG).execute(resume::join);
+      assertThat(exchangePreambles(socket, Preamble.MAX_VERSION)).isEqualTo(Preamble.MAX_VERSION);
+      var tlsSocket =
+          (SSLSocket)
+              context
+                  .context()
+                  .getSocketFactory()
+                  .createSocket(socket, address.host(), address.port(), false);
+      tlsSocket.startHandshake();
+      assertThat(tlsSocket.getSession().getProtocol()).isEqualTo("TLSv1.3");
+    } finally {
+      resume.complete(true);
     }
   }
 

@@ -44,11 +44,7 @@ final class LocalLimits {
           CopyLimit.DISK_SPACE,
           ("the disk of dataDirectory=%s has freeBytes=%d, but the rest of the copy needs"
                   + " requiredBytes=%d, including reservedBytes=%d for the log and compaction")
-              .formatted(
-                  context.configuration().dataDirectory(),
-                  freeBytes,
-                  requiredBytes,
-                  reservedBytes));
+              .formatted(context.dataDirectory(), freeBytes, requiredBytes, reservedBytes));
     } else {
       progress.clearWaitReason(CopyLimit.DISK_SPACE);
     }

@@ -1,5 +1,6 @@
 package io.turnstile.join.copy;
 
+import io.turnstile.join.JoinProgress;
 import io.turnstile.join.StepRunner;
 import io.turnstile.join.snapshot.CopyContext;
 import io.turnstile.join.snapshot.CopyLimit;
@@ -35,6 +36,7 @@ final class ShardCopy {
   /** What the copies of all shards share. */
   record Services(
       CopyContext context,
+      JoinProgress progress,
       SourceSelector sources,
       ChunkScheduler scheduler,
       ChunkRelay relay,
@@ -73,7 +75,7 @@ final class ShardCopy {
     context = services.context();
     transfer = context.transfer();
     steps = new StepRunner(transfer.loop(), _ -> false);
-    pin = context.node().changeLog().createPin(getLogStart().position());
+    pin = context.changeLog().createPin(getLogStart().position());
   }
 
   void start() {
@@ -219,8 +221,7 @@ final class ShardCopy {
         CompletableFuture.supplyAsync(
                 complete.getSnapshot()::prepareInstallation, transfer.syncWorkers())
             .thenCompose(
-                checkpoint ->
-                    context.node().store().installShard(manifest.shardIndex(), checkpoint))
+                checkpoint -> context.store().installShard(manifest.shardIndex(), checkpoint))
             .thenRunAsync(complete.getSnapshot()::markInstalled, transfer.syncWorkers());
     lastOperation = installation;
     steps.runStep(
@@ -304,7 +305,7 @@ final class ShardCopy {
   }
 
   private void restart(String reason) {
-    context.progress().recordRestart("shardIndex=" + shardIndex + ": " + reason);
+    services.progress().recordRestart("shardIndex=" + shardIndex + ": " + reason);
     abandonSnapshot();
     start();
   }
@@ -379,6 +380,6 @@ final class ShardCopy {
   }
 
   private Cursor getLogStart() {
-    return context.node().changeLog().getBounds().orElseThrow().start();
+    return context.changeLog().getBounds().orElseThrow().start();
   }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.join.copy;
 
+import io.turnstile.join.CopyLimits;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.JoinProgress;
@@ -49,7 +50,7 @@ public final class SnapshotCopier {
   private static final int MAX_COPY_COUNT = 8;
 
   /** A shard with less left makes way for the next, whose checkpoint takes about as long. */
-  private static final long NEARLY_DONE_BYTES = 16 << 20;
+  private static final long NEARLY_DONE_CHUNK_COUNT = 16;
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
@@ -85,24 +86,30 @@ public final class SnapshotCopier {
   public SnapshotCopier(
       JoinDependencies node,
       JoinConfiguration configuration,
+      CopyLimits limits,
       EventLoop loop,
       JoinProgress progress,
       BooleanSupplier isReady,
       Store.Listener damageListener) {
     transfer =
         TransferContext.create(
-            node.environment(),
-            node.network(),
-            loop,
-            configuration.limits(),
-            progress.getCopyProgress());
-    context = new CopyContext(node, configuration, progress, transfer);
+            node.environment(), node.network(), loop, limits, progress.getCopyProgress());
+    context =
+        new CopyContext(
+            transfer,
+            configuration.dataDirectory(),
+            configuration.descriptor().peerAddress(),
+            progress,
+            node.changeLog(),
+            node.store(),
+            node.membershipView());
     sources = new SourceSelector(context);
 
     localLimits = new LocalLimits(context);
     services =
         new ShardCopy.Services(
             context,
+            progress,
             sources,
             new ChunkScheduler(transfer, new JoiningNode()),
             new ChunkRelay(context),
@@ -116,7 +123,7 @@ public final class SnapshotCopier {
   }
 
   static Path getIncomingDirectory(CopyContext context) {
-    return context.configuration().dataDirectory().resolve("incoming");
+    return context.dataDirectory().resolve("incoming");
   }
 
   /** Returns the cursor at which a joiner's change log begins, at or before {@code barrier}. */
@@ -125,7 +132,9 @@ public final class SnapshotCopier {
         .findStartingPoint(barrier)
         .thenApplyAsync(
             start -> {
-              firstShardIndex = start.firstShardIndex();
+              // Joiners that start together open the first shards in any order.
+              firstShardIndex =
+                  start.firstShardIndex() < MAX_DOWNLOAD_COUNT ? 0 : start.firstShardIndex();
               return start.logStart();
             },
             transfer.loop());
@@ -180,7 +189,7 @@ public final class SnapshotCopier {
   private CompletableFuture<List<FileSample>> sampleShards() {
     return Futures.collectAll(
         IntStream.range(0, queuedShards.isEmpty() ? 0 : context.getMembership().shardCount())
-            .mapToObj(context.node().store()::sampleReusableFiles)
+            .mapToObj(context.store()::sampleReusableFiles)
             .toList());
   }
 
@@ -244,7 +253,9 @@ public final class SnapshotCopier {
     OptionalLong missingBytes = copy.getMissingBytes();
     return missingBytes.isEmpty()
         || missingBytes.getAsLong()
-            > Math.min(NEARLY_DONE_BYTES, transfer.progress().getBytesPerSecond() / 4);
+            > Math.min(
+                NEARLY_DONE_CHUNK_COUNT * transfer.limits().chunkSizeBytes(),
+                transfer.progress().getBytesPerSecond() / 4);
   }
 
   private void tick() {
@@ -257,7 +268,7 @@ public final class SnapshotCopier {
 
     if (transfer.hasElapsed(RETENTION_PERIOD, lastRetentionNanos)) {
       lastRetentionNanos = transfer.getNowNanos();
-      sources.requestLogRetention(context.node().changeLog().getDurablePosition());
+      sources.requestLogRetention(context.changeLog().getDurablePosition());
     }
     startQueuedCopies();
   }
@@ -280,7 +291,7 @@ public final class SnapshotCopier {
   private final class JoiningNode implements ChunkScheduler.Receiver {
     @Override
     public int getReceiverId() {
-      return context.progress().getNodeId();
+      return context.localNode().getNodeId();
     }
 
     @Override

@@ -90,7 +90,7 @@ final class SourceSelector {
     rotateAvailable(rankSources(false), 0)
         .limit(LOG_HOLDER_COUNT)
         .forEach(member -> logHolderNodeIds.add(member.nodeId()));
-    var request = new SnapshotProtocol.RetentionRequest(context.progress().getNodeId(), position);
+    var request = new SnapshotProtocol.RetentionRequest(context.localNode().getNodeId(), position);
     for (Member member : context.listOtherServingMembers().toList()) {
       if (logHolderNodeIds.contains(member.nodeId())) {
         var _ =
@@ -138,7 +138,6 @@ final class SourceSelector {
   CompletableFuture<SnapshotManifest> openSnapshot(int shardIndex, LogPosition minimumPosition) {
     var request = new SnapshotProtocol.OpenRequest(shardIndex, minimumPosition);
     return context
-        .node()
         .store()
         .sampleReusableFiles(shardIndex)
         .thenComposeAsync(sample -> findSavingSources(shardIndex, sample), transfer.loop())

@@ -1,5 +1,6 @@
 package io.turnstile.join.lifecycle;
 
+import io.turnstile.join.CopyLimits;
 import io.turnstile.join.JoinConfiguration;
 import io.turnstile.join.JoinDependencies;
 import io.turnstile.join.JoinProgress;
@@ -11,6 +12,7 @@ import io.turnstile.join.identity.Identity;
 import io.turnstile.join.identity.IdentityResolver;
 import io.turnstile.join.liveness.LivenessMonitor;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Terms;
@@ -18,6 +20,7 @@ import io.turnstile.replication.Tail;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
+import io.turnstile.runtime.Registration;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
@@ -100,6 +103,7 @@ public final class NodeLifecycle {
   public NodeLifecycle(
       JoinDependencies node,
       JoinConfiguration configuration,
+      CopyLimits limits,
       List<Address> seeds,
       LivenessMonitor liveness,
       Listener listener) {
@@ -122,12 +126,12 @@ public final class NodeLifecycle {
             new IdentityObserver());
     progress = new JoinProgress(environment.getClock());
     logSkipper = new LogSkipper(loop, listener, this::stopLogReaders);
-    rejoinPlanner = new RejoinPlanner(node, configuration.limits(), loop, progress);
+    rejoinPlanner = new RejoinPlanner(node, limits, loop, progress);
     planningSteps = new StepRunner(loop, _ -> false);
     readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress);
     copier =
         new SnapshotCopier(
-            node, configuration, loop, progress, listener::isReady, this::handleShardLost);
+            node, configuration, limits, loop, progress, listener::isReady, this::handleShardLost);
   }
 
   public void start() {
@@ -378,7 +382,19 @@ public final class NodeLifecycle {
         () -> copier.copyShards(machine.listMissingShardIndexes(), this::handleShardInstalled),
         new Step("withdraw from service", getAnnouncer()::withdrawIfInService),
         createIdentityStep(getIdentity().withUnverifiedShards(true)),
-        new Step("disable reads", () -> node.store().setServing(false)));
+        new Step("disable reads", () -> node.store().setServing(false)),
+        new Step("receive the tail", this::waitUntilTailContinues));
+  }
+
+  /** If no node can continue an old log, the shards that were copied meanwhile are discarded. */
+  private CompletableFuture<?> waitUntilTailContinues() {
+    var continuation = new CompletableFuture<Boolean>();
+    Registration registration = node.changeLog().addListener(_ -> continuation.complete(true));
+    LogPosition endPosition = node.changeLog().getBounds().orElseThrow().end().position();
+    if (hasStartedLog || !endPosition.isBefore(getAnnouncer().getStart().barrier().position())) {
+      continuation.complete(true);
+    }
+    return continuation.thenRunAsync(registration::cancel, loop);
   }
 
   private void catchUp() {

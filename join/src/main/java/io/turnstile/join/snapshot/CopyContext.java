@@ -1,21 +1,32 @@
 package io.turnstile.join.snapshot;
 
-import io.turnstile.join.JoinConfiguration;
-import io.turnstile.join.JoinDependencies;
-import io.turnstile.join.JoinProgress;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
 
 /** What the transfers of one node share, and the rules for files that it keeps for other nodes. */
 public record CopyContext(
-    JoinDependencies node,
-    JoinConfiguration configuration,
-    JoinProgress progress,
-    TransferContext transfer) {
+    TransferContext transfer,
+    Path dataDirectory,
+    Address ownAddress,
+    LocalNode localNode,
+    ChangeLog changeLog,
+    Store store,
+    MembershipView membershipView) {
+  /** The state of this node. Thread-safe. */
+  public interface LocalNode {
+    int getNodeId();
+
+    boolean isServing();
+  }
+
   private static final long MIN_RESERVED_BYTES = 64L << 20;
   private static final long MAX_RESERVED_BYTES = 16L << 30;
 
@@ -36,17 +47,13 @@ public record CopyContext(
     return transfer.loop();
   }
 
-  public Address getOwnAddress() {
-    return configuration.descriptor().peerAddress();
-  }
-
   public Membership getMembership() {
-    return node.membershipView().getMembership().orElseThrow();
+    return membershipView.getMembership().orElseThrow();
   }
 
   public Stream<Member> listOtherServingMembers() {
     return getMembership().members().stream()
-        .filter(member -> member.isServing() && member.nodeId() != progress.getNodeId());
+        .filter(member -> member.isServing() && member.nodeId() != localNode.getNodeId());
   }
 
   /** Returns whether a snapshot that is kept only for other nodes must be deleted now. */
@@ -57,17 +64,17 @@ public record CopyContext(
   }
 
   public long getFreeBytes() {
-    return transfer.getDisk().getFreeBytes(configuration.dataDirectory());
+    return transfer.getDisk().getFreeBytes(dataDirectory);
   }
 
   /** Returns whether files that are kept for other nodes must give way to writes. */
   public boolean isDiskSpaceLow() {
-    return getFreeBytes() < computeReservedBytes(node.store().getDiskBytes());
+    return getFreeBytes() < computeReservedBytes(store.getDiskBytes());
   }
 
   /** Counts joiners that are down as well, because they can resume. */
   private boolean hasUnfinishedJoin() {
-    return node.membershipView().getMembership().stream()
+    return membershipView.getMembership().stream()
         .flatMap(membership -> membership.members().stream())
         .anyMatch(member -> member.hasUnfinishedJoin());
   }

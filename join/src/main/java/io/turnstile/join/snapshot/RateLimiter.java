@@ -31,6 +31,14 @@ public final class RateLimiter {
     return Duration.ofNanos(Math.max(0, nextFreeNanos - clock.getMonotonicNanos()));
   }
 
+  /** Returns how many bytes can be transferred now. */
+  public long getAvailableBytes() {
+    long unusedNanos = Math.clamp(clock.getMonotonicNanos() - nextFreeNanos, 0, MAX_BURST_NANOS);
+    return bytesPerSecond.isEmpty()
+        ? Long.MAX_VALUE
+        : (long) (unusedNanos / 1e9 * (double) bytesPerSecond.getAsLong());
+  }
+
   /** Accounts for a transfer that starts after {@link #getDelay}. */
   public void reserveBytes(long byteCount) {
     bytesPerSecond.ifPresent(

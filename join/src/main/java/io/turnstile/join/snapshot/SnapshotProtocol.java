@@ -48,18 +48,13 @@ public final class SnapshotProtocol {
   /**
    * How many chunks a receiver can take.
    *
-   * @param sourceChunkCount the chunks that it has been granted from the source and not yet stored
    * @param offeredCount the chunks of all its snapshots that it lacks and other joiners hold, which
    *     tells how far it is behind them
    * @param linkLoads over all its snapshots; nodes from which it awaits nothing are omitted
-   * @param avoidedNodeIds nodes, possibly the source, that are slow or failing for this receiver
+   * @param excludedNodeIds nodes, possibly the source, that are slow or failing for this receiver
    */
   public record Demand(
-      int chunkCount,
-      int sourceChunkCount,
-      int offeredCount,
-      List<LinkLoad> linkLoads,
-      List<Integer> avoidedNodeIds) {}
+      int chunkCount, int offeredCount, List<LinkLoad> linkLoads, List<Integer> excludedNodeIds) {}
 
   /**
    * Asks which chunks to fetch from which nodes, and renews the lease. A receiver has one claim
@@ -76,8 +71,8 @@ public final class SnapshotProtocol {
       Report report,
       Demand demand) {}
 
-  /** A chunk and the joiner from which to fetch it. */
-  public record RelayedChunk(int chunkIndex, int holderNodeId) {}
+  /** A chunk, and the joiner or source from which to fetch it. */
+  public record GrantedChunk(int chunkIndex, int holderNodeId) {}
 
   /** The answer to a {@link Claim}. */
   public sealed interface Grant {
@@ -88,12 +83,7 @@ public final class SnapshotProtocol {
      * @param receiverCount the joiners that are copying the snapshot
      * @param limit why the source has withheld chunks, if it has
      */
-    record Chunks(
-        List<RelayedChunk> relayed,
-        List<Integer> fromSource,
-        int offeredCount,
-        int receiverCount,
-        CopyLimit limit)
+    record Chunks(List<GrantedChunk> chunks, int offeredCount, int receiverCount, CopyLimit limit)
         implements Grant {}
 
     /** The claim does not continue the session that the source knows. */

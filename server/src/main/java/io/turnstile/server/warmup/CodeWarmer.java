@@ -1,7 +1,6 @@
 package io.turnstile.server.warmup;
 
 import io.netty.handler.ssl.SslContext;
-import io.turnstile.join.JoinStatus;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.pgwire.PgUser;
@@ -14,19 +13,16 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * While a node copies, runs a {@link SyntheticClient} against a {@link ScratchNode}, so that its
- * first real clients find the protocol, SQL and transaction code compiled. The join never waits for
- * it. See journal/warm-up.md.
+ * Until a node has clients, runs a {@link SyntheticClient} against a {@link ScratchNode}, so that
+ * its first real clients find the protocol, SQL and transaction code compiled. The node never waits
+ * for it. See journal/warm-up.md.
  */
 public final class CodeWarmer {
   /**
@@ -38,15 +34,9 @@ public final class CodeWarmer {
 
   private static final Logger logger = LoggerFactory.getLogger(CodeWarmer.class);
   private static final String USER_NAME = "turnstile";
-  private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
   /** Enough for the first compiler tier, whose threshold is 200 calls, on the rarest path. */
   private static final int ROUND_COUNT = 1000;
-
-  /** A shorter copy would only be delayed. The rate of a small copy predicts nothing. */
-  private static final long MIN_REMAINING_SECONDS = 5;
-
-  private static final long MIN_REMAINING_BYTES = 128 << 20;
 
   /** Other local users can reach the scratch node's port, so it has a password of its own. */
   private record ScratchSecurity(PgSecurity nodeSecurity, PgUser user) implements PgSecurity {
@@ -69,48 +59,28 @@ public final class CodeWarmer {
   private final Environment environment;
   private final Path dataDirectory;
   private final Optional<PgSecurity> security;
-  private final Supplier<JoinStatus> status;
+  private final WarmUpGate gate;
 
   public CodeWarmer(
-      Environment environment,
-      Path dataDirectory,
-      Optional<PgSecurity> security,
-      Supplier<JoinStatus> status) {
+      Environment environment, Path dataDirectory, Optional<PgSecurity> security, WarmUpGate gate) {
     this.environment = environment;
     this.dataDirectory = dataDirectory;
     this.security = security;
-    this.status = status;
+    this.gate = gate;
   }
 
-  /**
-   * Starts to watch the copy. {@code -Dturnstile.warmUp=true} or {@code false} overrides {@code
-   * isMachineShared}, for comparisons.
-   *
-   * @param isMachineShared whether other joiners need the processors that a warm-up would take
-   */
-  public void start(BooleanSupplier isMachineShared) {
-    String override = System.getProperty("turnstile.warmUp");
-    BooleanSupplier isAllowed =
-        () -> override == null ? !isMachineShared.getAsBoolean() : Boolean.parseBoolean(override);
-    Thread.ofPlatform().name(THREAD_NAME).daemon().start(() -> warmUpIfCopyIsLong(isAllowed));
+  /** Starts in the background, unless {@code -Dturnstile.warmUp=false} is set for a comparison. */
+  public void start() {
+    if (Boolean.parseBoolean(System.getProperty("turnstile.warmUp", "true"))) {
+      Thread.ofPlatform().name(THREAD_NAME).daemon().start(this::warmUp);
+    }
   }
 
-  static boolean isCopyLong(JoinStatus join) {
-    long remainingBytes = join.totalBytes() - join.copiedBytes();
-    return join.copyWaitReason().isEmpty()
-        && join.bytesPerSecond() > 0
-        && remainingBytes
-            >= Math.max(MIN_REMAINING_BYTES, MIN_REMAINING_SECONDS * join.bytesPerSecond());
-  }
-
-  private void warmUpIfCopyIsLong(BooleanSupplier isAllowed) {
+  private void warmUp() {
     try {
       // An earlier process can have been killed during its warm-up.
       environment.getDisk().deleteRecursively(getScratchDirectory());
-      while (!isServing() && !(isCopyLong(status.get()) && isAllowed.getAsBoolean())) {
-        Thread.sleep(CHECK_PERIOD);
-      }
-      if (!isServing()) {
+      if (gate.waitUntilOpen()) {
         logger.info("Warmed up with roundCount={}", runRounds(ROUND_COUNT));
       }
     } catch (IOException | SQLException | InterruptedException | RuntimeException e) {
@@ -118,16 +88,12 @@ public final class CodeWarmer {
     }
   }
 
-  private boolean isServing() {
-    return status.get().phase() == JoinStatus.Phase.SERVING;
-  }
-
   private Path getScratchDirectory() {
     return dataDirectory.resolve("warm-up");
   }
 
-  /** Returns how many rounds have run, which is fewer if the node has begun to serve. */
-  int runRounds(int maxRoundCount) throws IOException, SQLException {
+  /** Returns how many rounds have run, which is fewer if the node has got clients. */
+  int runRounds(int maxRoundCount) throws IOException, InterruptedException, SQLException {
     String password = environment.generateUuid().toString();
     Optional<PgSecurity> scratchSecurity =
         security.map(
@@ -142,7 +108,7 @@ public final class CodeWarmer {
       var client = new SyntheticClient(connection);
       client.createTables();
       int roundCount = 0;
-      while (roundCount < maxRoundCount && !isServing()) {
+      while (roundCount < maxRoundCount && gate.waitUntilOpen()) {
         client.runRound(roundCount++);
       }
       return roundCount;

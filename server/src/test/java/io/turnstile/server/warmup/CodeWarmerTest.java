@@ -4,19 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
+import io.turnstile.join.JoinStatus.State;
 import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.server.security.NodeSecrets;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +28,7 @@ final class CodeWarmerTest {
   @TempDir Path directory;
 
   @Test
-  void runsEveryStatementOverTlsAndDeletesItsFiles() throws IOException, SQLException {
+  void runsEveryStatementOverTlsAndDeletesItsFiles() throws Exception {
     SecretsGenerator.createSecrets(directory.resolve("secrets"), List.of());
     var secrets = new NodeSecrets(new SecretsDirectory(directory.resolve("secrets")));
     secrets.start(environment, () -> {});
@@ -39,63 +37,59 @@ final class CodeWarmerTest {
             environment,
             directory,
             Optional.<PgSecurity>of(secrets),
-            () -> createStatus(Phase.COPYING, 0, 0, ""));
+            new WarmUpGate(() -> createSample(State.RECOVERING, 1000, 0, 0, true)));
 
     assertThat(warmer.runRounds(12)).isEqualTo(12);
     assertThat(directory.resolve("warm-up")).doesNotExist();
   }
 
   @Test
-  void stopsWhenTheNodeServes() throws IOException, SQLException {
-    var checkCount = new AtomicInteger();
-    var warmer =
-        new CodeWarmer(
-            environment,
-            directory,
-            Optional.empty(),
-            () ->
-                createStatus(
-                    checkCount.incrementAndGet() > 3 ? Phase.SERVING : Phase.COPYING, 0, 0, ""));
-
-    assertThat(warmer.runRounds(12)).isEqualTo(3);
+  void stopsWhenTheNodeServesClients() throws InterruptedException {
+    assertThat(new WarmUpGate(() -> createSample(State.SERVING, 1000, 0, 0, true)).waitUntilOpen())
+        .isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({
-    "1000, 200, '', true",
-    "1000, 201, '', false",
-    "1000, 0, '', false",
-    "127, 1, '', false",
-    "1000, 1, the disk is full, false"
+    "JOINING, 1000, 200, 0.5, true",
+    "JOINING, 1000, 200, 0.7, false",
+    "JOINING, 1000, 201, 0.5, false",
+    "JOINING, 1000, 0, 0.5, false",
+    "RECOVERING, 1000, 0, 0.5, true",
+    "SERVING, 1000, 0, 0.5, true",
+    "SERVING, 127, 0, 0.5, false"
   })
-  void startsOnlyDuringLongCopy(
-      long remainingMebibytes, long mebibytesPerSecond, String waitReason, boolean isExpected) {
-    JoinStatus status =
-        createStatus(Phase.COPYING, remainingMebibytes * MIB, mebibytesPerSecond * MIB, waitReason);
-    assertThat(CodeWarmer.isCopyLong(status)).isEqualTo(isExpected);
+  void runsOnlyOnIdleProcessors(
+      State state, long mebibytes, long mebibytesPerSecond, double cpuLoad, boolean isExpected) {
+    assertThat(
+            WarmUpGate.isOpen(createSample(state, mebibytes, mebibytesPerSecond, cpuLoad, false)))
+        .isEqualTo(isExpected);
   }
 
-  private static JoinStatus createStatus(
-      Phase phase, long remainingBytes, long bytesPerSecond, String waitReason) {
-    return new JoinStatus(
-        2,
-        JoinStatus.State.JOINING,
-        phase,
-        0,
-        16,
-        MIB,
-        0,
-        MIB + remainingBytes,
-        0,
-        bytesPerSecond,
-        CopyLimit.NONE,
-        waitReason,
-        List.of(),
-        0,
-        0,
-        0,
-        0,
-        "",
-        Map.of());
+  private static WarmUpGate.Sample createSample(
+      State state, long mebibytes, long mebibytesPerSecond, double cpuLoad, boolean hasClients) {
+    long copyBytes = state == State.JOINING ? mebibytes * MIB : 0;
+    var status =
+        new JoinStatus(
+            2,
+            state,
+            Phase.COPYING,
+            0,
+            16,
+            0,
+            0,
+            copyBytes,
+            0,
+            mebibytesPerSecond * MIB,
+            CopyLimit.NONE,
+            "",
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            "",
+            Map.of());
+    return new WarmUpGate.Sample(status, mebibytes * MIB - copyBytes, cpuLoad, hasClients);
   }
 }

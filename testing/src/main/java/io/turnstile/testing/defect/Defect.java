@@ -122,7 +122,7 @@ public enum Defect {
                   "ShardCopy",
                   "SnapshotManifest manifest = complete.getManifest();",
                   APPLY_FILTER
-                      + ".getFilter(context.node().changeLog(), shardIndex)"
+                      + ".getFilter(context.changeLog(), shardIndex)"
                       + ".setCutoff(manifest.createdEpochMicros());"));
       case SKIPPED_BATCH -> listBatchEdits("skipFirstBatch");
       case REPEATED_BATCH -> listBatchEdits("repeatFirstBatch");

@@ -51,7 +51,11 @@ public final class Probe implements AutoCloseable {
   static final long PAUSE_MICROS = 500_000;
 
   private final long identity = ThreadLocalRandom.current().nextLong();
-  private final ByteBuffer payload = ByteBuffer.allocateDirect(PAYLOAD_BYTES);
+
+  /** Aligned, as a direct write requires. */
+  private final ByteBuffer payload =
+      ByteBuffer.allocateDirect(PAYLOAD_BYTES + 4095).alignedSlice(4096);
+
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final CompletableFuture<ProbeResult> result = new CompletableFuture<>();
   private final CountDownLatch resultFetched = new CountDownLatch(1);

@@ -108,7 +108,7 @@ final class ChunkFetch {
         .writeChunk(
             chunkIndex,
             data,
-            /* shouldCache= */ !isRelayed && session.isRelaying(),
+            /* shouldCache= */ session.isAwaitedByOthers(chunkIndex),
             result -> {
               if (result == Download.WriteResult.CORRUPT) {
                 handleCorruption(address);

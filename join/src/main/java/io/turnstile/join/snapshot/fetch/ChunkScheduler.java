@@ -4,13 +4,11 @@ import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.RateLimiter;
 import io.turnstile.join.snapshot.SnapshotManifest;
 import io.turnstile.join.snapshot.SnapshotProtocol;
-import io.turnstile.join.snapshot.SnapshotProtocol.RelayedChunk;
+import io.turnstile.join.snapshot.SnapshotProtocol.GrantedChunk;
 import io.turnstile.join.snapshot.TransferContext;
 import io.turnstile.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -67,7 +65,14 @@ public final class ChunkScheduler {
       PartialSnapshot snapshot, PartialSnapshot.Contents contents, Runnable onStalled) {
     var download = new Download(context, snapshot, contents);
     var session =
-        new SourceSession(context, download, links, receiver.getReceiverId(), this::sendRequests);
+        new SourceSession(
+            context,
+            download,
+            window,
+            links,
+            receiver.getReceiverId(),
+            this::fetchChunk,
+            this::sendClaims);
     var entry = new Entry(session, onStalled);
     entries.add(entry);
     Runnable removeEntry =
@@ -79,7 +84,7 @@ public final class ChunkScheduler {
         .loop()
         .onCompletion(download.getCompletion(), _ -> removeEntry.run(), _ -> removeEntry.run());
     if (isTicking) {
-      sendRequests();
+      sendClaims();
     } else {
       tick();
     }
@@ -93,7 +98,7 @@ public final class ChunkScheduler {
     }
     context.loop().schedule(TICK_PERIOD, this::tick);
     isBlocked = receiver.isBlocked();
-    sendRequests();
+    sendClaims();
     context.progress().recordLimit(findLimit());
     for (Entry entry : List.copyOf(entries)) {
       if (entry.session().isStalled() && !entry.session().getDownload().getCompletion().isDone()) {
@@ -120,88 +125,38 @@ public final class ChunkScheduler {
         .orElse(CopyLimit.NETWORK);
   }
 
-  private void sendRequests() {
-    // Other joiners wait for the chunks that come from a source, so those go first.
-    for (Entry entry : entries) {
-      requestSourceChunks(entry.session());
-    }
+  private void sendClaims() {
     int offeredCount = 0;
     for (Entry entry : entries) {
       offeredCount += entry.session().getOfferedCount();
     }
-    int backlogCount = 0;
+    long allowedCount =
+        Math.ceilDiv(limiter.getAvailableBytes(), context.limits().chunkSizeBytes());
     for (Entry entry : entries) {
       SourceSession session = entry.session();
-      requestRelayedChunks(session);
-      backlogCount += session.getBacklogCount();
-      int claimCount =
-          canFetch(session) && limiter.getDelay().isZero()
-              ? Math.max(0, window.getSize() + Math.min(0, window.getFreeCount()) - backlogCount)
-              : 0;
-      session.claimIfDue(claimCount, 2 * claimCount >= window.getSize(), offeredCount);
+      boolean canFetch = !isBlocked && session.getDownload().canAcceptChunks();
+      session.claimIfDue(
+          canFetch ? (int) Math.min(allowedCount, window.getClaimableCount()) : 0, offeredCount);
     }
   }
 
-  private void requestSourceChunks(SourceSession session) {
-    Deque<Integer> backlog = session.getSourceBacklog();
-    if (backlog.isEmpty()) {
-      return;
-    }
+  private void fetchChunk(SourceSession session, GrantedChunk chunk) {
     SnapshotManifest manifest = session.getDownload().getManifest();
-    Link link = links.getLink(manifest.sourceNodeId());
-    while (!backlog.isEmpty()) {
-      if (!link.isHealthy(context.getNowNanos())) {
-        session.releaseChunk(backlog.remove());
-      } else if (canRequest(session) && link.getRequestCount() < Link.MAX_REQUEST_COUNT) {
-        fetchChunk(session, link, manifest.sourceAddress(), backlog.remove(), false);
-      } else {
-        return;
-      }
-    }
-  }
-
-  private void requestRelayedChunks(SourceSession session) {
-    for (Iterator<RelayedChunk> chunks = session.getRelayBacklog().iterator();
-        chunks.hasNext() && canRequest(session); ) {
-      RelayedChunk chunk = chunks.next();
-      Link link = links.getLink(chunk.holderNodeId());
-      boolean isHealthy = link.isHealthy(context.getNowNanos());
-      if (isHealthy && link.getRequestCount() >= Link.MAX_REQUEST_COUNT) {
-        continue;
-      }
-      chunks.remove();
-      link.addBacklog(-1);
-      Optional<Address> address = receiver.findRelayAddress(chunk.holderNodeId());
-      if (address.isEmpty()) {
-        // The holder has registered more recently than this node's membership view.
-        link.suspendUntil(context.getNowNanos() + 4 * TICK_PERIOD.toNanos());
-      }
-      if (isHealthy && address.isPresent()) {
-        fetchChunk(session, link, address.get(), chunk.chunkIndex(), true);
-      } else {
-        session.releaseChunk(chunk.chunkIndex());
-      }
-    }
-  }
-
-  private void fetchChunk(
-      SourceSession session, Link link, Address address, int chunkIndex, boolean isRelayed) {
-    Download download = session.getDownload();
-    if (download.isStored(chunkIndex)) {
-      session.releaseChunk(chunkIndex);
+    Link link = links.getLink(chunk.holderNodeId());
+    boolean isRelayed = chunk.holderNodeId() != manifest.sourceNodeId();
+    Optional<Address> address =
+        isRelayed
+            ? receiver.findRelayAddress(chunk.holderNodeId())
+            : Optional.of(manifest.sourceAddress());
+    if (address.isEmpty()) {
+      // The holder has registered more recently than this node's membership view.
+      link.suspendUntil(context.getNowNanos() + 4 * TICK_PERIOD.toNanos());
+      session.releaseChunk(chunk.chunkIndex());
       return;
     }
-    limiter.reserveBytes(download.getSnapshot().getChunks().getChunk(chunkIndex).lengthBytes());
-    new ChunkFetch(context, window, session, link, chunkIndex, isRelayed, this::sendRequests)
-        .start(address);
-  }
-
-  private boolean canFetch(SourceSession session) {
-    Download download = session.getDownload();
-    return !isBlocked && download.canAcceptChunks() && !download.getCompletion().isDone();
-  }
-
-  private boolean canRequest(SourceSession session) {
-    return window.getFreeCount() > 0 && limiter.getDelay().isZero() && canFetch(session);
+    limiter.reserveBytes(
+        session.getDownload().getSnapshot().getChunks().getChunk(chunk.chunkIndex()).lengthBytes());
+    new ChunkFetch(context, window, session, link, chunk.chunkIndex(), isRelayed, this::sendClaims)
+        .start(address.get());
   }
 }

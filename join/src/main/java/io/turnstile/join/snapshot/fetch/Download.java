@@ -158,9 +158,9 @@ public final class Download {
         !isCached(chunkIndex));
   }
 
-  /** Returns false while the disk is failing. */
+  /** Returns false while the disk is failing, and once no chunk is missing. */
   boolean canAcceptChunks() {
-    return !isPaused;
+    return !isPaused && getMissingBytes() > 0 && !completion.isDone();
   }
 
   /** Verifies and writes a chunk, and closes {@code data}. */

@@ -4,17 +4,17 @@ import java.util.concurrent.TimeUnit;
 
 /** A receiver's requests to one source or relay, and whether that node is healthy. */
 final class Link {
-  static final int MAX_REQUEST_COUNT = 8;
 
   /** One connection carries a fraction of what a machine can, so a busy link uses several. */
-  private static final int REQUESTS_PER_CONNECTION = 2;
+  private static final int REQUESTS_PER_CONNECTION = 4;
+
+  private static final int MAX_CONNECTION_COUNT = 4;
 
   private static final long MIN_RELAY_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_RELAY_SUSPENSION_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  private final int[] connectionRequestCounts =
-      new int[MAX_REQUEST_COUNT / REQUESTS_PER_CONNECTION];
-  private int backlogCount;
+  private final int[] connectionRequestCounts = new int[MAX_CONNECTION_COUNT];
+
   private int requestCount;
   private int overdueCount;
   private long suspendedUntilNanos;
@@ -22,15 +22,6 @@ final class Link {
 
   Link(long nowNanos) {
     suspendedUntilNanos = nowNanos;
-  }
-
-  /** Accounts for chunks that are granted from this node and not yet requested. */
-  void addBacklog(int chunkCount) {
-    backlogCount += chunkCount;
-  }
-
-  int getAwaitedCount() {
-    return backlogCount + requestCount;
   }
 
   int getRequestCount() {

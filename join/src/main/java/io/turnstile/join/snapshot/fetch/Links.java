@@ -24,14 +24,14 @@ final class Links {
     List<LinkLoad> loads = new ArrayList<>();
     links.forEach(
         (nodeId, link) -> {
-          if (link.getAwaitedCount() > 0) {
-            loads.add(new LinkLoad(nodeId, link.getAwaitedCount()));
+          if (link.getRequestCount() > 0) {
+            loads.add(new LinkLoad(nodeId, link.getRequestCount()));
           }
         });
     return loads;
   }
 
-  List<Integer> listAvoidedNodeIds() {
+  List<Integer> listExcludedNodeIds() {
     long nowNanos = context.getNowNanos();
     List<Integer> nodeIds = new ArrayList<>();
     links.forEach(

@@ -10,7 +10,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class RequestWindow {
   private static final int MIN_SIZE = 2;
-  private static final int MAX_SIZE = 64;
+  private static final int MAX_SIZE = 96;
+
+  /** Lets a small window reach another holder, although all requests to one are overdue. */
+  private static final int SPARE_REQUEST_COUNT = 8;
+
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -21,16 +25,25 @@ final class RequestWindow {
   private int overdueCount;
 
   RequestWindow(CopyLimits limits) {
-    // Overdue requests can add as many buffers again, and one link's worth.
+    // Overdue requests can add as many buffers again.
     maxSize =
         Math.clamp(
-            (limits.bufferBytes() / limits.chunkSizeBytes() - Link.MAX_REQUEST_COUNT) / 2,
+            (limits.bufferBytes() / limits.chunkSizeBytes() - SPARE_REQUEST_COUNT) / 2,
             size,
             MAX_SIZE);
   }
 
-  int getMaxSize() {
-    return maxSize;
+  /**
+   * One claim takes at most a quarter of the window, which is all that a silent source can hold.
+   */
+  int getClaimableCount() {
+    int freeCount = getFreeCount();
+    return freeCount < Math.ceilDiv(size, 8) ? 0 : Math.min(freeCount, Math.ceilDiv(size, 4));
+  }
+
+  /** {@code chunkCount} is negative when the claim is answered. */
+  void addClaimedChunks(int chunkCount) {
+    activeCount += chunkCount;
   }
 
   int getSize() {
@@ -40,7 +53,7 @@ final class RequestWindow {
   /** Overdue requests leave the window, so that a slow peer cannot fill it, but are bounded too. */
   int getFreeCount() {
     return Math.min(
-        size - activeCount, 2 * size + Link.MAX_REQUEST_COUNT - activeCount - overdueCount);
+        size - activeCount, 2 * size + SPARE_REQUEST_COUNT - activeCount - overdueCount);
   }
 
   long getOverdueNanos() {

@@ -5,15 +5,13 @@ import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.SnapshotManifest;
 import io.turnstile.join.snapshot.SnapshotProtocol;
 import io.turnstile.join.snapshot.SnapshotProtocol.Grant;
-import io.turnstile.join.snapshot.SnapshotProtocol.RelayedChunk;
+import io.turnstile.join.snapshot.SnapshotProtocol.GrantedChunk;
 import io.turnstile.join.snapshot.TransferContext;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +34,13 @@ final class SourceSession {
 
   private final TransferContext context;
   private final Download download;
+  private final RequestWindow window;
   private final Links links;
+  private final BiConsumer<SourceSession, GrantedChunk> onGrant;
   private final int receiverId;
   private final Runnable onAnswer;
-  private final Deque<Integer> sourceBacklog = new ArrayDeque<>();
-  private final List<RelayedChunk> relayBacklog = new ArrayList<>();
 
-  /** In a backlog, or with a request that is not overdue. */
+  /** With a request that is not overdue. */
   private final BitSet grantedChunks = new BitSet();
 
   /** Those of {@link #grantedChunks} that come from the source. */
@@ -67,7 +65,15 @@ final class SourceSession {
   private CopyLimit sourceLimit = CopyLimit.NONE;
 
   SourceSession(
-      TransferContext context, Download download, Links links, int receiverId, Runnable onAnswer) {
+      TransferContext context,
+      Download download,
+      RequestWindow window,
+      Links links,
+      int receiverId,
+      BiConsumer<SourceSession, GrantedChunk> onGrant,
+      Runnable onAnswer) {
+    this.window = window;
+    this.onGrant = onGrant;
     this.links = links;
     this.context = context;
     this.download = download;
@@ -80,28 +86,14 @@ final class SourceSession {
     return download;
   }
 
-  /** Returns the chunks that are granted from the source and not yet requested. */
-  Deque<Integer> getSourceBacklog() {
-    return sourceBacklog;
-  }
-
-  /** Returns the chunks that are granted from relays and not yet requested. */
-  List<RelayedChunk> getRelayBacklog() {
-    return relayBacklog;
-  }
-
-  int getBacklogCount() {
-    return sourceBacklog.size() + relayBacklog.size();
-  }
-
   /** Returns the chunks that relays hold and that are not yet requested. */
   int getOfferedCount() {
-    return offeredCount + relayBacklog.size();
+    return offeredCount;
   }
 
-  /** Returns whether other joiners copy the same snapshot. */
-  boolean isRelaying() {
-    return isRelaying;
+  /** Returns whether other joiners wait to fetch a granted chunk from this one. */
+  boolean isAwaitedByOthers(int chunkIndex) {
+    return isRelaying && sourceChunks.get(chunkIndex);
   }
 
   CopyLimit getSourceLimit() {
@@ -111,8 +103,7 @@ final class SourceSession {
   /** Ends the grant of a chunk. The source grants it again unless it is stored. */
   void releaseChunk(int chunkIndex) {
     grantedChunks.clear(chunkIndex);
-    // Other joiners wait for a chunk that only this one has.
-    hasUrgentReport |= sourceChunks.get(chunkIndex) && download.isStored(chunkIndex);
+    hasUrgentReport |= isAwaitedByOthers(chunkIndex) && download.isStored(chunkIndex);
     sourceChunks.clear(chunkIndex);
     reportChunk(chunkIndex);
   }
@@ -131,29 +122,23 @@ final class SourceSession {
   /**
    * Sends a claim for {@code chunkCount} chunks if one is due.
    *
-   * @param isBacklogLow whether the receiver will soon have nothing to request
    * @param totalOfferedCount the sum of {@link #getOfferedCount} over the receiver's sessions
    */
-  void claimIfDue(int chunkCount, boolean isBacklogLow, int totalOfferedCount) {
-    Duration delay = hasUrgentReport ? Duration.ZERO : isBacklogLow ? claimDelay : RENEWAL_PERIOD;
+  void claimIfDue(int chunkCount, int totalOfferedCount) {
+    Duration delay = hasUrgentReport ? Duration.ZERO : chunkCount > 0 ? claimDelay : RENEWAL_PERIOD;
     if (!isClaimPending && context.hasElapsed(delay, lastAnswerNanos)) {
       sendClaim(
           new SnapshotProtocol.Demand(
-              chunkCount,
-              sourceChunks.cardinality(),
-              totalOfferedCount,
-              links.listLoads(),
-              links.listAvoidedNodeIds()));
+              chunkCount, totalOfferedCount, links.listLoads(), links.listExcludedNodeIds()));
     }
   }
 
   /** Reports the last chunks, so that the source can name this node as their holder. */
   void close() {
     isClosed = true;
-    relayBacklog.forEach(chunk -> links.getLink(chunk.holderNodeId()).addBacklog(-1));
-    relayBacklog.clear();
+
     if (!isClaimPending && !isSourceFailing && !storedChunks.isEmpty()) {
-      sendClaim(new SnapshotProtocol.Demand(0, 0, 0, List.of(), List.of()));
+      sendClaim(new SnapshotProtocol.Demand(0, 0, List.of(), List.of()));
     }
   }
 
@@ -191,6 +176,7 @@ final class SourceSession {
     suspectChunks.clear();
     hasUrgentReport = false;
     isClaimPending = true;
+    window.addClaimedChunks(demand.chunkCount());
     SnapshotManifest manifest = download.getManifest();
     var claim =
         new SnapshotProtocol.Claim(
@@ -208,6 +194,7 @@ final class SourceSession {
 
   private void handleAnswer(@Nullable Grant grant, int claimedCount) {
     isClaimPending = false;
+    window.addClaimedChunks(-claimedCount);
     lastAnswerNanos = context.getNowNanos();
     hasLeaseEnded = grant instanceof Grant.LeaseEnded;
     isSourceFailing = grant == null || hasLeaseEnded;
@@ -216,20 +203,16 @@ final class SourceSession {
       sourceLimit = chunks.limit();
       offeredCount = chunks.offeredCount();
       isRelaying = chunks.receiverCount() > 1;
-      int grantedCount = chunks.relayed().size() + chunks.fromSource().size();
-      claimDelay =
-          grantedCount > 0 && grantedCount == claimedCount ? Duration.ZERO : SHORT_GRANT_DELAY;
-      chunks.relayed().stream()
-          .filter(chunk -> acceptGrant(chunk.chunkIndex()))
-          .forEach(
-              chunk -> {
-                relayBacklog.add(chunk);
-                links.getLink(chunk.holderNodeId()).addBacklog(1);
-              });
-      for (int chunkIndex : chunks.fromSource()) {
-        if (acceptGrant(chunkIndex)) {
-          sourceChunks.set(chunkIndex);
-          sourceBacklog.add(chunkIndex);
+      claimDelay = chunks.chunks().size() == claimedCount ? Duration.ZERO : SHORT_GRANT_DELAY;
+      for (GrantedChunk chunk : chunks.chunks()) {
+        if (!isClosed
+            && !download.isStored(chunk.chunkIndex())
+            && !grantedChunks.get(chunk.chunkIndex())) {
+          grantedChunks.set(chunk.chunkIndex());
+          neededChunks.clear(chunk.chunkIndex());
+          sourceChunks.set(
+              chunk.chunkIndex(), chunk.holderNodeId() == download.getManifest().sourceNodeId());
+          onGrant.accept(this, chunk);
         }
       }
     } else {
@@ -242,14 +225,5 @@ final class SourceSession {
     } else {
       onAnswer.run();
     }
-  }
-
-  private boolean acceptGrant(int chunkIndex) {
-    boolean isAccepted = !download.isStored(chunkIndex) && !grantedChunks.get(chunkIndex);
-    if (isAccepted) {
-      grantedChunks.set(chunkIndex);
-      neededChunks.clear(chunkIndex);
-    }
-    return isAccepted;
   }
 }

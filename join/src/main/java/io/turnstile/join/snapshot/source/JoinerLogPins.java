@@ -37,7 +37,7 @@ final class JoinerLogPins {
         entries.put(
             request.nodeId(),
             new Entry(
-                context.node().changeLog().createRevocablePin(request.position()),
+                context.changeLog().createRevocablePin(request.position()),
                 context.transfer().getNowNanos()));
     if (replaced != null) {
       replaced.pin().cancel();
@@ -64,7 +64,7 @@ final class JoinerLogPins {
 
   /** A wiped node gets the requests for the member that it was, before it has a view. */
   private boolean hasFinishedOrLeft(int nodeId) {
-    Membership membership = context.node().membershipView().getMembership().orElse(null);
+    Membership membership = context.membershipView().getMembership().orElse(null);
     return membership != null
         && membership
             .findMember(nodeId)

@@ -71,13 +71,12 @@ final class SnapshotLease {
     createdNanos = transfer.getNowNanos();
     lastUseNanos = createdNanos;
     lastGrantNanos = createdNanos;
-    pin = context.node().changeLog().createRevocablePin(appliedCursor.position());
+    pin = context.changeLog().createRevocablePin(appliedCursor.position());
     contents =
         CompletableFuture.runAsync(
                 () -> transfer.getDisk().createDirectories(snapshotsDirectory), transfer.workers())
             .thenCompose(
-                _ ->
-                    context.node().store().createCheckpoint(shardIndex, minimumPosition, directory))
+                _ -> context.store().createCheckpoint(shardIndex, minimumPosition, directory))
             .thenApplyAsync(this::describeCheckpoint, transfer.workers());
   }
 
@@ -116,7 +115,8 @@ final class SnapshotLease {
                 chunk.offset(),
                 chunk.lengthBytes(),
                 chunks.maskChecksum(chunkIndex, value),
-                /* isUncached= */ false));
+                // A copy of all data would evict the blocks that clients read.
+                /* isUncached= */ true));
   }
 
   /** Reads {@code files}, unless a verification is running; the caller then shares its result. */
@@ -125,7 +125,6 @@ final class SnapshotLease {
       Cursor cursor = contents.resultNow().manifest().cursor();
       verification =
           context
-              .node()
               .store()
               .verifyCheckpoint(shardIndex, new Store.Checkpoint(cursor, directory, files));
     }
@@ -142,7 +141,7 @@ final class SnapshotLease {
     boolean isActive =
         !transfer.hasElapsed(CopyContext.SHARING_WINDOW, lastGrantNanos)
             && !transfer.hasElapsed(getMaxSharingAge(), createdNanos)
-            && context.node().changeLog().getBounds().stream()
+            && context.changeLog().getBounds().stream()
                 .anyMatch(bounds -> !bounds.start().position().isAfter(earliestCursor.position()));
     return new SnapshotProtocol.SharedSnapshot(shardIndex, earliestCursor, isActive);
   }
@@ -192,16 +191,16 @@ final class SnapshotLease {
   }
 
   private Contents describeCheckpoint(Store.Checkpoint checkpoint) {
-    int nodeId = context.progress().getNodeId();
+    int nodeId = context.localNode().getNodeId();
     var manifest =
         new SnapshotManifest(
             snapshotId,
             shardIndex,
             nodeId,
-            context.getOwnAddress(),
+            context.ownAddress(),
             checkpoint.cursor(),
             transfer.environment().getClock().getEpochMicros(),
-            context.node().store().getDiskBytes(),
+            context.store().getDiskBytes(),
             transfer.limits().chunkSizeBytes(),
             checkpoint.files());
     var chunks = new SnapshotChunks(manifest);

@@ -62,7 +62,7 @@ public final class SnapshotSource {
     this.context = context;
     this.damageListener = damageListener;
     loop = context.getLoop();
-    snapshotsDirectory = context.configuration().dataDirectory().resolve("snapshots");
+    snapshotsDirectory = context.dataDirectory().resolve("snapshots");
 
     logPins = new JoinerLogPins(context);
   }
@@ -97,11 +97,10 @@ public final class SnapshotSource {
         loop,
         request -> {
           checkCanBeSource();
-          return context.node().store().estimateSharedBytes(request.shardIndex(), request.sample());
+          return context.store().estimateSharedBytes(request.shardIndex(), request.sample());
         });
     network.registerBulk(SnapshotProtocol.FETCH_SOURCE_CHUNK, loop, this::readChunk);
     context
-        .node()
         .store()
         .addDamageListener(
             (shardIndex, reason) -> loop.execute(() -> repairShard(shardIndex, reason)));
@@ -127,14 +126,14 @@ public final class SnapshotSource {
 
   /** The exception fails the request. */
   private void checkCanBeSource() {
-    if (!context.progress().isServing() || context.isDiskSpaceLow()) {
+    if (!context.localNode().isServing() || context.isDiskSpaceLow()) {
       throw new IllegalStateException("the node is not serving, or is low on disk space");
     }
   }
 
   private Cursor getAppliedCursor() {
     checkCanBeSource();
-    try (ReadView view = context.node().store().acquireView()) {
+    try (ReadView view = context.store().acquireView()) {
       return view.getCursor();
     }
   }
@@ -196,7 +195,7 @@ public final class SnapshotSource {
     lease.renew(
         claim.receiverId() > 0
             && grant instanceof Grant.Chunks chunks
-            && !(chunks.relayed().isEmpty() && chunks.fromSource().isEmpty()));
+            && !chunks.chunks().isEmpty());
     return grant;
   }
 
@@ -259,7 +258,7 @@ public final class SnapshotSource {
           shardIndex,
           reason);
     } else if (!VoterEligibility.canOtherMemberVote(
-        context.getMembership(), context.progress().getNodeId())) {
+        context.getMembership(), context.localNode().getNodeId())) {
       // A node gives up its vote before it copies a shard, which the last voter cannot do.
       logger.error(
           "shardIndex={} is damaged, and no other node can vote during its repair; add one that can: {}",

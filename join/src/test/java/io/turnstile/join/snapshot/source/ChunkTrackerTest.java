@@ -8,8 +8,8 @@ import io.turnstile.join.snapshot.CopyLimit;
 import io.turnstile.join.snapshot.SnapshotProtocol.Claim;
 import io.turnstile.join.snapshot.SnapshotProtocol.Demand;
 import io.turnstile.join.snapshot.SnapshotProtocol.Grant;
+import io.turnstile.join.snapshot.SnapshotProtocol.GrantedChunk;
 import io.turnstile.join.snapshot.SnapshotProtocol.LinkLoad;
-import io.turnstile.join.snapshot.SnapshotProtocol.RelayedChunk;
 import io.turnstile.join.snapshot.SnapshotProtocol.Report;
 import java.util.BitSet;
 import java.util.List;
@@ -29,13 +29,16 @@ class ChunkTrackerTest {
   private long nowNanos;
   private boolean hasBudget = true;
 
+  private record Answer(
+      List<GrantedChunk> relayed, List<Integer> fromSource, int offeredCount, CopyLimit limit) {}
+
   private final class Receiver {
     final int receiverId;
     final long sessionId = random.nextLong();
     final BitSet neededChunks = new BitSet();
     final BitSet storedChunks = new BitSet();
     final BitSet unreportedChunks = new BitSet();
-    List<Integer> avoidedNodeIds = List.of();
+    List<Integer> excludedNodeIds = List.of();
     List<LinkLoad> linkLoads = List.of();
     int offeredCount;
     long sequenceNumber;
@@ -51,15 +54,23 @@ class ChunkTrackerTest {
       var report = new Report(ChunkRanges.of(neededChunks), stored, stored, ChunkRanges.EMPTY);
       neededChunks.clear();
       unreportedChunks.clear();
-      var demand = new Demand(chunkCount, 0, offeredCount, linkLoads, avoidedNodeIds);
+      var demand = new Demand(chunkCount, offeredCount, linkLoads, excludedNodeIds);
       return tracker.grantChunks(
           new Claim(new UUID(0, 0), receiverId, sessionId, sequenceNumber++, report, demand),
           _ -> hasBudget,
           nowNanos);
     }
 
-    Grant.Chunks claimChunks(int chunkCount) {
-      return (Grant.Chunks) sendClaim(chunkCount);
+    Answer claimChunks(int chunkCount) {
+      var grant = (Grant.Chunks) sendClaim(chunkCount);
+      return new Answer(
+          grant.chunks().stream().filter(chunk -> chunk.holderNodeId() != SOURCE_NODE_ID).toList(),
+          grant.chunks().stream()
+              .filter(chunk -> chunk.holderNodeId() == SOURCE_NODE_ID)
+              .map(GrantedChunk::chunkIndex)
+              .toList(),
+          grant.offeredCount(),
+          grant.limit());
     }
 
     void storeChunk(int chunkIndex) {
@@ -78,9 +89,9 @@ class ChunkTrackerTest {
     for (int i = 0; i < 100_000; i++) {
       nowNanos += 10_000;
       Receiver receiver = receivers.get(random.nextInt(receivers.size()));
-      Grant.Chunks grant = receiver.claimChunks(random.nextInt(16));
+      Answer grant = receiver.claimChunks(random.nextInt(16));
       grant.fromSource().forEach(receiver::storeChunk);
-      for (RelayedChunk chunk : grant.relayed()) {
+      for (GrantedChunk chunk : grant.relayed()) {
         assertThat(receivers.get(chunk.holderNodeId() - 2).storedChunks.get(chunk.chunkIndex()))
             .isTrue();
         receiver.storeChunk(chunk.chunkIndex());
@@ -107,11 +118,11 @@ class ChunkTrackerTest {
     holder.claimChunks(0);
     nowNanos += TimeUnit.SECONDS.toNanos(4);
     var receiver = new Receiver(3, 1);
-    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new RelayedChunk(0, 2));
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(0, 2));
 
     receiver.neededChunks.set(0);
-    receiver.avoidedNodeIds = List.of(2);
-    Grant.Chunks grant = receiver.claimChunks(4);
+    receiver.excludedNodeIds = List.of(2);
+    Answer grant = receiver.claimChunks(4);
     assertThat(grant.relayed()).isEmpty();
     assertThat(grant.fromSource()).containsExactly(0);
   }
@@ -123,19 +134,19 @@ class ChunkTrackerTest {
     nowNanos += TimeUnit.SECONDS.toNanos(4);
     var receiver = new Receiver(4, 2);
     receiver.linkLoads = List.of(new LinkLoad(2, FULL_LOAD));
-    Grant.Chunks grant = receiver.claimChunks(4);
-    assertThat(grant.relayed()).containsExactly(new RelayedChunk(1, 3));
+    Answer grant = receiver.claimChunks(4);
+    assertThat(grant.relayed()).containsExactly(new GrantedChunk(1, 3));
     assertThat(grant.fromSource()).isEmpty();
     assertThat(grant.offeredCount()).isOne();
     receiver.linkLoads = List.of();
-    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new RelayedChunk(0, 2));
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(0, 2));
   }
 
   @Test
   void oneGrantDoesNotOverloadALink() {
     createHolder(2, IntStream.range(0, CHUNK_COUNT).toArray());
     IntStream.range(3, 21).forEach(this::createHolder);
-    assertThat(new Receiver(21, CHUNK_COUNT).claimChunks(64).relayed()).hasSize(6);
+    assertThat(new Receiver(21, CHUNK_COUNT).claimChunks(64).relayed()).hasSize(4);
   }
 
   @Test
@@ -162,7 +173,7 @@ class ChunkTrackerTest {
     createHolder(3, 0);
     var receiver = new Receiver(4, 2);
     receiver.linkLoads = List.of(new LinkLoad(3, FULL_LOAD));
-    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new RelayedChunk(1, 2));
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(1, 2));
   }
 
   @Test
@@ -174,7 +185,7 @@ class ChunkTrackerTest {
     var receiver = new Receiver(4, 1);
     receiver.offeredCount = 900;
     receiver.linkLoads = List.of(new LinkLoad(2, FULL_LOAD));
-    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new RelayedChunk(0, 3));
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(0, 3));
   }
 
   private Receiver createHolder(int receiverId, int... chunkIndexes) {
@@ -191,8 +202,8 @@ class ChunkTrackerTest {
     holder.claimChunks(0);
     hasBudget = false;
 
-    Grant.Chunks grant = new Receiver(3, 2).claimChunks(4);
-    assertThat(grant.relayed()).map(RelayedChunk::chunkIndex).containsExactly(1);
+    Answer grant = new Receiver(3, 2).claimChunks(4);
+    assertThat(grant.relayed()).map(GrantedChunk::chunkIndex).containsExactly(1);
     assertThat(grant.fromSource()).isEmpty();
     assertThat(grant.limit()).isEqualTo(CopyLimit.MAX_COPY_RATE);
   }
