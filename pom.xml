@@ -16,6 +16,8 @@
     <module>replication</module>
     <module>consensus</module>
     <module>sequencer</module>
+    <module>membership</module>
+    <module>snapshot</module>
     <module>join</module>
     <module>transaction</module>
     <module>sql</module>

@@ -7,11 +7,16 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>turnstile-join</artifactId>
-  <description>Join state machine, snapshot leases, chunk scheduling and rate control</description>
+  <description>Takes a node from process start to serving</description>
   <dependencies>
     <dependency>
       <groupId>io.turnstile</groupId>
-      <artifactId>turnstile-sequencer</artifactId>
+      <artifactId>turnstile-membership</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.turnstile</groupId>
+      <artifactId>turnstile-snapshot</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

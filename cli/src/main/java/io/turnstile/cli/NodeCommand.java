@@ -1,7 +1,7 @@
 package io.turnstile.cli;
 
-import io.turnstile.join.CopyLimits;
-import io.turnstile.join.identity.OfflineIdentity;
+import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.log.Member.Liveness;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.ClusterStatus;

@@ -1,6 +1,6 @@
 package io.turnstile.cli;
 
-import io.turnstile.join.CopyLimits;
+import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.server.Libraries;
 import io.turnstile.server.MemoryPlan;

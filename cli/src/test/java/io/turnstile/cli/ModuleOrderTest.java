@@ -19,6 +19,8 @@ final class ModuleOrderTest {
           "sql",
           "transaction",
           "join",
+          "snapshot",
+          "membership",
           "sequencer",
           "consensus",
           "replication",

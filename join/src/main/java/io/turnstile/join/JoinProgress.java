@@ -2,8 +2,8 @@ package io.turnstile.join;
 
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.JoinStatus.State;
-import io.turnstile.join.snapshot.CopyContext;
-import io.turnstile.join.snapshot.CopyProgress;
+import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Clock;
 import java.util.EnumMap;

@@ -1,6 +1,6 @@
 package io.turnstile.join;
 
-import io.turnstile.join.snapshot.CopyLimit;
+import io.turnstile.snapshot.CopyLimit;
 import java.util.List;
 import java.util.Map;
 

@@ -1,4 +1,4 @@
-/** Join state machine, snapshot leases, chunk scheduling and rate control. */
+/** Takes a node from process start to serving. */
 @NullMarked
 package io.turnstile.join;
 

@@ -1,6 +1,6 @@
 package io.turnstile.server;
 
-import io.turnstile.join.identity.Machine;
+import io.turnstile.membership.identity.Machine;
 import io.turnstile.log.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.turnstile.server;
 
-import io.turnstile.join.CopyLimits;
+import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;

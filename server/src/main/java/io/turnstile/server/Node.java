@@ -2,7 +2,7 @@ package io.turnstile.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.join.JoinConfiguration;
+import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.NodeDescriptor.VoterProfile;

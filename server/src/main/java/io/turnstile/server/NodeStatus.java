@@ -2,7 +2,7 @@ package io.turnstile.server;
 
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.JoinStatus.State;
-import io.turnstile.join.snapshot.CopyLimit;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.log.Member.Liveness;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.turnstile.server;
 
-import io.turnstile.join.identity.Machine;
-import io.turnstile.join.identity.OfflineIdentity;
-import io.turnstile.join.identity.PeerList;
+import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.OfflineIdentity;
+import io.turnstile.membership.identity.PeerList;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;

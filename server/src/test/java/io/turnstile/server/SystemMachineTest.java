@@ -2,8 +2,8 @@ package io.turnstile.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.join.identity.Machine;
-import io.turnstile.join.identity.PeerList;
+import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.PeerList;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.transport.Address;

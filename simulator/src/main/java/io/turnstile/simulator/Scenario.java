@@ -1,9 +1,9 @@
 package io.turnstile.simulator;
 
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.join.CopyLimits;
-import io.turnstile.join.JoinConfiguration;
-import io.turnstile.join.identity.Machine;
+import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.membership.JoinConfiguration;
+import io.turnstile.membership.identity.Machine;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.runtime.MemoryBudget;

@@ -1,7 +1,7 @@
 package io.turnstile.simulator;
 
-import io.turnstile.join.identity.Machine;
-import io.turnstile.join.identity.PeerList;
+import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.PeerList;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;

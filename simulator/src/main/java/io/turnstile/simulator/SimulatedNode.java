@@ -2,7 +2,7 @@ package io.turnstile.simulator;
 
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.join.JoinStatus;
-import io.turnstile.join.identity.PeerList;
+import io.turnstile.membership.identity.PeerList;
 import io.turnstile.server.NodeCore;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedNetwork;

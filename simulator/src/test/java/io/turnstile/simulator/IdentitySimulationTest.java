@@ -2,7 +2,7 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.join.identity.OfflineIdentity;
+import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,7 +2,7 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.join.snapshot.SnapshotProtocol;
+import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;

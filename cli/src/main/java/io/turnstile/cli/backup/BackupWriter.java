@@ -3,7 +3,7 @@ package io.turnstile.cli.backup;
 import io.turnstile.cli.CommandException;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Units;
-import io.turnstile.join.snapshot.CopyProgress;
+import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;

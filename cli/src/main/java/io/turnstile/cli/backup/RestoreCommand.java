@@ -3,7 +3,7 @@ package io.turnstile.cli.backup;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
 import io.turnstile.cli.backup.BackupManifest.StoredFile;
-import io.turnstile.join.identity.OfflineIdentity;
+import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Disk;

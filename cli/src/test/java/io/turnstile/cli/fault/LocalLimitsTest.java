@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.TestCluster;
-import io.turnstile.join.snapshot.CopyLimit;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.server.NodeStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.turnstile.join.copy;
 
-import io.turnstile.join.snapshot.CopyContext;
-import io.turnstile.join.snapshot.CopyLimit;
-import io.turnstile.join.snapshot.CopyProgress;
+import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.CopyLimit;
+import io.turnstile.snapshot.CopyProgress;
 import java.util.Map;
 import java.util.TreeMap;
 

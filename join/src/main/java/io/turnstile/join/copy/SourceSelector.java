@@ -1,11 +1,11 @@
 package io.turnstile.join.copy;
 
-import io.turnstile.join.snapshot.CopyContext;
-import io.turnstile.join.snapshot.SnapshotManifest;
-import io.turnstile.join.snapshot.SnapshotProtocol;
-import io.turnstile.join.snapshot.SnapshotProtocol.Offer;
-import io.turnstile.join.snapshot.SnapshotProtocol.SharedSnapshot;
-import io.turnstile.join.snapshot.TransferContext;
+import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.SnapshotManifest;
+import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.snapshot.SnapshotProtocol.Offer;
+import io.turnstile.snapshot.SnapshotProtocol.SharedSnapshot;
+import io.turnstile.snapshot.TransferContext;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;

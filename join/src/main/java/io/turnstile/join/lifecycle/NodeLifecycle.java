@@ -1,16 +1,16 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.join.CopyLimits;
-import io.turnstile.join.JoinConfiguration;
-import io.turnstile.join.JoinDependencies;
+import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.membership.JoinConfiguration;
+import io.turnstile.membership.JoinDependencies;
 import io.turnstile.join.JoinProgress;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.StepRunner;
 import io.turnstile.join.copy.SnapshotCopier;
-import io.turnstile.join.identity.Identity;
-import io.turnstile.join.identity.IdentityResolver;
-import io.turnstile.join.liveness.LivenessMonitor;
+import io.turnstile.membership.identity.Identity;
+import io.turnstile.membership.identity.IdentityResolver;
+import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;

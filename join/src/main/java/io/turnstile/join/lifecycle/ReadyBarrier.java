@@ -1,6 +1,6 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.join.JoinDependencies;
+import io.turnstile.membership.JoinDependencies;
 import io.turnstile.join.JoinProgress;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.log.Cursor;

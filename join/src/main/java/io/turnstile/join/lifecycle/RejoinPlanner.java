@@ -1,9 +1,9 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.join.CopyLimits;
-import io.turnstile.join.JoinDependencies;
+import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.membership.JoinDependencies;
 import io.turnstile.join.JoinProgress;
-import io.turnstile.join.snapshot.SnapshotProtocol;
+import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;

@@ -1,6 +1,6 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.join.JoinDependencies;
+import io.turnstile.membership.JoinDependencies;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

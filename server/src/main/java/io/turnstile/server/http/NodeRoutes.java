@@ -1,7 +1,7 @@
 package io.turnstile.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.turnstile.join.CopyLimits;
+import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
 import io.turnstile.server.WriteStatistics;

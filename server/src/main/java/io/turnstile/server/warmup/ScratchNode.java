@@ -1,10 +1,10 @@
 package io.turnstile.server.warmup;
 
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.join.CopyLimits;
-import io.turnstile.join.JoinConfiguration;
-import io.turnstile.join.identity.Machine;
-import io.turnstile.join.identity.PeerList;
+import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.membership.JoinConfiguration;
+import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.PeerList;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.NodeDescriptor;

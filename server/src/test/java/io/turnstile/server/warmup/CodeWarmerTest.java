@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.JoinStatus.State;
-import io.turnstile.join.snapshot.CopyLimit;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.SecretsDirectory;

@@ -1,5 +1,0 @@
-/** Decides which cluster and node ID a process may use, and tells a moved directory from a copy. */
-@NullMarked
-package io.turnstile.join.identity;
-
-import org.jspecify.annotations.NullMarked;

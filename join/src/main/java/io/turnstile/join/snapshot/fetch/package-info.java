@@ -1,5 +1,0 @@
-/** The receiving side of a transfer, for joiners and backups: requests, writes and relaying. */
-@NullMarked
-package io.turnstile.join.snapshot.fetch;
-
-import org.jspecify.annotations.NullMarked;

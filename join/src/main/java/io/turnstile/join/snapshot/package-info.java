@@ -1,5 +1,0 @@
-/** The messages and chunk layout of a snapshot transfer, which both of its sides share. */
-@NullMarked
-package io.turnstile.join.snapshot;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A serving node's side of a transfer: snapshots, their leases, and who holds each chunk. */
-@NullMarked
-package io.turnstile.join.snapshot.source;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,49 @@
+package io.turnstile.membership.identity;
+
+import io.turnstile.membership.JoinDependencies;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.log.NodeDescriptor;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes the change log, shards, view and voter state of a new cluster's first node. */
+record ClusterCreator(JoinDependencies node, IdentityResolver.Listener listener, Executor worker) {
+  private static final Logger logger = LoggerFactory.getLogger(ClusterCreator.class);
+  private static final int FIRST_NODE_ID = 1;
+
+  /** Completes with the node ID. Blocks, and can be repeated after any failure or crash. */
+  CompletableFuture<Integer> createCluster(
+      Identity identity, NodeDescriptor descriptor, int configuredShardCount) {
+    boolean isRestored = identity.restoredShardCount() > 0;
+    int shardCount = isRestored ? identity.restoredShardCount() : configuredShardCount;
+    logger.info("Creating clusterId={} with shardCount={}", identity.clusterId(), shardCount);
+    Cursor cursor = Cursor.createInitial(identity.clusterId());
+    var member = new Member(FIRST_NODE_ID, descriptor, LogPosition.ZERO, Optional.empty(), true);
+    var membership =
+        new Membership(
+            identity.clusterId(),
+            LogPosition.ZERO,
+            shardCount,
+            0,
+            FIRST_NODE_ID,
+            FIRST_NODE_ID + 1,
+            List.of(member));
+    node.changeLog().reset(cursor);
+    CompletableFuture<Void> shardsCreated =
+        isRestored ? CompletableFuture.allOf() : node.store().createShards(shardCount, cursor);
+    return shardsCreated.thenApplyAsync(
+        _ -> {
+          node.membershipView().offer(membership);
+          listener.onBootstrap(membership, cursor);
+          return FIRST_NODE_ID;
+        },
+        worker);
+  }
+}

@@ -1,0 +1,465 @@
+package io.turnstile.membership.identity;
+
+import io.turnstile.membership.JoinConfiguration;
+import io.turnstile.membership.JoinDependencies;
+import io.turnstile.membership.identity.Identity.Location;
+import io.turnstile.membership.identity.Identity.Removal;
+import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
+import io.turnstile.membership.identity.SurveyProtocol.Description;
+import io.turnstile.membership.identity.SurveyProtocol.Holding;
+import io.turnstile.membership.liveness.LivenessMonitor;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogState;
+import io.turnstile.log.Membership;
+import io.turnstile.log.NodeDescriptor;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.StateFile;
+import io.turnstile.sequencer.SequencerClient.NodeStart;
+import io.turnstile.transport.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Surveys other nodes in rounds until {@link StartPolicy} decides, and carries out the decision.
+ * Until then the process writes no identity and tells nobody a node ID. Confined to one event loop.
+ */
+public final class IdentityResolver {
+  /** What the resolver needs from the rest of the node. */
+  public interface Listener {
+    /**
+     * Makes this node the first voter of a new cluster. Can block, and can repeat after a crash.
+     */
+    void onBootstrap(Membership initialView, Cursor initialCursor);
+
+    /** Durably discards any voter state, which belongs to another node ID. Can block and repeat. */
+    void onVoterStateObsolete();
+
+    /** Keeps this voter from electing a log that ends before {@code committedPosition}. */
+    void requirePosition(LogPosition committedPosition);
+  }
+
+  /** How a resolution ends, and why it has not. Called on the event loop. */
+  public interface Observer {
+    void onWaiting(String reason);
+
+    /** The identity is durable and the view is present. The node ID is zero for a first join. */
+    void onResolved();
+
+    /** The process must exit. This can also follow {@link #onResolved}. */
+    void onRefused(String reason, boolean isRemoved);
+  }
+
+  private static final Logger logger = LoggerFactory.getLogger(IdentityResolver.class);
+  private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_ROUND_DELAY = Duration.ofMillis(400);
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(5);
+
+  private final JoinDependencies node;
+  private final JoinConfiguration configuration;
+  private final EventLoop loop;
+  private final Executor worker;
+  private final IdentityStore store;
+  private final CommitMarkWriter commitMark;
+  private final Surveyor surveyor;
+  private final LivenessMonitor liveness;
+  private final Listener listener;
+  private final Observer observer;
+
+  /**
+   * The disk ID of a directory that needs a new one. Constant, so that registering is idempotent.
+   */
+  private final UUID newDiskId;
+
+  private Optional<Membership> knownView;
+  private Optional<PeerList> peerList = Optional.empty();
+  private List<Long> seedProcessIds = List.of();
+  private Optional<String> formerCluster = Optional.of(StartPolicy.AWAITING_PING);
+  private String waitReason = "";
+  private long roundNumber;
+  private boolean hasListenedLongEnough;
+  private boolean isResolved;
+  private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
+  private @Nullable CompletableFuture<Integer> moveConfirmation;
+
+  public IdentityResolver(
+      JoinDependencies node,
+      JoinConfiguration configuration,
+      List<Address> seeds,
+      LivenessMonitor liveness,
+      EventLoop loop,
+      Executor worker,
+      Listener listener,
+      Observer observer) {
+    this.node = node;
+    this.configuration = configuration;
+    this.liveness = liveness;
+    this.loop = loop;
+    this.worker = worker;
+    this.listener = listener;
+    this.observer = observer;
+    var file = new IdentityFile(node.environment().getDisk(), configuration.dataDirectory());
+    store = new IdentityStore(file, worker);
+    commitMark = new CommitMarkWriter(configuration.machine(), node.changeLog());
+    long processId = node.environment().getRandom().nextLong();
+    surveyor = new Surveyor(node.network(), loop, processId, getOwnAddress(), seeds);
+    newDiskId = node.environment().generateUuid();
+    knownView = node.membershipView().getMembership();
+  }
+
+  public void start() {
+    loop.onCompletion(
+        store
+            .load(loop)
+            .thenRunAsync(commitMark::loadMark, worker)
+            .thenApplyAsync(_ -> configuration.machine().readPeerList(), worker),
+        this::startSurveys,
+        failure -> {
+          if (failure instanceof StateFile.UnsupportedVersionException) {
+            refuse(String.valueOf(failure.getMessage()));
+          } else {
+            reportWait("cannot read the identity: " + failure);
+            var _ = loop.schedule(MAX_ROUND_DELAY, this::start);
+          }
+        });
+  }
+
+  private void startSurveys(Optional<PeerList> storedPeerList) {
+    peerList = storedPeerList;
+    if (store.find().isEmpty() && node.changeLog().getBounds().isPresent()) {
+      refuse(
+          "it has a change log but no intact identity file; start with an empty directory to join as a new node");
+      return;
+    }
+    store.find().ifPresent(identity -> node.network().bindCluster(identity.clusterId()));
+    surveyor.startAnswering(this::describeProcess);
+    var _ = loop.schedule(LivenessMonitor.MAX_PING_GAP, () -> hasListenedLongEnough = true);
+    startRound();
+  }
+
+  /** Follows the commit of this process's start record, which only current voters can have made. */
+  public void markDirectoryCurrent() {
+    commitMark.markDirectoryCurrent();
+  }
+
+  public IdentityStore getStore() {
+    return store;
+  }
+
+  /** Returns the configured descriptor with the stored disk ID and move count. */
+  public NodeDescriptor createDescriptor() {
+    return configuration
+        .descriptor()
+        .withIdentity(store.get().diskId(), store.get().getMoveCount());
+  }
+
+  /**
+   * Takes the operator's word that this directory is no copy or old image. Completes with the node
+   * ID once the process holds it, or fails with the reason why it cannot.
+   *
+   * @param excludedNodeIds the IDs that the operator has just confirmed for other processes
+   */
+  public CompletableFuture<Integer> confirmMove(List<Integer> excludedNodeIds) {
+    int nodeId = store.find().map(Identity::nodeId).orElse(0);
+    if (nodeId == 0 || excludedNodeIds.contains(nodeId)) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              nodeId == 0
+                  ? "this data directory has no node ID"
+                  : "another endpoint has nodeId="
+                      + nodeId
+                      + " too, so this data directory is a copy"));
+    }
+    if (isResolved) {
+      return CompletableFuture.completedFuture(nodeId);
+    }
+    if (moveConfirmation == null) {
+      moveConfirmation = new CompletableFuture<>();
+    }
+    CompletableFuture<Integer> confirmation = moveConfirmation;
+    replicaRegistration.cancel(false);
+    return confirmation;
+  }
+
+  private Description describeProcess() {
+    Optional<Identity> identity = store.find();
+    Optional<Membership> view = node.membershipView().getMembership();
+    LogState log = node.changeLog().getState();
+    Optional<Holding> holding =
+        identity
+            .filter(stored -> isResolved && stored.nodeId() != 0)
+            .map(
+                stored ->
+                    new Holding(
+                        stored.nodeId(), view.orElseThrow(), commitMark.isDirectoryCurrent()));
+    return new Description(
+        surveyor.processId(),
+        identity.map(Identity::clusterId),
+        view.map(HistoryPosition::of)
+            .orElse(HistoryPosition.ZERO)
+            .advanceTo(log.lastTerm(), log.committed().position()),
+        formerCluster.filter(_ -> identity.isEmpty()),
+        Optional.of(new Candidacy(getOwnAddress(), seedProcessIds))
+            .filter(_ -> createPolicy().isCandidate()),
+        holding);
+  }
+
+  private StartPolicy createPolicy() {
+    return new StartPolicy(
+        getOwnAddress(),
+        configuration.machine(),
+        peerList,
+        configuration.shouldBootstrap(),
+        store.find(),
+        knownView,
+        new StartPolicy.LocalLog(
+            node.changeLog().getState(),
+            commitMark.isDirectoryCurrent(),
+            node.membershipView()::isContradictedByLog),
+        moveConfirmation != null,
+        liveness.findCallingClusterId(),
+        hasListenedLongEnough);
+  }
+
+  private void startRound() {
+    long round = ++roundNumber;
+    surveyor.startRound(
+        createPolicy().listAddressesToCall(),
+        survey -> {
+          if (round == roundNumber) {
+            handleSurvey(survey);
+          }
+        });
+  }
+
+  private void scheduleRound() {
+    Duration delay = MIN_ROUND_DELAY.multipliedBy(roundNumber / 8 + 1);
+    var _ =
+        loop.schedule(
+            delay.compareTo(MAX_ROUND_DELAY) < 0 ? delay : MAX_ROUND_DELAY, this::startRound);
+  }
+
+  private void handleSurvey(Survey survey) {
+    StartPolicy policy = createPolicy();
+    Decision decision = policy.decide(survey);
+    if (decision instanceof Decision.Wait && !survey.isComplete()) {
+      return;
+    }
+    roundNumber++;
+    knownView = policy.findNewestView(survey);
+    formerCluster = policy.describeFormerCluster(survey);
+    // A candidate that is about to create the cluster names no seed, so that no other precedes it.
+    seedProcessIds =
+        decision instanceof Decision.Wait
+            ? survey.listSeedPeers().stream().map(seed -> seed.description().processId()).toList()
+            : List.of();
+    switch (decision) {
+      case Decision.Wait(String reason) -> {
+        reportWait(reason);
+        scheduleRound();
+      }
+      case Decision.Refuse(String reason) -> refuse(reason);
+      case Decision.ExitRemoved() -> exitAsRemoved();
+      case Decision.CreateCluster() -> finishAfter(createCluster());
+      case Decision.Join(Membership view) -> finishAfter(prepareJoin(view));
+      case Decision.Resume(Membership view, int moveCount, LogPosition requiredPosition) -> {
+        listener.requirePosition(requiredPosition);
+        finishAfter(resume(view, moveCount));
+      }
+      case Decision.BecomeReplica(Membership view, String reason) -> {
+        reportWait(reason);
+        registerAsReplica(view);
+      }
+    }
+  }
+
+  private CompletableFuture<Void> createCluster() {
+    Identity identity =
+        store
+            .find()
+            .orElseGet(
+                () ->
+                    Identity.createForNewCluster(newDiskId, node.environment().generateUuid(), 0));
+    int moveCount =
+        identity.getMoveCount()
+            + (identity.location().isEmpty() || isAtStoredAddress(identity) ? 0 : 1);
+    Identity located = locate(identity, moveCount);
+    node.network().bindCluster(located.clusterId());
+    CompletableFuture<Void> written = store.write(located);
+    var creator = new ClusterCreator(node, listener, worker);
+    NodeDescriptor descriptor = createDescriptor();
+    return written
+        .thenComposeAsync(
+            _ -> creator.createCluster(located, descriptor, configuration.shardCount()), worker)
+        .thenComposeAsync(nodeId -> store.write(located.withNodeId(nodeId)), loop);
+  }
+
+  /** The disk ID is kept only at its address, because copies of a restored directory share it. */
+  private CompletableFuture<Void> prepareJoin(Membership view) {
+    Optional<Identity> stored = store.find();
+    UUID diskId =
+        stored
+            .filter(identity -> isAtStoredAddress(identity) && !identity.isBootstrapping())
+            .map(Identity::diskId)
+            .orElse(newDiskId);
+    boolean hasUnverifiedShards =
+        stored
+            .filter(identity -> identity.hasUnverifiedShards() || identity.isBootstrapping())
+            .isPresent();
+    node.network().bindCluster(view.clusterId());
+    Identity identity =
+        locate(Identity.createForReplica(diskId, view.clusterId(), hasUnverifiedShards), 0);
+    return CompletableFuture.runAsync(listener::onVoterStateObsolete, worker)
+        .thenComposeAsync(_ -> store.write(identity), loop)
+        .thenRunAsync(() -> node.membershipView().offer(view), worker);
+  }
+
+  private CompletableFuture<Void> resume(Membership view, int moveCount) {
+    int nodeId = store.get().nodeId();
+    boolean isMove =
+        view.findMember(nodeId)
+            .filter(member -> member.descriptor().moveCount() < moveCount)
+            .isPresent();
+    Identity located = locate(store.get(), moveCount);
+    if (!isMove) {
+      // A full disk must not keep a voter from starting.
+      return CompletableFuture.runAsync(() -> node.membershipView().offer(view), worker)
+          .thenComposeAsync(
+              _ -> store.write(located).exceptionallyCompose(_ -> CompletableFuture.allOf()), loop);
+    }
+    logger.info("nodeId={} has moved to peerAddress={}", nodeId, getOwnAddress());
+    CompletableFuture<Void> written = store.write(located);
+    Membership movedView = view.withMoves(List.of(createDescriptor()));
+    return written.thenRunAsync(() -> node.membershipView().offer(movedView), worker);
+  }
+
+  /**
+   * The old identity and voter state stay until the new node ID has committed. That commit needs no
+   * vote of this disk, so it puts all that this disk has acknowledged on a majority without it. If
+   * no sequencer answers, the operator can still confirm a move.
+   */
+  private void registerAsReplica(Membership view) {
+    node.membershipView().offer(view);
+    CompletableFuture<NodeStart> registration =
+        node.sequencerClient()
+            .startNode(configuration.descriptor().withIdentity(newDiskId, 0), OptionalInt.empty());
+    replicaRegistration = registration;
+    var _ = loop.schedule(REGISTRATION_TIMEOUT, () -> registration.cancel(false));
+    loop.onCompletion(
+        registration, start -> finishAfter(replaceIdentity(start.nodeId())), _ -> scheduleRound());
+  }
+
+  private CompletableFuture<Void> replaceIdentity(int nodeId) {
+    Identity previous = store.get();
+    logger.info(
+        "The data directory of nodeId={} is now the new replica nodeId={}",
+        previous.nodeId(),
+        nodeId);
+    Identity identity =
+        locate(
+                Identity.createForReplica(
+                    newDiskId, previous.clusterId(), previous.hasUnverifiedShards()),
+                0)
+            .withNodeId(nodeId);
+    return CompletableFuture.runAsync(listener::onVoterStateObsolete, worker)
+        .thenComposeAsync(_ -> store.write(identity), loop);
+  }
+
+  private void finishAfter(CompletableFuture<Void> action) {
+    loop.onCompletion(
+        action,
+        _ -> {
+          isResolved = true;
+          commitMark.start();
+          if (moveConfirmation != null) {
+            moveConfirmation.complete(store.get().nodeId());
+          }
+          var _ =
+              node.membershipView().addListener(view -> loop.execute(() -> checkStillMember(view)));
+          new PeerListWriter(configuration.machine(), node.membershipView(), getOwnAddress())
+              .start(node.environment().createWorkerPool("peer-list", 1));
+          observer.onResolved();
+          checkStillMember(node.membershipView().getMembership().orElseThrow());
+        },
+        failure -> {
+          reportWait("cannot prepare the data directory: " + failure);
+          scheduleRound();
+        });
+  }
+
+  private void checkStillMember(Membership view) {
+    Identity identity = store.get();
+    if (view.wasRemoved(identity.nodeId())) {
+      exitAsRemoved();
+      return;
+    }
+    view.findMember(identity.nodeId())
+        .filter(member -> member.descriptor().supersedes(createDescriptor()))
+        .ifPresent(
+            member ->
+                refuse(
+                    "nodeId="
+                        + member.nodeId()
+                        + " has moved to peerAddress="
+                        + member.getPeerAddress()));
+  }
+
+  /** Records the removal if the disk allows, so that it also holds at another address. */
+  private void exitAsRemoved() {
+    Identity identity = store.get();
+    Runnable exit =
+        () ->
+            observer.onRefused(
+                "nodeId="
+                    + identity.nodeId()
+                    + " was removed from the cluster. To make its data a new replica, run 'turnstile node rejoin --data-dir "
+                    + configuration.dataDirectory()
+                    + "' and start it again",
+                /* isRemoved= */ true);
+    loop.onCompletion(
+        store.write(identity.withRemoval(Removal.REMOVED)), _ -> exit.run(), _ -> exit.run());
+  }
+
+  private void refuse(String reason) {
+    observer.onRefused(
+        "cannot run with --data-dir " + configuration.dataDirectory() + ": " + reason,
+        /* isRemoved= */ false);
+  }
+
+  private void reportWait(String reason) {
+    if (moveConfirmation != null) {
+      moveConfirmation.completeExceptionally(new IllegalStateException(reason));
+      moveConfirmation = null;
+    }
+    if (!reason.equals(waitReason)) {
+      waitReason = reason;
+      logger.info("Waiting: {}", reason);
+      observer.onWaiting(reason);
+    }
+  }
+
+  private Identity locate(Identity identity, int moveCount) {
+    return identity.withLocation(
+        new Location(
+            getOwnAddress(), moveCount, configuration.machine().getDirectoryFingerprint()));
+  }
+
+  private boolean isAtStoredAddress(Identity identity) {
+    return identity
+        .location()
+        .filter(last -> last.peerAddress().equals(getOwnAddress()))
+        .isPresent();
+  }
+
+  private Address getOwnAddress() {
+    return configuration.descriptor().peerAddress();
+  }
+}

@@ -1,0 +1,44 @@
+package io.turnstile.membership.identity;
+
+import io.turnstile.log.LogPosition;
+import io.turnstile.transport.Address;
+import java.util.Optional;
+
+/** The evidence about a node's identity that a copy of its data directory does not include. */
+public interface Machine {
+  /** A commit mark that no log reaches. */
+  LogPosition UNKNOWN_COMMIT_MARK = new LogPosition(Long.MAX_VALUE);
+
+  /**
+   * Returns a value that differs between the data directory and every copy of it, except one in a
+   * clone of this machine's memory. It may also change by itself, as at a reboot.
+   */
+  Optional<String> getDirectoryFingerprint();
+
+  /** Returns whether the host of {@code address} is certainly this machine. */
+  boolean hasAddress(Address address);
+
+  /**
+   * Returns the list last written for this data directory and peer address, without the peers whose
+   * data this machine knows to be deleted. Blocks.
+   */
+  Optional<PeerList> readPeerList();
+
+  /** Replaces the list durably. Blocks, and throws {@link java.io.UncheckedIOException}. */
+  void writePeerList(PeerList peerList);
+
+  /** Returns where the list is stored, for the operator. */
+  String describePeerListFile();
+
+  /**
+   * Returns the last mark written for this data directory, or {@link #UNKNOWN_COMMIT_MARK} if a
+   * later one may have been lost, as at a reboot. Blocks.
+   */
+  LogPosition readCommitMark();
+
+  /**
+   * Records that the directory has committed nothing after {@code position}. The mark survives the
+   * process. Follows {@link #readCommitMark}, and does no I/O.
+   */
+  void writeCommitMark(LogPosition position);
+}

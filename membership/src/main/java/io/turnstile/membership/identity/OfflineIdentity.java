@@ -1,0 +1,44 @@
+package io.turnstile.membership.identity;
+
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.Environment;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+
+/** Accesses the identity of a data directory without running its node. Methods block. */
+public final class OfflineIdentity {
+  private OfflineIdentity() {}
+
+  public static boolean exists(Disk disk, Path dataDirectory) {
+    return new IdentityFile(disk, dataDirectory).exists();
+  }
+
+  /**
+   * Completes a restored directory. The node will join {@code clusterId}, fetch only the tail, and
+   * compare digests before it serves.
+   */
+  public static void writeForReplica(Environment environment, Path dataDirectory, UUID clusterId) {
+    new IdentityFile(environment.getDisk(), dataDirectory)
+        .write(Identity.createForReplica(environment.generateUuid(), clusterId, true));
+  }
+
+  /** The node will create {@code clusterId} from its shards, which are at the initial cursor. */
+  public static void writeForNewCluster(
+      Environment environment, Path dataDirectory, UUID clusterId, int shardCount) {
+    new IdentityFile(environment.getDisk(), dataDirectory)
+        .write(Identity.createForNewCluster(environment.generateUuid(), clusterId, shardCount));
+  }
+
+  /**
+   * Lets the directory of a removed node become a new replica at its next start. Returns its node
+   * ID, or empty if it has none.
+   */
+  public static OptionalInt requestRejoin(Disk disk, Path dataDirectory) {
+    var file = new IdentityFile(disk, dataDirectory);
+    Optional<Identity> identity = file.read().filter(stored -> stored.nodeId() != 0);
+    identity.ifPresent(stored -> file.write(stored.withRemoval(Identity.Removal.REJOIN_REQUESTED)));
+    return identity.stream().mapToInt(Identity::nodeId).findFirst();
+  }
+}

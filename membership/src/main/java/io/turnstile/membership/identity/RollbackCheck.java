@@ -1,0 +1,119 @@
+package io.turnstile.membership.identity;
+
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogState;
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.log.Voter;
+import io.turnstile.transport.Address;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Keeps old images from starting a second history. The recovery gate polls the voters that the logs
+ * name, so images of all those voters would pass it, although the cluster has since chosen others.
+ * Only nodes that are named outside the directory can show that. See journal/old-voter-sets.md.
+ *
+ * @param view the newest known view
+ * @param isDirectoryCurrent whether the machine's commit mark shows that {@code log} has not been
+ *     rolled back
+ */
+record RollbackCheck(
+    int nodeId,
+    Membership view,
+    LogState log,
+    Optional<PeerList> peerList,
+    boolean isDirectoryCurrent) {
+  /** Returns whether that many voters can all be in a minority of later ones. */
+  static boolean hasFewVoters(int voterCount) {
+    return voterCount == 1 || voterCount == 2;
+  }
+
+  /**
+   * Returns the addresses, other than seeds, that {@link #findWaitReason} can need an answer from.
+   */
+  Stream<Address> listAddressesToCall() {
+    return Stream.concat(
+        listPeersOfNewerList(), isUnprovenVoter() ? listMembersWithData() : Stream.empty());
+  }
+
+  Optional<String> findWaitReason(Survey survey) {
+    Stream<Address> requiredAddresses =
+        isUnprovenVoter() && !hasCurrentVoter(survey)
+            ? Stream.concat(listAddressesToCall(), survey.getSeeds().stream())
+            : listPeersOfNewerList();
+    // A peer that holds its ID supplies its view and the required position instead.
+    List<String> possiblyNewerPeers =
+        survey.describePossibleMatches(
+            requiredAddresses,
+            peer -> peer.holding().isEmpty() && peer.committed().isAfter(getOwnPosition()));
+    return possiblyNewerPeers.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "this data directory may be an old image, and these nodes may have later commits: "
+                + String.join("; ", possiblyNewerPeers)
+                + ". Start those nodes. If the directory has not been restored from an image, run"
+                + " 'turnstile node confirm-move --endpoints HOST:HTTP_PORT'; that loses nothing");
+  }
+
+  /**
+   * Returns the position that the voters' logs must reach, even if the peer that has committed it
+   * stops.
+   */
+  LogPosition findRequiredPosition(Survey survey) {
+    return survey.listPeers().stream()
+        .filter(peer -> isUnprovenVoter() && peer.getHolding().isPresent())
+        .map(peer -> peer.description().committed())
+        .filter(committed -> committed.isAfter(getOwnPosition()))
+        .map(HistoryPosition::position)
+        .max(Comparator.naturalOrder())
+        .orElse(LogPosition.ZERO);
+  }
+
+  private HistoryPosition getOwnPosition() {
+    return HistoryPosition.of(view).advanceTo(log.lastTerm(), log.last().position());
+  }
+
+  private Stream<Address> listPeersOfNewerList() {
+    return peerList
+        .filter(_ -> listVoterNodeIds().contains(nodeId))
+        .filter(list -> list.viewPosition().isAfter(getOwnPosition().position()))
+        .stream()
+        .flatMap(list -> list.addresses().stream());
+  }
+
+  private Stream<Address> listMembersWithData() {
+    return view.members().stream()
+        .filter(
+            member ->
+                member.nodeId() != nodeId
+                    && member.servingSince().isPresent()
+                    && !member.isDisplaced())
+        .map(Member::getPeerAddress);
+  }
+
+  private boolean isUnprovenVoter() {
+    List<Integer> voterNodeIds = listVoterNodeIds();
+    return !isDirectoryCurrent
+        && hasFewVoters(voterNodeIds.size())
+        && voterNodeIds.contains(nodeId);
+  }
+
+  /** Two voters commit nothing without each other. */
+  private boolean hasCurrentVoter(Survey survey) {
+    return survey.listPeers().stream()
+        .flatMap(peer -> peer.getHolding().stream())
+        .anyMatch(held -> held.isDirectoryCurrent() && listVoterNodeIds().contains(held.nodeId()));
+  }
+
+  /** The log's voters count, because a view lists a change of voters only after its commit. */
+  private List<Integer> listVoterNodeIds() {
+    return log.voters().isEmpty()
+            || view.term() > log.lastTerm()
+            || view.position().isAfter(log.last().position())
+        ? view.members().stream().filter(Member::isVoter).map(Member::nodeId).toList()
+        : log.voters().stream().map(Voter::nodeId).toList();
+  }
+}

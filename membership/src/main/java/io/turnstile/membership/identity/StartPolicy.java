@@ -1,0 +1,411 @@
+package io.turnstile.membership.identity;
+
+import io.turnstile.membership.identity.Identity.Location;
+import io.turnstile.membership.identity.Identity.Removal;
+import io.turnstile.membership.identity.Survey.Peer;
+import io.turnstile.membership.identity.Survey.Result;
+import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
+import io.turnstile.membership.identity.SurveyProtocol.Description;
+import io.turnstile.membership.identity.SurveyProtocol.Holding;
+import io.turnstile.log.LogState;
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.transport.Address;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The rules of a start, as a function of the data directory and of a {@link Survey}. It is applied
+ * after each answer, so every rule that needs a pending answer gives {@link Decision.Wait}.
+ *
+ * <p>A node ID belongs to the process at the ID's registered address. At any other address, a
+ * directory keeps its ID only if it is the same directory and not a copy, by its fingerprint or on
+ * the operator's word. See journal/node-identity.md.
+ *
+ * @param peerList as read from {@code machine} at the start
+ * @param knownView the stored view, merged with those of earlier rounds
+ * @param callingClusterId a cluster that has lately called this address as one of its members
+ * @param hasListenedLongEnough whether such a cluster would have called by now
+ */
+record StartPolicy(
+    Address ownAddress,
+    Machine machine,
+    Optional<PeerList> peerList,
+    boolean shouldBootstrap,
+    Optional<Identity> identity,
+    Optional<Membership> knownView,
+    LocalLog log,
+    boolean isMoveConfirmed,
+    Optional<UUID> callingClusterId,
+    boolean hasListenedLongEnough) {
+  /**
+   * The directory's change log.
+   *
+   * @param isCurrent see {@link CommitMarkWriter#isDirectoryCurrent}
+   * @param contradictsView whether a peer's view is from another history
+   */
+  record LocalLog(LogState state, boolean isCurrent, Predicate<Membership> contradictsView) {}
+
+  static final String AWAITING_PING = "a cluster may yet call this address as one of its members";
+
+  /** Returns whether this process would create a cluster if its seeds had none. */
+  boolean isCandidate() {
+    return identity.map(Identity::isBootstrapping).orElse(shouldBootstrap && knownView.isEmpty());
+  }
+
+  /**
+   * Returns the addresses to call besides the seeds: this node's own; and the voters, as witnesses,
+   * or else the address at which another process may hold the stored node ID; and those that must
+   * answer before this node acts alone.
+   */
+  Stream<Address> listAddressesToCall() {
+    Stream<Address> others =
+        identity
+            .filter(stored -> stored.nodeId() != 0)
+            .flatMap(stored -> findRegistration(stored, knownView))
+            .stream()
+            .map(Location::peerAddress)
+            .flatMap(
+                registered ->
+                    registered.equals(ownAddress)
+                        ? knownView.stream()
+                            .flatMap(StartPolicy::listVoters)
+                            .map(Member::getPeerAddress)
+                        : Stream.of(registered));
+    Stream<Address> requiredPeers =
+        isCandidate() || identity.isEmpty()
+            ? findFormerCluster().stream().flatMap(list -> list.addresses().stream())
+            : knownView.stream().flatMap(view -> createRollbackCheck(view).listAddressesToCall());
+    return Stream.of(Stream.of(ownAddress), others, requiredPeers).flatMap(Function.identity());
+  }
+
+  /** Returns the newest view of this directory's cluster, or of the first seed's if it has none. */
+  Optional<Membership> findNewestView(Survey survey) {
+    List<Peer> peers = identity.isPresent() ? survey.listPeers() : survey.listSeedPeers();
+    List<Membership> views =
+        Stream.concat(knownView.stream(), listHoldings(peers).map(Holding::view)).toList();
+    Optional<UUID> clusterId =
+        identity
+            .map(Identity::clusterId)
+            .or(() -> views.stream().map(Membership::clusterId).findFirst());
+    return views.stream()
+        .filter(view -> clusterId.equals(Optional.of(view.clusterId())))
+        .filter(log.contradictsView().negate())
+        .reduce(Membership::merge);
+  }
+
+  Decision decide(Survey survey) {
+    if (identity.filter(stored -> stored.removal() == Removal.REMOVED).isPresent()) {
+      return new Decision.ExitRemoved();
+    }
+    Optional<Membership> view = findNewestView(survey);
+    return checkSeedCluster(survey, view)
+        .or(() -> AddressCheck.findObjection(survey, ownAddress, isOnlyVoter(view)))
+        .orElseGet(
+            () ->
+                identity
+                    .filter(stored -> stored.nodeId() != 0)
+                    .map(stored -> decideForNodeId(survey, stored, view))
+                    .orElseGet(() -> decideWithoutNodeId(survey, view)));
+  }
+
+  /**
+   * Only a seed can end this check, so that a stored member cannot hide seeds of another cluster.
+   */
+  private Optional<Decision> checkSeedCluster(Survey survey, Optional<Membership> view) {
+    Optional<UUID> clusterId =
+        identity.map(Identity::clusterId).or(() -> view.map(Membership::clusterId));
+    if (clusterId.isEmpty() || hasSeedOfCluster(survey, clusterId.get())) {
+      return Optional.empty();
+    }
+    if (!survey.areSeedsComplete()) {
+      return Optional.of(new Decision.Wait(survey.describeSeeds()));
+    }
+    boolean hasForeignSeed =
+        survey.listSeedResults().stream().anyMatch(Result.OtherCluster.class::isInstance)
+            || listHoldings(survey.listSeedPeers()).findAny().isPresent();
+    return hasForeignSeed
+        ? Optional.of(
+            new Decision.Refuse(
+                "the data directory has clusterId="
+                    + clusterId.get()
+                    + ", does not belong to the cluster of the --join addresses, and is left unchanged: "
+                    + survey.describeSeeds()))
+        : Optional.empty();
+  }
+
+  private Decision decideWithoutNodeId(Survey survey, Optional<Membership> view) {
+    if (view.isPresent() && isNamedByJoin(survey, view.get())) {
+      return new Decision.Join(view.get());
+    }
+    if (!isCandidate()) {
+      return new Decision.Wait(
+          "no --join address reports a cluster yet: " + survey.describeSeeds());
+    }
+    return findReasonNotToCreate(survey)
+        .<Decision>map(Decision.Wait::new)
+        .orElseGet(Decision.CreateCluster::new);
+  }
+
+  private Optional<String> findReasonNotToCreate(Survey survey) {
+    // A directory that has a cluster ID already does not wait for seeds that are down.
+    boolean isEmpty = identity.isEmpty();
+    if (!survey.isComplete()
+        || (isEmpty
+            && !survey.listSeedResults().stream().allMatch(Result.Answered.class::isInstance))) {
+      return Optional.of(
+          "--bootstrap waits until every --join address answers: " + survey.describeSeeds());
+    }
+    for (Peer seed : survey.listSeedPeers()) {
+      if (mustDeferTo(survey, seed.description())) {
+        return Optional.of(
+            "waiting for --join " + seed.address() + " to create or resume the cluster");
+      }
+    }
+    return describeFormerCluster(survey)
+        .or(
+            () ->
+                survey.listSeedPeers().stream()
+                    .filter(_ -> isEmpty)
+                    .flatMap(
+                        seed ->
+                            seed.description().formerCluster().stream()
+                                .map(
+                                    reason ->
+                                        "--join " + seed.address() + " reports that " + reason))
+                    .findFirst())
+        .map(reason -> "--bootstrap creates no cluster, because " + reason);
+  }
+
+  /**
+   * Returns why a cluster may still have a member at this address. That also stops the candidates
+   * that have this process as a seed.
+   */
+  Optional<String> describeFormerCluster(Survey survey) {
+    if (identity.isEmpty() && callingClusterId.isPresent()) {
+      return Optional.of(
+          "clusterId="
+              + callingClusterId.get()
+              + " has a member at this address, "
+              + ownAddress
+              + ". To rejoin that cluster, restart with --join naming its nodes. To create another,"
+              + " use another address, or remove that member with 'turnstile node remove'");
+    }
+    return identity.isEmpty() && !hasListenedLongEnough
+        ? Optional.of(AWAITING_PING)
+        : findFormerCluster().flatMap(list -> checkClusterHasEnded(survey, list));
+  }
+
+  /** Returns the machine's list, unless the directory has been prepared for another cluster. */
+  private Optional<PeerList> findFormerCluster() {
+    return peerList.filter(
+        list -> identity.map(stored -> stored.clusterId().equals(list.clusterId())).orElse(true));
+  }
+
+  private Optional<String> checkClusterHasEnded(Survey survey, PeerList list) {
+    List<String> possibleMembers =
+        survey.describePossibleMatches(
+            list.addresses().stream(),
+            peer -> peer.clusterId().equals(Optional.of(list.clusterId())));
+    return possibleMembers.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "this --data-dir belonged to clusterId="
+                + list.clusterId()
+                + ", which may still exist: "
+                + String.join("; ", possibleMembers)
+                + ". To rejoin that cluster, restart with --join naming its nodes. If it has ended,"
+                + " delete "
+                + machine.describePeerListFile()
+                + " and restart");
+  }
+
+  /**
+   * A directory with a cluster ID precedes an empty one. Among equals, a candidate defers to every
+   * candidate among its seeds, unless that one also has it as a seed and has the higher address. So
+   * of two candidates of which one names the other, one always defers.
+   */
+  private boolean mustDeferTo(Survey survey, Description seed) {
+    boolean hasSeedClusterId = seed.clusterId().isPresent();
+    if (hasSeedClusterId != identity.isPresent() || seed.candidacy().isEmpty()) {
+      return hasSeedClusterId;
+    }
+    Candidacy other = seed.candidacy().get();
+    return !other.seedProcessIds().contains(survey.getProcessId())
+        || other.peerAddress().toString().compareTo(ownAddress.toString()) <= 0;
+  }
+
+  private Decision decideForNodeId(
+      Survey survey, Identity stored, Optional<Membership> newestView) {
+    Optional<Location> registration = findRegistration(stored, newestView);
+    if (newestView.isPresent() && isRemoved(stored, newestView.get())) {
+      return decideForRemovedNode(survey, stored, newestView.get());
+    }
+    if (newestView.isEmpty() || registration.isEmpty()) {
+      return new Decision.Wait(
+          "no membership view lists nodeId=" + stored.nodeId() + ": " + survey.describeSeeds());
+    }
+    // A node that was stopped before its removal has no view that shows it.
+    if (stored.removal() == Removal.REJOIN_REQUESTED && !isMoveConfirmed) {
+      String request =
+          "'turnstile node rejoin' has released nodeId="
+              + stored.nodeId()
+              + " ('turnstile node confirm-move' keeps it, if it was never removed); ";
+      return isNamedByJoin(survey, newestView.get())
+          ? new Decision.BecomeReplica(newestView.get(), request + "registering as a new replica")
+          : new Decision.Wait(
+              request + "no --join address reports the cluster yet: " + survey.describeSeeds());
+    }
+    return registration.get().peerAddress().equals(ownAddress)
+        ? decideToResume(survey, newestView.get(), registration.get().moveCount())
+        : decideForOtherAddress(survey, stored, newestView.get(), registration.get());
+  }
+
+  private Decision decideToResume(Survey survey, Membership view, int moveCount) {
+    RollbackCheck check = createRollbackCheck(view);
+    return check
+        .findWaitReason(survey)
+        .filter(_ -> !isMoveConfirmed)
+        .<Decision>map(Decision.Wait::new)
+        .orElseGet(() -> new Decision.Resume(view, moveCount, check.findRequiredPosition(survey)));
+  }
+
+  private RollbackCheck createRollbackCheck(Membership view) {
+    return new RollbackCheck(
+        identity.orElseThrow().nodeId(), view, log.state(), findFormerCluster(), log.isCurrent());
+  }
+
+  /**
+   * A supervisor's restart does not undo a removal; a copy made while the node was a member joins.
+   */
+  private Decision decideForRemovedNode(Survey survey, Identity stored, Membership view) {
+    boolean isCopy =
+        stored
+            .location()
+            .filter(last -> !last.peerAddress().equals(ownAddress) && !isSameDirectory(last))
+            .isPresent();
+    if (!isCopy && stored.removal() != Removal.REJOIN_REQUESTED) {
+      return new Decision.ExitRemoved();
+    }
+    return decideForCopy(
+        survey, view, "this data directory is from the removed nodeId=" + stored.nodeId());
+  }
+
+  private Decision decideForOtherAddress(
+      Survey survey, Identity stored, Membership view, Location registration) {
+    for (Peer peer : survey.listPeers()) {
+      if (peer.getHolding().filter(held -> held.nodeId() == stored.nodeId()).isPresent()) {
+        return decideForCopy(
+            survey,
+            view,
+            "this data directory is a copy of nodeId="
+                + stored.nodeId()
+                + ", which is running at "
+                + peer.address());
+      }
+    }
+    Address previousAddress = registration.peerAddress();
+    String move =
+        "nodeId=" + stored.nodeId() + " last ran at " + previousAddress + ", not at " + ownAddress;
+    // A clone of the machine's memory has the fingerprint too, but not the previous address. A node
+    // that knows of no other can displace none.
+    boolean isCloneExcluded =
+        machine.hasAddress(previousAddress)
+            || (view.members().size() == 1 && survey.hasNoOtherSeed());
+    boolean isMove =
+        isMoveConfirmed
+            || stored
+                .location()
+                .filter(
+                    last ->
+                        last.peerAddress().equals(previousAddress)
+                            && isSameDirectory(last)
+                            && isCloneExcluded)
+                .isPresent();
+    if (!isMove) {
+      String advice =
+          "has moved, run 'turnstile node confirm-move --endpoints HOST:HTTP_PORT,...' on all moved nodes; that loses nothing";
+      return isNamedByJoin(survey, view)
+          ? new Decision.BecomeReplica(
+              view,
+              move
+                  + "; registering as a new replica. If no sequencer answers and this node "
+                  + advice)
+          : new Decision.Wait(
+              move
+                  + ", so this data directory has moved or is a copy. A copy becomes a new replica once --join reaches the running cluster. If it "
+                  + advice);
+    }
+    if (!survey.isComplete() || survey.getResult(previousAddress) instanceof Result.Pending) {
+      return new Decision.Wait(move + "; checking that it no longer answers there");
+    }
+    return isOnlyVoter(Optional.of(view)) || hasSeedOfCluster(survey, view.clusterId())
+        ? decideToResume(survey, view, registration.moveCount() + 1)
+        : new Decision.Wait(
+            move + "; --join must name another node of its cluster: " + survey.describeSeeds());
+  }
+
+  private static Decision decideForCopy(Survey survey, Membership view, String description) {
+    if (isNamedByJoin(survey, view)) {
+      return new Decision.BecomeReplica(view, description + "; registering as a new replica");
+    }
+    String reason =
+        description
+            + ". To make it a new replica, name running members in --join (now: "
+            + survey.describeSeeds()
+            + "). For a separate cluster with the same data, use 'turnstile backup' and 'turnstile restore --new-cluster'";
+    return survey.hasNoOtherSeed() ? new Decision.Refuse(reason) : new Decision.Wait(reason);
+  }
+
+  /** Returns the node's latest address: the view's, or that of a move that has not committed. */
+  private static Optional<Location> findRegistration(Identity stored, Optional<Membership> view) {
+    return view.flatMap(known -> known.findMember(stored.nodeId()))
+        .map(Member::descriptor)
+        .filter(descriptor -> descriptor.moveCount() >= stored.getMoveCount())
+        .map(
+            descriptor ->
+                new Location(descriptor.peerAddress(), descriptor.moveCount(), Optional.empty()))
+        .or(stored::location);
+  }
+
+  /** After a forced recovery, a node ID from the discarded log can belong to another disk. */
+  private static boolean isRemoved(Identity stored, Membership view) {
+    return view.wasRemoved(stored.nodeId())
+        || view.findMember(stored.nodeId())
+            .filter(member -> !member.descriptor().diskId().equals(stored.diskId()))
+            .isPresent();
+  }
+
+  private boolean isSameDirectory(Location last) {
+    return last.directoryFingerprint().isPresent()
+        && last.directoryFingerprint().equals(machine.getDirectoryFingerprint());
+  }
+
+  private boolean isOnlyVoter(Optional<Membership> view) {
+    List<Integer> voterNodeIds =
+        view.stream().flatMap(StartPolicy::listVoters).map(Member::nodeId).toList();
+    return identity.filter(stored -> voterNodeIds.equals(List.of(stored.nodeId()))).isPresent();
+  }
+
+  private static boolean isNamedByJoin(Survey survey, Membership view) {
+    return listHoldings(survey.listSeedPeers())
+        .anyMatch(held -> held.view().clusterId().equals(view.clusterId()));
+  }
+
+  private static boolean hasSeedOfCluster(Survey survey, UUID clusterId) {
+    return survey.listSeedPeers().stream()
+        .anyMatch(seed -> seed.description().clusterId().equals(Optional.of(clusterId)));
+  }
+
+  private static Stream<Holding> listHoldings(List<Peer> peers) {
+    return peers.stream().flatMap(peer -> peer.getHolding().stream());
+  }
+
+  private static Stream<Member> listVoters(Membership view) {
+    return view.members().stream().filter(Member::isVoter);
+  }
+}

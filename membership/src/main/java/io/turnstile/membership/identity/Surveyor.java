@@ -1,0 +1,80 @@
+package io.turnstile.membership.identity;
+
+import io.turnstile.membership.identity.Survey.Result;
+import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
+import io.turnstile.membership.identity.SurveyProtocol.Description;
+import io.turnstile.membership.identity.SurveyProtocol.Request;
+import io.turnstile.membership.identity.SurveyProtocol.Response;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Both sides of {@link SurveyProtocol}. Callbacks run on {@code loop}. */
+record Surveyor(
+    Network network, EventLoop loop, long processId, Address ownAddress, List<Address> seeds) {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(2);
+
+  void startAnswering(Supplier<Description> describeProcess) {
+    network.register(
+        SurveyProtocol.IDENTIFY,
+        loop,
+        request ->
+            request
+                .callbackAddress()
+                .map(address -> callBack(address).thenApply(Optional::of))
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+                .thenApplyAsync(callback -> new Response(describeProcess.get(), callback), loop));
+  }
+
+  /** Calls the seeds and {@code otherAddresses}, and passes on the survey after each result. */
+  void startRound(Stream<Address> otherAddresses, Consumer<Survey> onResult) {
+    List<Address> addresses = Stream.concat(seeds.stream(), otherAddresses).distinct().toList();
+    var survey = new Survey(processId, seeds, addresses);
+    for (Address address : addresses) {
+      var request = new Request(Optional.of(ownAddress).filter(own -> !own.equals(address)));
+      Consumer<Result> record =
+          result -> {
+            survey.setResult(address, result);
+            onResult.accept(survey);
+          };
+      loop.onCompletion(
+          network.call(address, SurveyProtocol.IDENTIFY, request, CALL_TIMEOUT),
+          response -> record.accept(new Result.Answered(response)),
+          failure -> {
+            String error = String.valueOf(failure.getMessage());
+            record.accept(
+                isWrongCluster(failure)
+                    ? new Result.OtherCluster(error)
+                    : new Result.Failed(error));
+          });
+    }
+  }
+
+  private CompletableFuture<CallbackResult> callBack(Address address) {
+    return network
+        .call(address, SurveyProtocol.IDENTIFY, new Request(Optional.empty()), CALLBACK_TIMEOUT)
+        .<CallbackResult>thenApply(
+            response -> new CallbackResult.Answered(response.description().processId()))
+        .exceptionally(
+            wrapper -> {
+              Throwable failure = Futures.unwrapFailure(wrapper);
+              return isWrongCluster(failure)
+                  ? new CallbackResult.OtherCluster()
+                  : new CallbackResult.Failed(String.valueOf(failure.getMessage()));
+            });
+  }
+
+  private static boolean isWrongCluster(Throwable failure) {
+    return failure instanceof RpcException e && e.getReason() == RpcException.Reason.WRONG_CLUSTER;
+  }
+}

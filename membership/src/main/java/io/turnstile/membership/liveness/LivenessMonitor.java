@@ -1,0 +1,176 @@
+package io.turnstile.membership.liveness;
+
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.replication.MembershipView;
+import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.sequencer.SequencerClient;
+import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
+import io.turnstile.transport.TrafficClass;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pings members. The sequencer pings all of them, and publishes in the view which are down. Every
+ * other member pings the sequencer, and all voters while it is silent. A ping also tells a process
+ * with an empty directory that a cluster has a member at its address. One event loop owns the
+ * state.
+ */
+public final class LivenessMonitor {
+  /** A cluster that can reach an address of one of its members calls it within this time. */
+  public static final Duration MAX_PING_GAP = Duration.ofMillis(1500);
+
+  private record Ping(UUID clusterId) {}
+
+  /** {@code nodeId} is zero until the process holds one. */
+  private record Pong(int nodeId, boolean isSequencer) {}
+
+  private record ReceivedPing(UUID clusterId, long receivedNanos) {}
+
+  private static final RpcMethod<Ping, Pong> PING =
+      RpcMethod.of("liveness.ping", TrafficClass.CONTROL, Ping.class, Pong.class);
+  private static final Logger logger = LoggerFactory.getLogger(LivenessMonitor.class);
+  private static final Duration PING_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PING_MEMORY = Duration.ofSeconds(10);
+
+  /** Counted in ticks, so that a pause of this process is not taken for a silence of the others. */
+  private static final int DOWN_TICK_COUNT = 10;
+
+  private static final int SEQUENCER_SILENCE_TICK_COUNT = 6;
+
+  private final Network network;
+  private final MembershipView membershipView;
+  private final SequencerClient sequencerClient;
+  private final Clock clock;
+  private final EventLoop loop;
+  private final Map<Integer, Target> targets = new HashMap<>();
+  private volatile int nodeId;
+  private volatile int sequencerSilentTickCount;
+  private volatile @Nullable ReceivedPing lastReceivedPing;
+
+  /** Starts answering pings. */
+  public LivenessMonitor(
+      Environment environment,
+      Network network,
+      MembershipView membershipView,
+      SequencerClient sequencerClient,
+      BooleanSupplier isSequencer) {
+    this.network = network;
+    this.membershipView = membershipView;
+    this.sequencerClient = sequencerClient;
+    clock = environment.getClock();
+    loop = environment.createEventLoop("liveness");
+    network.register(
+        PING,
+        loop,
+        ping -> {
+          lastReceivedPing = new ReceivedPing(ping.clusterId(), clock.getMonotonicNanos());
+          return CompletableFuture.completedFuture(new Pong(nodeId, isSequencer.getAsBoolean()));
+        });
+  }
+
+  /** Starts pinging, as the holder of {@code ownNodeId}. */
+  public void start(int ownNodeId) {
+    nodeId = ownNodeId;
+    loop.scheduleRepeatedly(PING_INTERVAL, this::runTick);
+  }
+
+  /** Returns the cluster that has lately pinged this address, on any thread. */
+  public Optional<UUID> findCallingClusterId() {
+    return Optional.ofNullable(lastReceivedPing)
+        .filter(ping -> clock.getMonotonicNanos() - ping.receivedNanos() < PING_MEMORY.toNanos())
+        .map(ReceivedPing::clusterId);
+  }
+
+  /** Returns whether a sequencer has answered within the last three seconds, on any thread. */
+  public boolean hasSequencerContact() {
+    return sequencerSilentTickCount <= SEQUENCER_SILENCE_TICK_COUNT;
+  }
+
+  private void runTick() {
+    Membership view = membershipView.getMembership().orElseThrow();
+    int silentTickCount = sequencerSilentTickCount;
+    sequencerSilentTickCount = silentTickCount + 1;
+    Map<Integer, Target> previousTargets = Map.copyOf(targets);
+    targets.clear();
+    for (Member member : view.members()) {
+      boolean isTarget =
+          view.sequencerNodeId() == nodeId
+              || view.sequencerNodeId() == member.nodeId()
+              || (silentTickCount > 0 && member.isVoter());
+      if (isTarget && !member.isDisplaced()) {
+        Target target = previousTargets.get(member.nodeId());
+        if (target == null || !target.member.incarnation().equals(member.incarnation())) {
+          target = new Target(member);
+        }
+        targets.put(member.nodeId(), target);
+        target.runTick(view, member);
+      }
+    }
+  }
+
+  /** The pings to one incarnation of one member. */
+  private final class Target {
+    private Member member;
+    private int silentTickCount;
+    private boolean isPingPending;
+    private boolean isReportPending;
+
+    Target(Member member) {
+      this.member = member;
+    }
+
+    void runTick(Membership view, Member current) {
+      member = current;
+      if (++silentTickCount > DOWN_TICK_COUNT) {
+        reportLiveness(view, false);
+      }
+      if (!isPingPending) {
+        isPingPending = true;
+        loop.onCompletion(
+            network.call(member.getPeerAddress(), PING, new Ping(view.clusterId()), PING_TIMEOUT),
+            pong -> handlePong(view, pong),
+            _ -> isPingPending = false);
+      }
+    }
+
+    private void handlePong(Membership view, Pong pong) {
+      isPingPending = false;
+      if (pong.nodeId() == member.nodeId()) {
+        silentTickCount = 0;
+        if (pong.isSequencer()) {
+          sequencerSilentTickCount = 0;
+        }
+        reportLiveness(view, true);
+      }
+    }
+
+    private void reportLiveness(Membership view, boolean isLive) {
+      if (view.sequencerNodeId() != nodeId || member.isLive() == isLive || isReportPending) {
+        return;
+      }
+      logger.info(
+          "nodeId={} at peerAddress={} {}",
+          member.nodeId(),
+          member.getPeerAddress(),
+          isLive ? "answers again" : "does not answer");
+      isReportPending = true;
+      loop.onCompletion(
+          sequencerClient.setLiveness(view.term(), member.nodeId(), member.incarnation(), isLive),
+          _ -> isReportPending = false,
+          _ -> isReportPending = false);
+    }
+  }
+}

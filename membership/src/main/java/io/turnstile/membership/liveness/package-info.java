@@ -1,0 +1,5 @@
+/** Finds out which members answer. */
+@NullMarked
+package io.turnstile.membership.liveness;
+
+import org.jspecify.annotations.NullMarked;

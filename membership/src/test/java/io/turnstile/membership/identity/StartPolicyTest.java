@@ -1,0 +1,296 @@
+package io.turnstile.membership.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.membership.identity.Identity.Location;
+import io.turnstile.membership.identity.Survey.Result;
+import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
+import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
+import io.turnstile.membership.identity.SurveyProtocol.Description;
+import io.turnstile.membership.identity.SurveyProtocol.Holding;
+import io.turnstile.membership.identity.SurveyProtocol.Response;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogState;
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.log.NodeDescriptor;
+import io.turnstile.transport.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Process {@code n} runs at host {@code n}. The process under test has the directory of node 1. */
+class StartPolicyTest {
+  /** Every host is an address of this machine. */
+  record TestMachine(String fingerprint) implements Machine {
+    @Override
+    public Optional<String> getDirectoryFingerprint() {
+      return Optional.of(fingerprint);
+    }
+
+    @Override
+    public boolean hasAddress(Address address) {
+      return true;
+    }
+
+    @Override
+    public Optional<PeerList> readPeerList() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void writePeerList(PeerList peerList) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public LogPosition readCommitMark() {
+      return UNKNOWN_COMMIT_MARK;
+    }
+
+    @Override
+    public void writeCommitMark(LogPosition position) {}
+
+    @Override
+    public String describePeerListFile() {
+      return "peers";
+    }
+  }
+
+  static final UUID CLUSTER_ID = new UUID(7, 7);
+  static final Membership THREE_VOTERS = createView(1, 2, 3);
+  static final Identity NODE_1 =
+      Identity.createForReplica(new UUID(0, 1), CLUSTER_ID, false)
+          .withNodeId(1)
+          .withLocation(new Location(getAddress(1), 0, Optional.of("original")));
+  static final Result NO_ANSWER = new Result.Failed("refused");
+
+  @Test
+  void cloneWhoseNameResolvesToItselfIsRefusedByAStoredVoter() {
+    Result witness = createHolder(2, new CallbackResult.Answered(99));
+    assertThat(decide(1, "copy", false, THREE_VOTERS, List.of(), Map.of(2, witness, 3, NO_ANSWER)))
+        .isInstanceOf(Decision.Refuse.class);
+  }
+
+  @Test
+  void witnessThatCannotReachTheAddressDelaysAllButTheOnlyVoter() {
+    Result witness = createHolder(2, new CallbackResult.Failed("timeout"));
+    assertThat(decide(1, "copy", false, THREE_VOTERS, List.of(2), Map.of(2, witness, 3, NO_ANSWER)))
+        .isInstanceOf(Decision.Wait.class);
+    assertThat(decide(1, "original", false, createView(1), List.of(2), Map.of(2, witness)))
+        .isInstanceOf(Decision.Resume.class);
+  }
+
+  @Test
+  void onlyVoterWaitsForEveryPeerAfterARebootUnlessConfirmed() {
+    Membership view = createView(1);
+    Result holder = createHolder(2, new CallbackResult.Answered(1));
+    Result laterCopy =
+        createAnswer(
+            new Description(
+                103,
+                Optional.of(CLUSTER_ID),
+                new HistoryPosition(0, new LogPosition(11)),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty()),
+            new CallbackResult.Answered(1));
+    var resume = new Decision.Resume(view, 0, LogPosition.ZERO);
+    for (Result third : List.of(NO_ANSWER, laterCopy)) {
+      Map<Integer, Result> results = Map.of(2, holder, 3, third);
+      assertThat(decide(1, "rebooted", false, view, List.of(2, 3), results))
+          .isInstanceOf(Decision.Wait.class);
+      assertThat(decide(1, "rebooted", true, view, List.of(2, 3), results)).isEqualTo(resume);
+      assertThat(decide(1, "original", false, view, List.of(2, 3), results)).isEqualTo(resume);
+    }
+    assertThat(decide(1, "rebooted", false, view, List.of(1, 2), Map.of(2, holder)))
+        .isEqualTo(resume);
+  }
+
+  @Test
+  void firstNodeOfAFullRestartResumesWithoutWitnesses() {
+    assertThat(
+            decide(
+                1, "rebooted", false, THREE_VOTERS, List.of(2), Map.of(2, NO_ANSWER, 3, NO_ANSWER)))
+        .isEqualTo(new Decision.Resume(THREE_VOTERS, 0, LogPosition.ZERO));
+  }
+
+  @Test
+  void confirmationDoesNotTakeAnIdWhoseHolderAnswers() {
+    Result seed = createHolder(2, new CallbackResult.Answered(9));
+    Result holder = createHolder(1, new CallbackResult.Answered(9));
+    assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed)))
+        .isInstanceOf(Decision.Wait.class);
+    assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, holder)))
+        .isInstanceOf(Decision.BecomeReplica.class);
+    assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, NO_ANSWER)))
+        .isEqualTo(new Decision.Resume(THREE_VOTERS, 1, LogPosition.ZERO));
+  }
+
+  @Test
+  void movedNodeDoesNotEnterAClusterThatJoinDoesNotName() {
+    assertThat(decide(9, "original", true, THREE_VOTERS, List.of(), Map.of(1, NO_ANSWER)))
+        .isInstanceOf(Decision.Wait.class);
+  }
+
+  @Test
+  void refusesASeedOfAnotherClusterAlthoughOwnMembersAnswer() {
+    Result member = createHolder(2, new CallbackResult.Answered(1));
+    Map<Integer, Result> results =
+        Map.of(2, member, 3, NO_ANSWER, 8, new Result.OtherCluster("another clusterId"));
+    assertThat(decide(1, "original", false, THREE_VOTERS, List.of(8), results))
+        .isInstanceOfSatisfying(
+            Decision.Refuse.class,
+            refusal -> assertThat(refusal.toString()).contains("another clusterId"));
+  }
+
+  /** Each candidate surveys at random times, and reads the others' latest seed lists. */
+  @Test
+  void candidatesWithOneJoinListCreateExactlyOneCluster() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      int nodeCount = 2 + random.nextInt(6);
+      int requiredSeed = random.nextInt(nodeCount);
+      List<Integer> list =
+          IntStream.range(0, nodeCount)
+              .filter(host -> host == requiredSeed || random.nextBoolean())
+              .boxed()
+              .toList();
+      boolean omitsOwnAddress = random.nextBoolean();
+      List<List<Long>> seenProcessIds =
+          new ArrayList<>(Stream.generate(List::<Long>of).limit(nodeCount).toList());
+      List<Integer> creators = new ArrayList<>();
+      for (int step = 0; step < 200; step++) {
+        int host = random.nextInt(nodeCount);
+        List<Integer> seeds =
+            list.stream().filter(other -> other != host || !omitsOwnAddress).toList();
+        var survey =
+            new Survey(host, seeds.stream().map(StartPolicyTest::getAddress).toList(), List.of());
+        for (int other : Stream.concat(Stream.of(host), seeds.stream()).toList()) {
+          var candidacy = new Candidacy(getAddress(other), seenProcessIds.get(other));
+          survey.setResult(
+              getAddress(other),
+              createAnswer(
+                  new Description(
+                      other,
+                      Optional.empty(),
+                      HistoryPosition.ZERO,
+                      Optional.empty(),
+                      Optional.of(candidacy),
+                      Optional.empty()),
+                  new CallbackResult.Answered(host)));
+        }
+        var policy =
+            new StartPolicy(
+                getAddress(host),
+                new TestMachine(""),
+                Optional.empty(),
+                true,
+                Optional.empty(),
+                Optional.empty(),
+                createLog(false),
+                false,
+                Optional.empty(),
+                true);
+        if (policy.decide(survey) instanceof Decision.CreateCluster && !creators.contains(host)) {
+          creators.add(host);
+        }
+        seenProcessIds.set(host, seeds.stream().map(Integer::longValue).toList());
+      }
+      assertThat(creators).as("seed=%d", seed).hasSize(1).isSubsetOf(list);
+    }
+  }
+
+  private static Decision decide(
+      int host,
+      String fingerprint,
+      boolean isMoveConfirmed,
+      Membership view,
+      List<Integer> seeds,
+      Map<Integer, Result> results) {
+    var policy =
+        new StartPolicy(
+            getAddress(host),
+            new TestMachine(fingerprint),
+            Optional.empty(),
+            true,
+            Optional.of(NODE_1),
+            Optional.of(view),
+            createLog(fingerprint.equals("original")),
+            isMoveConfirmed,
+            Optional.empty(),
+            true);
+    List<Address> seedAddresses = seeds.stream().map(StartPolicyTest::getAddress).toList();
+    var survey =
+        new Survey(
+            host,
+            seedAddresses,
+            Stream.concat(seedAddresses.stream(), policy.listAddressesToCall()).toList());
+    var self =
+        new Description(
+            host,
+            Optional.of(CLUSTER_ID),
+            HistoryPosition.of(view),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty());
+    survey.setResult(getAddress(host), new Result.Answered(new Response(self, Optional.empty())));
+    results.forEach((other, result) -> survey.setResult(getAddress(other), result));
+    return policy.decide(survey);
+  }
+
+  private static StartPolicy.LocalLog createLog(boolean isCurrent) {
+    Cursor cursor = Cursor.createInitial(CLUSTER_ID);
+    return new StartPolicy.LocalLog(
+        new LogState(cursor, cursor, 0, LogPosition.ZERO, List.of(), List.of(), 0),
+        isCurrent,
+        _ -> false);
+  }
+
+  private static Result createHolder(int nodeId, CallbackResult callback) {
+    // An old view, so that the stored one decides who votes.
+    var holding =
+        new Holding(
+            nodeId, new Membership(CLUSTER_ID, LogPosition.ZERO, 1, 0, 1, 2, List.of()), false);
+    return createAnswer(
+        new Description(
+            100 + nodeId,
+            Optional.of(CLUSTER_ID),
+            HistoryPosition.ZERO,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(holding)),
+        callback);
+  }
+
+  private static Result createAnswer(Description description, CallbackResult callback) {
+    return new Result.Answered(new Response(description, Optional.of(callback)));
+  }
+
+  private static Membership createView(Integer... voterNodeIds) {
+    List<Member> members = new ArrayList<>();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      Address address = getAddress(nodeId);
+      var descriptor = new NodeDescriptor(new UUID(0, nodeId), address, address, address, "");
+      members.add(
+          new Member(
+              nodeId,
+              descriptor,
+              LogPosition.ZERO,
+              Optional.empty(),
+              List.of(voterNodeIds).contains(nodeId)));
+    }
+    return new Membership(CLUSTER_ID, new LogPosition(10), 1, 1, 1, 4, members);
+  }
+
+  private static Address getAddress(int host) {
+    return new Address("host" + host, 1);
+  }
+}

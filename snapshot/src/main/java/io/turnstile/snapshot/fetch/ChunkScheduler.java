@@ -1,0 +1,162 @@
+package io.turnstile.snapshot.fetch;
+
+import io.turnstile.snapshot.CopyLimit;
+import io.turnstile.snapshot.RateLimiter;
+import io.turnstile.snapshot.SnapshotManifest;
+import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.snapshot.SnapshotProtocol.GrantedChunk;
+import io.turnstile.snapshot.TransferContext;
+import io.turnstile.transport.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Runs a receiver's downloads: claims chunks from their sources, and requests each from the holder
+ * that its source names. Downloads have priority in the order of their start. The entry point of
+ * this package; used on the event loop. See journal/chunk-scheduling.md.
+ */
+public final class ChunkScheduler {
+  /** The receiver's identity, and its view of the other joiners. */
+  public interface Receiver {
+    /** See {@link SnapshotProtocol.Claim#receiverId}. */
+    int getReceiverId();
+
+    default Optional<Address> findRelayAddress(int nodeId) {
+      return Optional.empty();
+    }
+
+    /** Returns whether a local limit forbids fetching now. Called at every tick. */
+    default boolean isBlocked() {
+      return false;
+    }
+  }
+
+  private record Entry(SourceSession session, Runnable onStalled) {}
+
+  private static final Duration TICK_PERIOD = Duration.ofMillis(25);
+
+  private final TransferContext context;
+  private final Receiver receiver;
+
+  private final RequestWindow window;
+  private final RateLimiter limiter;
+  private final Links links;
+  private final List<Entry> entries = new ArrayList<>();
+  private boolean isTicking;
+  private boolean isBlocked;
+
+  public ChunkScheduler(TransferContext context, Receiver receiver) {
+    this.context = context;
+    this.receiver = receiver;
+    links = new Links(context);
+    window = new RequestWindow(context.limits());
+
+    limiter = context.downloadLimiter();
+  }
+
+  /**
+   * Fetches what {@code contents} lacks.
+   *
+   * @param onStalled runs repeatedly while the source does not answer and no chunk arrives
+   */
+  public Download startDownload(
+      PartialSnapshot snapshot, PartialSnapshot.Contents contents, Runnable onStalled) {
+    var download = new Download(context, snapshot, contents);
+    var session =
+        new SourceSession(
+            context,
+            download,
+            window,
+            links,
+            receiver.getReceiverId(),
+            this::fetchChunk,
+            this::sendClaims);
+    var entry = new Entry(session, onStalled);
+    entries.add(entry);
+    Runnable removeEntry =
+        () -> {
+          entries.remove(entry);
+          session.close();
+        };
+    context
+        .loop()
+        .onCompletion(download.getCompletion(), _ -> removeEntry.run(), _ -> removeEntry.run());
+    if (isTicking) {
+      sendClaims();
+    } else {
+      tick();
+    }
+    return download;
+  }
+
+  private void tick() {
+    isTicking = !entries.isEmpty();
+    if (!isTicking) {
+      return;
+    }
+    context.loop().schedule(TICK_PERIOD, this::tick);
+    isBlocked = receiver.isBlocked();
+    sendClaims();
+    context.progress().recordLimit(findLimit());
+    for (Entry entry : List.copyOf(entries)) {
+      if (entry.session().isStalled() && !entry.session().getDownload().getCompletion().isDone()) {
+        entry.onStalled().run();
+      }
+    }
+  }
+
+  private CopyLimit findLimit() {
+    if (!limiter.getDelay().isZero()) {
+      return CopyLimit.MAX_COPY_RATE;
+    }
+    if (2
+            * entries.stream()
+                .mapToInt(entry -> entry.session().getDownload().getPendingWriteCount())
+                .sum()
+        >= window.getSize()) {
+      return CopyLimit.DISK;
+    }
+    return entries.stream()
+        .map(entry -> entry.session().getSourceLimit())
+        .filter(limit -> limit != CopyLimit.NONE && window.getFreeCount() > 0)
+        .findFirst()
+        .orElse(CopyLimit.NETWORK);
+  }
+
+  private void sendClaims() {
+    int offeredCount = 0;
+    for (Entry entry : entries) {
+      offeredCount += entry.session().getOfferedCount();
+    }
+    long allowedCount =
+        Math.ceilDiv(limiter.getAvailableBytes(), context.limits().chunkSizeBytes());
+    for (Entry entry : entries) {
+      SourceSession session = entry.session();
+      boolean canFetch = !isBlocked && session.getDownload().canAcceptChunks();
+      session.claimIfDue(
+          canFetch ? (int) Math.min(allowedCount, window.getClaimableCount()) : 0, offeredCount);
+    }
+  }
+
+  private void fetchChunk(SourceSession session, GrantedChunk chunk) {
+    SnapshotManifest manifest = session.getDownload().getManifest();
+    Link link = links.getLink(chunk.holderNodeId());
+    boolean isRelayed = chunk.holderNodeId() != manifest.sourceNodeId();
+    Optional<Address> address =
+        isRelayed
+            ? receiver.findRelayAddress(chunk.holderNodeId())
+            : Optional.of(manifest.sourceAddress());
+    if (address.isEmpty()) {
+      // The holder has registered more recently than this node's membership view.
+      link.suspendUntil(context.getNowNanos() + 4 * TICK_PERIOD.toNanos());
+      session.releaseChunk(chunk.chunkIndex());
+      return;
+    }
+    limiter.reserveBytes(
+        session.getDownload().getSnapshot().getChunks().getChunk(chunk.chunkIndex()).lengthBytes());
+    new ChunkFetch(context, window, session, link, chunk.chunkIndex(), isRelayed, this::sendClaims)
+        .start(address.get());
+  }
+}

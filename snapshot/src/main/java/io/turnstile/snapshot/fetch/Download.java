@@ -1,0 +1,278 @@
+package io.turnstile.snapshot.fetch;
+
+import io.turnstile.snapshot.CopyLimit;
+import io.turnstile.snapshot.CopyProgress;
+import io.turnstile.snapshot.SnapshotChunks;
+import io.turnstile.snapshot.SnapshotManifest;
+import io.turnstile.snapshot.TransferContext;
+import io.turnstile.transport.BulkData;
+import io.turnstile.transport.FileSlice;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Which chunks of one snapshot a receiver has, and their way to its disk. */
+public final class Download {
+  /** What became of a received chunk. */
+  enum WriteResult {
+    STORED,
+    DUPLICATE,
+    CORRUPT,
+    DISK_ERROR
+  }
+
+  /** Bounds the synced files that a power loss can leave without a record. */
+  private static final Duration PROGRESS_SYNC_PERIOD = Duration.ofSeconds(2);
+
+  private static final Duration DISK_ERROR_PAUSE = Duration.ofSeconds(1);
+
+  private final TransferContext context;
+
+  private final PartialSnapshot snapshot;
+  private final SnapshotChunks chunks;
+  private final PartialSnapshot.Contents contents;
+  private final long sizeBytes;
+  private final long startNanos;
+  private final BitSet cachedChunks = new BitSet();
+  private final BitSet writingChunks = new BitSet();
+  private final int[] missingChunkCounts;
+
+  /**
+   * By file index. File systems serialize writes that extend one file, and waiting threads spin.
+   */
+  private final Map<Integer, CompletableFuture<?>> lastWrites = new HashMap<>();
+
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  private int unsyncedFileCount;
+  private long storedBytes;
+  private long reusedBytes;
+  private long unsyncedBytes;
+  private long lastProgressNanos;
+  private long lastProgressSyncNanos;
+  private boolean isPaused;
+
+  /** Creates a download that takes over {@code contents}. */
+  Download(TransferContext context, PartialSnapshot snapshot, PartialSnapshot.Contents contents) {
+
+    this.context = context;
+
+    this.snapshot = snapshot;
+    this.contents = contents;
+    chunks = snapshot.getChunks();
+    sizeBytes = snapshot.getManifest().getSizeBytes();
+    startNanos = context.getNowNanos();
+    lastProgressNanos = startNanos;
+    lastProgressSyncNanos = startNanos;
+    missingChunkCounts = new int[snapshot.getManifest().files().size()];
+    for (int i = 0; i < chunks.getChunkCount(); i++) {
+      SnapshotChunks.Chunk chunk = chunks.getChunk(i);
+      if (!isStored(i)) {
+        missingChunkCounts[chunk.fileIndex()]++;
+      } else {
+        storedBytes += chunk.lengthBytes();
+        reusedBytes += snapshot.isReused(chunk.fileIndex()) ? chunk.lengthBytes() : 0;
+        unsyncedBytes += contents.syncedFiles.get(chunk.fileIndex()) ? 0 : chunk.lengthBytes();
+      }
+    }
+    for (int fileIndex = 0; fileIndex < missingChunkCounts.length; fileIndex++) {
+      if (!contents.syncedFiles.get(fileIndex)) {
+        unsyncedFileCount++;
+        if (missingChunkCounts[fileIndex] == 0) {
+          syncFile(fileIndex);
+        }
+      }
+    }
+    reportProgress();
+  }
+
+  public PartialSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  public SnapshotManifest getManifest() {
+    return snapshot.getManifest();
+  }
+
+  /** Returns the live state, which another thread may read only after {@link #cancel}. */
+  public PartialSnapshot.Contents getContents() {
+    return contents;
+  }
+
+  /** Completes when every file is durable, or fails if a sync has failed. */
+  public CompletableFuture<Void> getCompletion() {
+    return completion;
+  }
+
+  public long getMissingBytes() {
+    return sizeBytes - storedBytes;
+  }
+
+  /** Stops storing and syncing chunks. Operations that are running still finish. */
+  public void cancel() {
+    completion.cancel(false);
+  }
+
+  int getChunkCount() {
+    return chunks.getChunkCount();
+  }
+
+  int getPendingWriteCount() {
+    return writingChunks.cardinality();
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  boolean isNeeded(int chunkIndex) {
+    return !isStored(chunkIndex) && !writingChunks.get(chunkIndex);
+  }
+
+  boolean isStored(int chunkIndex) {
+    return contents.storedChunks.get(chunkIndex);
+  }
+
+  boolean isCached(int chunkIndex) {
+    return cachedChunks.get(chunkIndex);
+  }
+
+  /** Returns a chunk with its source's checksum, so that damage on this node is detected. */
+  FileSlice getStoredSlice(int chunkIndex) {
+    if (!isStored(chunkIndex)) {
+      throw new IllegalArgumentException("chunkIndex=" + chunkIndex + " is not stored");
+    }
+    SnapshotChunks.Chunk chunk = chunks.getChunk(chunkIndex);
+    return new FileSlice(
+        snapshot.getPath(chunk.fileIndex()),
+        chunk.offset(),
+        chunk.lengthBytes(),
+        chunks.maskChecksum(chunkIndex, contents.checksums[chunkIndex]),
+        !isCached(chunkIndex));
+  }
+
+  /** Returns false while the disk is failing, and once no chunk is missing. */
+  boolean canAcceptChunks() {
+    return !isPaused && getMissingBytes() > 0 && !completion.isDone();
+  }
+
+  /** Verifies and writes a chunk, and closes {@code data}. */
+  void writeChunk(
+      int chunkIndex, BulkData data, boolean shouldCache, Consumer<WriteResult> onResult) {
+    int lengthBytes = data.getBytes().remaining();
+    context.progress().addReceivedBytes(lengthBytes);
+    if (!isNeeded(chunkIndex) || completion.isDone()) {
+      data.close();
+      onResult.accept(WriteResult.DUPLICATE);
+      return;
+    }
+    int checksum = chunks.maskChecksum(chunkIndex, data.getChecksum());
+    writingChunks.set(chunkIndex);
+    int fileIndex = chunks.getChunk(chunkIndex).fileIndex();
+    CompletableFuture<Boolean> write =
+        lastWrites
+            .getOrDefault(fileIndex, CompletableFuture.allOf())
+            .handleAsync(
+                (_, _) -> {
+                  try (data) {
+                    return completion.isDone()
+                        || snapshot.writeChunk(chunkIndex, data, shouldCache);
+                  }
+                },
+                context.workers());
+    lastWrites.put(fileIndex, write);
+    context
+        .loop()
+        .onCompletion(
+            write,
+            isIntact -> {
+              writingChunks.clear(chunkIndex);
+              if (isIntact && !completion.isDone()) {
+                storeChunk(chunkIndex, checksum, shouldCache);
+              }
+              onResult.accept(isIntact ? WriteResult.STORED : WriteResult.CORRUPT);
+            },
+            failure -> {
+              writingChunks.clear(chunkIndex);
+              pauseAfterError(failure);
+              onResult.accept(WriteResult.DISK_ERROR);
+            });
+  }
+
+  private void pauseAfterError(Throwable failure) {
+    if (!completion.isDone()) {
+      context
+          .progress()
+          .setWaitReason(
+              CopyLimit.DISK_ERROR,
+              "cannot write to directory=" + snapshot.getDirectory() + ": " + failure.getMessage());
+      isPaused = true;
+      context.loop().schedule(DISK_ERROR_PAUSE, () -> isPaused = false);
+    }
+  }
+
+  private void storeChunk(int chunkIndex, int checksum, boolean isCached) {
+    SnapshotChunks.Chunk chunk = chunks.getChunk(chunkIndex);
+    contents.storedChunks.set(chunkIndex);
+    contents.checksums[chunkIndex] = checksum;
+    cachedChunks.set(chunkIndex, isCached);
+    storedBytes += chunk.lengthBytes();
+    unsyncedBytes += chunk.lengthBytes();
+    lastProgressNanos = context.getNowNanos();
+    context.progress().clearWaitReason(CopyLimit.DISK_ERROR);
+    if (--missingChunkCounts[chunk.fileIndex()] == 0) {
+      syncFile(chunk.fileIndex());
+    }
+    reportProgress();
+  }
+
+  private void reportProgress() {
+    context
+        .progress()
+        .setShard(
+            getManifest().shardIndex(),
+            new CopyProgress.Shard(
+                getManifest().sourceNodeId(), storedBytes, reusedBytes, unsyncedBytes, sizeBytes));
+    if (unsyncedFileCount == 0) {
+      completion.complete(null);
+    }
+  }
+
+  private void syncFile(int fileIndex) {
+    submitSync(() -> snapshot.syncFile(fileIndex), () -> handleFileSynced(fileIndex));
+  }
+
+  private void handleFileSynced(int fileIndex) {
+    contents.syncedFiles.set(fileIndex);
+    lastWrites.remove(fileIndex);
+    unsyncedFileCount--;
+    unsyncedBytes -= getManifest().files().get(fileIndex).sizeBytes();
+    reportProgress();
+    if (context.hasElapsed(PROGRESS_SYNC_PERIOD, lastProgressSyncNanos)) {
+      lastProgressSyncNanos = context.getNowNanos();
+      submitSync(snapshot::syncProgress, () -> {});
+    }
+  }
+
+  private void submitSync(Runnable task, Runnable onSuccess) {
+    context
+        .loop()
+        .onCompletion(
+            CompletableFuture.runAsync(() -> runUnlessDone(task), context.syncWorkers()),
+            _ -> runUnlessDone(onSuccess),
+            completion::completeExceptionally);
+  }
+
+  private void runUnlessDone(Runnable task) {
+    if (!completion.isDone()) {
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.turnstile.snapshot.fetch;
+
+import io.turnstile.snapshot.ChunkRanges;
+import io.turnstile.snapshot.CopyLimit;
+import io.turnstile.snapshot.SnapshotManifest;
+import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.snapshot.SnapshotProtocol.Grant;
+import io.turnstile.snapshot.SnapshotProtocol.GrantedChunk;
+import io.turnstile.snapshot.TransferContext;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The claims of one download: what its source has granted, what the source has yet to be told, and
+ * whether it answers. Each missing chunk is either granted, or needed in the source's session.
+ */
+final class SourceSession {
+  private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RENEWAL_PERIOD = Duration.ofSeconds(1);
+
+  /**
+   * The wait after a grant that was smaller than the claim, in which more chunks arrive at peers.
+   */
+  private static final Duration SHORT_GRANT_DELAY = Duration.ofMillis(40);
+
+  private static final Duration FAILURE_DELAY = Duration.ofMillis(200);
+  private static final long MIN_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final TransferContext context;
+  private final Download download;
+  private final RequestWindow window;
+  private final Links links;
+  private final BiConsumer<SourceSession, GrantedChunk> onGrant;
+  private final int receiverId;
+  private final Runnable onAnswer;
+
+  /** With a request that is not overdue. */
+  private final BitSet grantedChunks = new BitSet();
+
+  /** Those of {@link #grantedChunks} that come from the source. */
+  private final BitSet sourceChunks = new BitSet();
+
+  // The next report.
+  private final BitSet neededChunks = new BitSet();
+  private final BitSet storedChunks = new BitSet();
+  private final BitSet suspectChunks = new BitSet();
+
+  private long sessionId;
+  private long sequenceNumber;
+  private boolean isClaimPending;
+  private boolean hasUrgentReport;
+  private boolean isSourceFailing;
+  private boolean hasLeaseEnded;
+  private boolean isClosed;
+  private boolean isRelaying;
+  private int offeredCount;
+  private Duration claimDelay = Duration.ZERO;
+  private long lastAnswerNanos;
+  private CopyLimit sourceLimit = CopyLimit.NONE;
+
+  SourceSession(
+      TransferContext context,
+      Download download,
+      RequestWindow window,
+      Links links,
+      int receiverId,
+      BiConsumer<SourceSession, GrantedChunk> onGrant,
+      Runnable onAnswer) {
+    this.window = window;
+    this.onGrant = onGrant;
+    this.links = links;
+    this.context = context;
+    this.download = download;
+    this.receiverId = receiverId;
+    this.onAnswer = onAnswer;
+    lastAnswerNanos = context.getNowNanos();
+  }
+
+  Download getDownload() {
+    return download;
+  }
+
+  /** Returns the chunks that relays hold and that are not yet requested. */
+  int getOfferedCount() {
+    return offeredCount;
+  }
+
+  /** Returns whether other joiners wait to fetch a granted chunk from this one. */
+  boolean isAwaitedByOthers(int chunkIndex) {
+    return isRelaying && sourceChunks.get(chunkIndex);
+  }
+
+  CopyLimit getSourceLimit() {
+    return isSourceFailing ? CopyLimit.SOURCE_UNAVAILABLE : sourceLimit;
+  }
+
+  /** Ends the grant of a chunk. The source grants it again unless it is stored. */
+  void releaseChunk(int chunkIndex) {
+    grantedChunks.clear(chunkIndex);
+    hasUrgentReport |= isAwaitedByOthers(chunkIndex) && download.isStored(chunkIndex);
+    sourceChunks.clear(chunkIndex);
+    reportChunk(chunkIndex);
+  }
+
+  /** Reports a chunk after a request whose grant had already ended. */
+  void reportChunk(int chunkIndex) {
+    storedChunks.set(chunkIndex, download.isStored(chunkIndex));
+    neededChunks.set(chunkIndex, !download.isStored(chunkIndex) && !grantedChunks.get(chunkIndex));
+  }
+
+  /** Asks the source to verify its own copy of a chunk. */
+  void reportSuspectChunk(int chunkIndex) {
+    suspectChunks.set(chunkIndex);
+  }
+
+  /**
+   * Sends a claim for {@code chunkCount} chunks if one is due.
+   *
+   * @param totalOfferedCount the sum of {@link #getOfferedCount} over the receiver's sessions
+   */
+  void claimIfDue(int chunkCount, int totalOfferedCount) {
+    Duration delay = hasUrgentReport ? Duration.ZERO : chunkCount > 0 ? claimDelay : RENEWAL_PERIOD;
+    if (!isClaimPending && context.hasElapsed(delay, lastAnswerNanos)) {
+      sendClaim(
+          new SnapshotProtocol.Demand(
+              chunkCount, totalOfferedCount, links.listLoads(), links.listExcludedNodeIds()));
+    }
+  }
+
+  /** Reports the last chunks, so that the source can name this node as their holder. */
+  void close() {
+    isClosed = true;
+
+    if (!isClaimPending && !isSourceFailing && !storedChunks.isEmpty()) {
+      sendClaim(new SnapshotProtocol.Demand(0, 0, List.of(), List.of()));
+    }
+  }
+
+  /**
+   * Returns whether the source has failed and nothing else can be fetched. A source that does not
+   * answer is waited for as long as the download has taken, because it would still have the same
+   * files after a restart, and another source would not.
+   */
+  boolean isStalled() {
+    long stallNanos =
+        Math.clamp(
+            hasLeaseEnded ? 0 : download.getLastProgressNanos() - download.getStartNanos(),
+            MIN_STALL_NANOS,
+            MAX_STALL_NANOS);
+    return isSourceFailing && context.getNowNanos() - download.getLastProgressNanos() >= stallNanos;
+  }
+
+  private void sendClaim(SnapshotProtocol.Demand demand) {
+    if (sequenceNumber == 0) {
+      sessionId = context.environment().getRandom().nextLong();
+      IntStream.range(0, download.getChunkCount()).forEach(this::reportChunk);
+    }
+    var cachedChunks = new BitSet();
+    for (int i = storedChunks.nextSetBit(0); i >= 0; i = storedChunks.nextSetBit(i + 1)) {
+      cachedChunks.set(i, download.isCached(i));
+    }
+    var report =
+        new SnapshotProtocol.Report(
+            ChunkRanges.of(neededChunks),
+            ChunkRanges.of(storedChunks),
+            ChunkRanges.of(cachedChunks),
+            ChunkRanges.of(suspectChunks));
+    neededChunks.clear();
+    storedChunks.clear();
+    suspectChunks.clear();
+    hasUrgentReport = false;
+    isClaimPending = true;
+    window.addClaimedChunks(demand.chunkCount());
+    SnapshotManifest manifest = download.getManifest();
+    var claim =
+        new SnapshotProtocol.Claim(
+            manifest.snapshotId(), receiverId, sessionId, sequenceNumber, report, demand);
+    context
+        .loop()
+        .onCompletion(
+            context
+                .network()
+                .call(
+                    manifest.sourceAddress(), SnapshotProtocol.CLAIM_CHUNKS, claim, CLAIM_TIMEOUT),
+            grant -> handleAnswer(grant, demand.chunkCount()),
+            _ -> handleAnswer(null, demand.chunkCount()));
+  }
+
+  private void handleAnswer(@Nullable Grant grant, int claimedCount) {
+    isClaimPending = false;
+    window.addClaimedChunks(-claimedCount);
+    lastAnswerNanos = context.getNowNanos();
+    hasLeaseEnded = grant instanceof Grant.LeaseEnded;
+    isSourceFailing = grant == null || hasLeaseEnded;
+    if (grant instanceof Grant.Chunks chunks) {
+      sequenceNumber++;
+      sourceLimit = chunks.limit();
+      offeredCount = chunks.offeredCount();
+      isRelaying = chunks.receiverCount() > 1;
+      claimDelay = chunks.chunks().size() == claimedCount ? Duration.ZERO : SHORT_GRANT_DELAY;
+      for (GrantedChunk chunk : chunks.chunks()) {
+        if (!isClosed
+            && !download.isStored(chunk.chunkIndex())
+            && !grantedChunks.get(chunk.chunkIndex())) {
+          grantedChunks.set(chunk.chunkIndex());
+          neededChunks.clear(chunk.chunkIndex());
+          sourceChunks.set(
+              chunk.chunkIndex(), chunk.holderNodeId() == download.getManifest().sourceNodeId());
+          onGrant.accept(this, chunk);
+        }
+      }
+    } else {
+      sequenceNumber = 0;
+      offeredCount = 0;
+      claimDelay = FAILURE_DELAY;
+    }
+    if (isClosed) {
+      close();
+    } else {
+      onAnswer.run();
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package io.turnstile.snapshot.source;
+
+import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.RateLimiter;
+import io.turnstile.snapshot.SnapshotManifest;
+import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.snapshot.SnapshotProtocol.ChunkRequest;
+import io.turnstile.snapshot.SnapshotProtocol.Claim;
+import io.turnstile.snapshot.SnapshotProtocol.Grant;
+import io.turnstile.snapshot.SnapshotProtocol.Offer;
+import io.turnstile.snapshot.SnapshotProtocol.OpenRequest;
+import io.turnstile.snapshot.TransferContext;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.VoterEligibility;
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.storage.CheckpointFile;
+import io.turnstile.storage.ReadView;
+import io.turnstile.storage.ShardException;
+import io.turnstile.storage.Store;
+import io.turnstile.transport.FileSlice;
+import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the requests of {@link SnapshotProtocol} on a serving node. */
+public final class SnapshotSource {
+  private static final Logger logger = LoggerFactory.getLogger(SnapshotSource.class);
+  private static final Duration EXPIRY_PERIOD = Duration.ofMillis(500);
+
+  private final CopyContext context;
+  private final EventLoop loop;
+  private final BooleanSupplier isReady;
+  private final Store.Listener damageListener;
+  private final Path snapshotsDirectory;
+
+  private final JoinerLogPins logPins;
+
+  /** In order of creation. */
+  private final Map<UUID, SnapshotLease> leases = new LinkedHashMap<>();
+
+  /**
+   * Creates a source that has not started.
+   *
+   * @param damageListener learns, on the event loop, of a shard that must be copied again
+   */
+  public SnapshotSource(
+      CopyContext context, BooleanSupplier isReady, Store.Listener damageListener) {
+    this.isReady = isReady;
+    this.context = context;
+    this.damageListener = damageListener;
+    loop = context.getLoop();
+    snapshotsDirectory = context.dataDirectory().resolve("snapshots");
+
+    logPins = new JoinerLogPins(context);
+  }
+
+  public void start() {
+    TransferContext transfer = context.transfer();
+    // RocksDB builds a checkpoint under the suffix.
+    transfer
+        .getDisk()
+        .listDirectory(snapshotsDirectory, Disk.UUID_PATTERN + "(\\.tmp)?")
+        .forEach(transfer::deleteDirectory);
+    registerHandler(SnapshotProtocol.LIST_SNAPSHOTS, _ -> createOffer());
+    registerHandler(SnapshotProtocol.CLAIM_CHUNKS, this::grantChunks);
+    registerHandler(SnapshotProtocol.RENEW_LEASE, this::renewLease);
+    registerHandler(
+        SnapshotProtocol.REPORT_REJECTION,
+        snapshotId -> {
+          SnapshotLease lease = getLease(snapshotId);
+          verifyFiles(lease, lease.getContents().resultNow().manifest().files());
+          return new RpcMethod.Empty();
+        });
+    registerHandler(
+        SnapshotProtocol.RETAIN_LOG,
+        request -> {
+          logPins.retainLog(request);
+          return new RpcMethod.Empty();
+        });
+    Network network = transfer.network();
+    network.register(SnapshotProtocol.OPEN_SNAPSHOT, loop, this::openSnapshot);
+    network.register(
+        SnapshotProtocol.COMPARE_FILES,
+        loop,
+        request -> {
+          checkCanBeSource();
+          return context.store().estimateSharedBytes(request.shardIndex(), request.sample());
+        });
+    network.registerBulk(SnapshotProtocol.FETCH_SOURCE_CHUNK, loop, this::readChunk);
+    context
+        .store()
+        .addDamageListener(
+            (shardIndex, reason) -> loop.execute(() -> repairShard(shardIndex, reason)));
+    loop.scheduleRepeatedly(
+        EXPIRY_PERIOD,
+        () -> {
+          leases.values().stream()
+              .filter(SnapshotLease::isExpired)
+              .toList()
+              .forEach(this::endLease);
+          logPins.cancelExpiredPins();
+        });
+  }
+
+  private <RequestT, ResponseT> void registerHandler(
+      RpcMethod<RequestT, ResponseT> method, Function<RequestT, ResponseT> handler) {
+    context
+        .transfer()
+        .network()
+        .register(
+            method, loop, request -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
+  /** The exception fails the request. */
+  private void checkCanBeSource() {
+    if (!context.localNode().isServing() || context.isDiskSpaceLow()) {
+      throw new IllegalStateException("the node is not serving, or is low on disk space");
+    }
+  }
+
+  private Cursor getAppliedCursor() {
+    checkCanBeSource();
+    try (ReadView view = context.store().acquireView()) {
+      return view.getCursor();
+    }
+  }
+
+  private Offer createOffer() {
+    return new Offer(
+        getAppliedCursor(),
+        leases.values().stream().map(SnapshotLease::describeSnapshot).toList(),
+        isReady.getAsBoolean());
+  }
+
+  private CompletableFuture<SnapshotManifest> openSnapshot(OpenRequest request) {
+    Cursor appliedCursor = getAppliedCursor();
+    SnapshotLease lease =
+        leases.values().stream()
+            .filter(candidate -> candidate.satisfies(request))
+            .reduce((_, newer) -> newer)
+            .orElseGet(
+                () -> new SnapshotLease(context, snapshotsDirectory, request, appliedCursor));
+    leases.put(lease.getSnapshotId(), lease);
+    lease.renew(false);
+    return lease.getContents().thenApply(SnapshotLease.Contents::manifest);
+  }
+
+  private boolean renewLease(UUID snapshotId) {
+    SnapshotLease lease = leases.get(snapshotId);
+    if (lease != null) {
+      lease.renew(false);
+    }
+    return lease != null;
+  }
+
+  private Grant grantChunks(Claim claim) {
+    SnapshotLease lease = leases.get(claim.snapshotId());
+    if (lease == null) {
+      // A node that is restarting fails the claim instead, so that the receiver waits for it.
+      checkCanBeSource();
+      return new Grant.LeaseEnded();
+    }
+    SnapshotLease.Contents contents = lease.getContents().resultNow();
+    if (!claim.report().suspect().bounds().isEmpty()) {
+      Set<CheckpointFile> files = new LinkedHashSet<>();
+      claim
+          .report()
+          .suspect()
+          .forEachIndex(
+              contents.chunks().getChunkCount(),
+              chunkIndex -> files.add(lease.getFile(chunkIndex)));
+      verifyFiles(lease, List.copyOf(files));
+    }
+    Grant grant =
+        contents
+            .tracker()
+            .grantChunks(
+                claim,
+                chunkIndex ->
+                    tryReserveUpload(contents.chunks().getChunk(chunkIndex).lengthBytes()),
+                context.transfer().getNowNanos());
+    lease.renew(
+        claim.receiverId() > 0
+            && grant instanceof Grant.Chunks chunks
+            && !chunks.chunks().isEmpty());
+    return grant;
+  }
+
+  private boolean tryReserveUpload(int lengthBytes) {
+    RateLimiter limiter = context.transfer().uploadLimiter();
+    boolean isAllowed = limiter.getDelay().isZero();
+    if (isAllowed) {
+      limiter.reserveBytes(lengthBytes);
+    }
+    return isAllowed;
+  }
+
+  private CompletableFuture<FileSlice> readChunk(ChunkRequest request) {
+    return getLease(request.snapshotId())
+        .readChunk(request.chunkIndex())
+        .thenApply(
+            slice -> {
+              context.transfer().progress().addSentBytes(slice.lengthBytes());
+              return slice;
+            });
+  }
+
+  private SnapshotLease getLease(UUID snapshotId) {
+    SnapshotLease lease = leases.get(snapshotId);
+    if (lease == null) {
+      throw new IllegalStateException("snapshotId=" + snapshotId + " has no lease");
+    }
+    return lease;
+  }
+
+  /** The receiver or the network can be at fault, so only this node's own read decides. */
+  private void verifyFiles(SnapshotLease lease, List<CheckpointFile> files) {
+    loop.onCompletion(
+        lease.verifyFiles(files),
+        _ -> {},
+        failure -> {
+          // The files of a lease that has ended are missing because they were deleted.
+          if (leases.containsKey(lease.getSnapshotId())
+              && failure instanceof ShardException shardFailure
+              && shardFailure.getKind() == ShardException.Kind.DAMAGED) {
+            repairShard(lease.getShardIndex(), String.valueOf(failure.getMessage()));
+          }
+          endLease(lease);
+        });
+  }
+
+  /** A snapshot consists of hard links, so the shard's damage is also in its snapshots. */
+  public void endLeases(int shardIndex) {
+    leases.values().stream()
+        .filter(lease -> lease.getShardIndex() == shardIndex)
+        .toList()
+        .forEach(this::endLease);
+  }
+
+  private void repairShard(int shardIndex, String reason) {
+    endLeases(shardIndex);
+    if (context.listOtherServingMembers().findAny().isEmpty()) {
+      logger.error(
+          "shardIndex={} is damaged, and no other node serves a copy; restore a backup: {}",
+          shardIndex,
+          reason);
+    } else if (!VoterEligibility.canOtherMemberVote(
+        context.getMembership(), context.localNode().getNodeId())) {
+      // A node gives up its vote before it copies a shard, which the last voter cannot do.
+      logger.error(
+          "shardIndex={} is damaged, and no other node can vote during its repair; add one that can: {}",
+          shardIndex,
+          reason);
+    } else {
+      damageListener.onShardLost(shardIndex, reason);
+    }
+  }
+
+  private void endLease(SnapshotLease lease) {
+    if (leases.remove(lease.getSnapshotId()) != null) {
+      lease.deleteSnapshot();
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.turnstile.snapshot.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.snapshot.ChunkRanges;
+import io.turnstile.snapshot.CopyLimit;
+import io.turnstile.snapshot.SnapshotProtocol.Claim;
+import io.turnstile.snapshot.SnapshotProtocol.Demand;
+import io.turnstile.snapshot.SnapshotProtocol.Grant;
+import io.turnstile.snapshot.SnapshotProtocol.GrantedChunk;
+import io.turnstile.snapshot.SnapshotProtocol.LinkLoad;
+import io.turnstile.snapshot.SnapshotProtocol.Report;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChunkTrackerTest {
+  private static final int CHUNK_COUNT = 300;
+  private static final int SOURCE_NODE_ID = 1;
+  private static final int FULL_LOAD = 100;
+
+  private final Random random = new Random(1);
+  private final ChunkTracker tracker = new ChunkTracker(CHUNK_COUNT, SOURCE_NODE_ID, random);
+  private long nowNanos;
+  private boolean hasBudget = true;
+
+  private record Answer(
+      List<GrantedChunk> relayed, List<Integer> fromSource, int offeredCount, CopyLimit limit) {}
+
+  private final class Receiver {
+    final int receiverId;
+    final long sessionId = random.nextLong();
+    final BitSet neededChunks = new BitSet();
+    final BitSet storedChunks = new BitSet();
+    final BitSet unreportedChunks = new BitSet();
+    List<Integer> excludedNodeIds = List.of();
+    List<LinkLoad> linkLoads = List.of();
+    int offeredCount;
+    long sequenceNumber;
+
+    /** Creates a receiver that lacks the chunks below {@code neededCount}. */
+    Receiver(int receiverId, int neededCount) {
+      this.receiverId = receiverId;
+      neededChunks.set(0, neededCount);
+    }
+
+    Grant sendClaim(int chunkCount) {
+      ChunkRanges stored = ChunkRanges.of(unreportedChunks);
+      var report = new Report(ChunkRanges.of(neededChunks), stored, stored, ChunkRanges.EMPTY);
+      neededChunks.clear();
+      unreportedChunks.clear();
+      var demand = new Demand(chunkCount, offeredCount, linkLoads, excludedNodeIds);
+      return tracker.grantChunks(
+          new Claim(new UUID(0, 0), receiverId, sessionId, sequenceNumber++, report, demand),
+          _ -> hasBudget,
+          nowNanos);
+    }
+
+    Answer claimChunks(int chunkCount) {
+      var grant = (Grant.Chunks) sendClaim(chunkCount);
+      return new Answer(
+          grant.chunks().stream().filter(chunk -> chunk.holderNodeId() != SOURCE_NODE_ID).toList(),
+          grant.chunks().stream()
+              .filter(chunk -> chunk.holderNodeId() == SOURCE_NODE_ID)
+              .map(GrantedChunk::chunkIndex)
+              .toList(),
+          grant.offeredCount(),
+          grant.limit());
+    }
+
+    void storeChunk(int chunkIndex) {
+      assertThat(storedChunks.get(chunkIndex))
+          .as("chunkIndex=%d is granted twice", chunkIndex)
+          .isFalse();
+      storedChunks.set(chunkIndex);
+      unreportedChunks.set(chunkIndex);
+    }
+  }
+
+  @Test
+  void uploadsOneCopyForAHundredJoinersAndNamesOnlyHolders() {
+    List<Receiver> receivers =
+        IntStream.range(0, 100).mapToObj(index -> new Receiver(index + 2, CHUNK_COUNT)).toList();
+    for (int i = 0; i < 100_000; i++) {
+      nowNanos += 10_000;
+      Receiver receiver = receivers.get(random.nextInt(receivers.size()));
+      Answer grant = receiver.claimChunks(random.nextInt(16));
+      grant.fromSource().forEach(receiver::storeChunk);
+      for (GrantedChunk chunk : grant.relayed()) {
+        assertThat(receivers.get(chunk.holderNodeId() - 2).storedChunks.get(chunk.chunkIndex()))
+            .isTrue();
+        receiver.storeChunk(chunk.chunkIndex());
+      }
+    }
+    assertThat(receivers).allMatch(receiver -> receiver.storedChunks.cardinality() == CHUNK_COUNT);
+    assertThat(tracker.getUploadCount()).isEqualTo(CHUNK_COUNT);
+  }
+
+  @Test
+  void uploadsAgainOnlyAfterTheFirstReceiverHasTimedOut() {
+    var first = new Receiver(2, 1);
+    var second = new Receiver(3, 1);
+    assertThat(first.claimChunks(4).fromSource()).containsExactly(0);
+    assertThat(second.claimChunks(4).fromSource()).isEmpty();
+    nowNanos += TimeUnit.SECONDS.toNanos(4);
+    assertThat(second.claimChunks(4).fromSource()).containsExactly(0);
+  }
+
+  @Test
+  void uploadsAgainIfTheOnlyHolderIsAvoided() {
+    var holder = new Receiver(2, 1);
+    holder.claimChunks(1).fromSource().forEach(holder::storeChunk);
+    holder.claimChunks(0);
+    nowNanos += TimeUnit.SECONDS.toNanos(4);
+    var receiver = new Receiver(3, 1);
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(0, 2));
+
+    receiver.neededChunks.set(0);
+    receiver.excludedNodeIds = List.of(2);
+    Answer grant = receiver.claimChunks(4);
+    assertThat(grant.relayed()).isEmpty();
+    assertThat(grant.fromSource()).containsExactly(0);
+  }
+
+  @Test
+  void fullLinkDelaysOnlyItsOwnChunksAndCausesNoSecondUpload() {
+    createHolder(2, 0);
+    createHolder(3, 1);
+    nowNanos += TimeUnit.SECONDS.toNanos(4);
+    var receiver = new Receiver(4, 2);
+    receiver.linkLoads = List.of(new LinkLoad(2, FULL_LOAD));
+    Answer grant = receiver.claimChunks(4);
+    assertThat(grant.relayed()).containsExactly(new GrantedChunk(1, 3));
+    assertThat(grant.fromSource()).isEmpty();
+    assertThat(grant.offeredCount()).isOne();
+    receiver.linkLoads = List.of();
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(0, 2));
+  }
+
+  @Test
+  void oneGrantDoesNotOverloadALink() {
+    createHolder(2, IntStream.range(0, CHUNK_COUNT).toArray());
+    IntStream.range(3, 21).forEach(this::createHolder);
+    assertThat(new Receiver(21, CHUNK_COUNT).claimChunks(64).relayed()).hasSize(4);
+  }
+
+  @Test
+  void relayThatOthersWaitForGetsNoFurtherChunksFromTheSource() {
+    for (int receiverId : List.of(3, 4)) {
+      var waiting = new Receiver(receiverId, CHUNK_COUNT);
+      waiting.linkLoads = List.of(new LinkLoad(2, FULL_LOAD));
+      waiting.claimChunks(0);
+    }
+    var relay = new Receiver(2, CHUNK_COUNT);
+    assertThat(relay.claimChunks(4).fromSource()).isEmpty();
+    assertThat(new Receiver(5, CHUNK_COUNT).claimChunks(4).fromSource()).isNotEmpty();
+    // The waiting receivers may have stopped.
+    nowNanos += TimeUnit.SECONDS.toNanos(1);
+    assertThat(relay.claimChunks(4).fromSource()).isNotEmpty();
+  }
+
+  @Test
+  void receiverThatIsBehindUploadsOnlyWhatNobodyElseHolds() {
+    Receiver trailing = createHolder(2, 0, 1);
+    trailing.neededChunks.set(2);
+    trailing.offeredCount = 1000;
+    assertThat(trailing.claimChunks(4).fromSource()).isEmpty();
+    createHolder(3, 0);
+    var receiver = new Receiver(4, 2);
+    receiver.linkLoads = List.of(new LinkLoad(3, FULL_LOAD));
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(1, 2));
+  }
+
+  @Test
+  void lateJoinersRelayToEachOther() {
+    createHolder(2, 0);
+    Receiver late = createHolder(3, 0);
+    late.offeredCount = 1000;
+    late.claimChunks(0);
+    var receiver = new Receiver(4, 1);
+    receiver.offeredCount = 900;
+    receiver.linkLoads = List.of(new LinkLoad(2, FULL_LOAD));
+    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(0, 3));
+  }
+
+  private Receiver createHolder(int receiverId, int... chunkIndexes) {
+    var holder = new Receiver(receiverId, 0);
+    IntStream.of(chunkIndexes).forEach(holder::storeChunk);
+    holder.claimChunks(0);
+    return holder;
+  }
+
+  @Test
+  void relaysWhileTheSourceWithholdsUploads() {
+    var holder = new Receiver(2, 0);
+    holder.storeChunk(1);
+    holder.claimChunks(0);
+    hasBudget = false;
+
+    Answer grant = new Receiver(3, 2).claimChunks(4);
+    assertThat(grant.relayed()).map(GrantedChunk::chunkIndex).containsExactly(1);
+    assertThat(grant.fromSource()).isEmpty();
+    assertThat(grant.limit()).isEqualTo(CopyLimit.MAX_COPY_RATE);
+  }
+
+  @Test
+  void backupNeitherRelaysNorDelaysJoiners() {
+    var backup = new Receiver(-5, 2);
+    backup.claimChunks(4).fromSource().forEach(backup::storeChunk);
+    backup.claimChunks(0);
+    var joiner = new Receiver(2, 2);
+    assertThat(joiner.claimChunks(4).fromSource()).containsExactly(0, 1);
+    assertThat(new Receiver(-6, 2).claimChunks(4).fromSource()).containsExactly(0, 1);
+  }
+
+  @Test
+  void refusesChunkIndexesOutsideTheSnapshot() {
+    assertThatThrownBy(() -> new Receiver(2, CHUNK_COUNT + 1).sendClaim(1))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThat(new Receiver(3, 1).claimChunks(4).fromSource()).containsExactly(0);
+  }
+
+  @Test
+  void refusesAClaimAfterALostOne() {
+    var receiver = new Receiver(2, 4);
+    receiver.claimChunks(1);
+    receiver.sequenceNumber++;
+    assertThat(receiver.sendClaim(1)).isInstanceOf(Grant.UnknownSession.class);
+  }
+
+  @Test
+  void forgetsWhatARestartedJoinerHeld() {
+    var holder = new Receiver(2, 0);
+    holder.storeChunk(0);
+    holder.claimChunks(0);
+    new Receiver(2, 0).claimChunks(0);
+    assertThat(new Receiver(3, 1).claimChunks(4).relayed()).isEmpty();
+  }
+}
