@@ -1,8 +1,7 @@
 package io.turnstile.cli;
 
-import io.turnstile.snapshot.CopyLimits;
-import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.log.Member.Liveness;
+import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.ClusterStatus;
 import io.turnstile.server.DataDirectoryLock;
@@ -11,6 +10,7 @@ import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.http.NodeRoutes.CopyRate;
 import io.turnstile.server.http.NodeRoutes.MoveConfirmation;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
+import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.transport.Address;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.turnstile.cli;
 
-import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.server.Libraries;
 import io.turnstile.server.MemoryPlan;
 import io.turnstile.server.Node;
 import io.turnstile.server.NodeConfiguration;
+import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.transport.Address;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

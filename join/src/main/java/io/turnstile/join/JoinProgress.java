@@ -2,10 +2,10 @@ package io.turnstile.join;
 
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.JoinStatus.State;
-import io.turnstile.snapshot.CopyContext;
-import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Clock;
+import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.CopyProgress;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,7 @@
 package io.turnstile.membership;
 
-import io.turnstile.membership.identity.Machine;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.membership.identity.Machine;
 import java.nio.file.Path;
 
 /**

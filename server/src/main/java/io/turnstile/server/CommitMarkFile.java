@@ -1,7 +1,7 @@
 package io.turnstile.server;
 
-import io.turnstile.membership.identity.Machine;
 import io.turnstile.log.LogPosition;
+import io.turnstile.membership.identity.Machine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

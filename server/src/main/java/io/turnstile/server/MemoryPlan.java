@@ -1,9 +1,9 @@
 package io.turnstile.server;
 
-import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.snapshot.CopyLimits;
 import java.util.OptionalLong;
 
 /**

@@ -2,10 +2,10 @@ package io.turnstile.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.NodeDescriptor.VoterProfile;
+import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.pgwire.PgServerConfiguration;

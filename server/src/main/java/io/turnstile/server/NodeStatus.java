@@ -2,8 +2,8 @@ package io.turnstile.server;
 
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.JoinStatus.State;
-import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.log.Member.Liveness;
+import io.turnstile.snapshot.CopyLimit;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.turnstile.server;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.Machine;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.membership.identity.PeerList;
-import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;

@@ -2,9 +2,9 @@ package io.turnstile.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.Machine;
 import io.turnstile.membership.identity.PeerList;
-import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.transport.Address;
 import java.io.IOException;

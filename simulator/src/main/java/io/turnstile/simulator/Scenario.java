@@ -1,14 +1,14 @@
 package io.turnstile.simulator;
 
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.snapshot.CopyLimits;
-import io.turnstile.membership.JoinConfiguration;
-import io.turnstile.membership.identity.Machine;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.membership.JoinConfiguration;
+import io.turnstile.membership.identity.Machine;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.NodeCore;
+import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transport.Address;

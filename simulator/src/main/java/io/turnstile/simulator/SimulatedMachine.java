@@ -1,8 +1,8 @@
 package io.turnstile.simulator;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.Machine;
 import io.turnstile.membership.identity.PeerList;
-import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
 import java.util.HashSet;

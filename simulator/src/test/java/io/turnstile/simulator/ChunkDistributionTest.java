@@ -1,4 +1,5 @@
 package io.turnstile.simulator;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;

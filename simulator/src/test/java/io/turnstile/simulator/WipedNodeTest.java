@@ -2,8 +2,8 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.log.LogPosition;
+import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

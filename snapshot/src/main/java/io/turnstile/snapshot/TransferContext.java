@@ -1,6 +1,5 @@
 package io.turnstile.snapshot;
 
-import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.TestCluster;
-import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.server.NodeStatus;
+import io.turnstile.snapshot.CopyLimit;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;

@@ -1,15 +1,15 @@
 package io.turnstile.join.copy;
 
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.Member;
+import io.turnstile.runtime.Futures;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.SnapshotProtocol.Offer;
 import io.turnstile.snapshot.SnapshotProtocol.SharedSnapshot;
 import io.turnstile.snapshot.TransferContext;
-import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
-import io.turnstile.log.Member;
-import io.turnstile.runtime.Futures;
 import io.turnstile.storage.FileSample;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;

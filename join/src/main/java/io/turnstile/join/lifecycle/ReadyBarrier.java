@@ -1,11 +1,11 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.membership.JoinDependencies;
 import io.turnstile.join.JoinProgress;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.storage.Store;

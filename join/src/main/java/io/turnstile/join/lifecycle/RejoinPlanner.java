@@ -1,15 +1,15 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.snapshot.CopyLimits;
-import io.turnstile.membership.JoinDependencies;
 import io.turnstile.join.JoinProgress;
-import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
+import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;

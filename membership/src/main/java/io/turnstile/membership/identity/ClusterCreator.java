@@ -1,11 +1,11 @@
 package io.turnstile.membership.identity;
 
-import io.turnstile.membership.JoinDependencies;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.membership.JoinDependencies;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,10 @@
 package io.turnstile.membership.identity;
 
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogState;
+import io.turnstile.log.Membership;
+import io.turnstile.log.NodeDescriptor;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.membership.identity.Identity.Location;
@@ -8,11 +13,6 @@ import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
 import io.turnstile.membership.identity.SurveyProtocol.Description;
 import io.turnstile.membership.identity.SurveyProtocol.Holding;
 import io.turnstile.membership.liveness.LivenessMonitor;
-import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
-import io.turnstile.log.LogState;
-import io.turnstile.log.Membership;
-import io.turnstile.log.NodeDescriptor;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerClient.NodeStart;

@@ -1,5 +1,8 @@
 package io.turnstile.membership.identity;
 
+import io.turnstile.log.LogState;
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
 import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Identity.Removal;
 import io.turnstile.membership.identity.Survey.Peer;
@@ -7,9 +10,6 @@ import io.turnstile.membership.identity.Survey.Result;
 import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
 import io.turnstile.membership.identity.SurveyProtocol.Description;
 import io.turnstile.membership.identity.SurveyProtocol.Holding;
-import io.turnstile.log.LogState;
-import io.turnstile.log.Member;
-import io.turnstile.log.Membership;
 import io.turnstile.transport.Address;
 import java.util.List;
 import java.util.Optional;

@@ -2,6 +2,12 @@ package io.turnstile.membership.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogState;
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.log.NodeDescriptor;
 import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Survey.Result;
 import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
@@ -9,12 +15,6 @@ import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
 import io.turnstile.membership.identity.SurveyProtocol.Description;
 import io.turnstile.membership.identity.SurveyProtocol.Holding;
 import io.turnstile.membership.identity.SurveyProtocol.Response;
-import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
-import io.turnstile.log.LogState;
-import io.turnstile.log.Member;
-import io.turnstile.log.Membership;
-import io.turnstile.log.NodeDescriptor;
 import io.turnstile.transport.Address;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.turnstile.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
 import io.turnstile.server.WriteStatistics;
@@ -9,6 +8,7 @@ import io.turnstile.server.backup.ArchiveRegistry;
 import io.turnstile.server.http.Route.Access;
 import io.turnstile.server.security.NodeSecrets;
 import io.turnstile.server.verify.VerifyService;
+import io.turnstile.snapshot.CopyLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

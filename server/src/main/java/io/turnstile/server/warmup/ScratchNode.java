@@ -1,13 +1,12 @@
 package io.turnstile.server.warmup;
 
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.snapshot.CopyLimits;
-import io.turnstile.membership.JoinConfiguration;
-import io.turnstile.membership.identity.Machine;
-import io.turnstile.membership.identity.PeerList;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.membership.JoinConfiguration;
+import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.PeerList;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.pgwire.PgServerConfiguration;
@@ -15,6 +14,7 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.NodeCore;
+import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;

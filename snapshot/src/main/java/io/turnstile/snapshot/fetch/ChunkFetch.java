@@ -1,8 +1,8 @@
 package io.turnstile.snapshot.fetch;
 
+import io.turnstile.runtime.Registration;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.TransferContext;
-import io.turnstile.runtime.Registration;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.BulkData;
 import io.turnstile.transport.BulkMethod;

@@ -1,12 +1,12 @@
 package io.turnstile.snapshot.fetch;
 
-import io.turnstile.snapshot.SnapshotChunks;
-import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
+import io.turnstile.snapshot.SnapshotChunks;
+import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.ShardException;
 import io.turnstile.storage.Store;

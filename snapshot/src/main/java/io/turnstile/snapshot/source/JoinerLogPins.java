@@ -1,9 +1,9 @@
 package io.turnstile.snapshot.source;
 
-import io.turnstile.snapshot.CopyContext;
-import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Membership;
+import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.SnapshotProtocol;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;

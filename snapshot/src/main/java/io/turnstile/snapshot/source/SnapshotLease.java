@@ -1,13 +1,13 @@
 package io.turnstile.snapshot.source;
 
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.SnapshotChunks;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.TransferContext;
-import io.turnstile.log.ChangeLog;
-import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.FileSlice;

@@ -1,5 +1,9 @@
 package io.turnstile.snapshot.source;
 
+import io.turnstile.log.Cursor;
+import io.turnstile.log.VoterEligibility;
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.EventLoop;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.RateLimiter;
 import io.turnstile.snapshot.SnapshotManifest;
@@ -10,10 +14,6 @@ import io.turnstile.snapshot.SnapshotProtocol.Grant;
 import io.turnstile.snapshot.SnapshotProtocol.Offer;
 import io.turnstile.snapshot.SnapshotProtocol.OpenRequest;
 import io.turnstile.snapshot.TransferContext;
-import io.turnstile.log.Cursor;
-import io.turnstile.log.VoterEligibility;
-import io.turnstile.runtime.Disk;
-import io.turnstile.runtime.EventLoop;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.ReadView;
 import io.turnstile.storage.ShardException;

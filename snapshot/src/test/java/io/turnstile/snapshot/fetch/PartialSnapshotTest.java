@@ -3,14 +3,14 @@ package io.turnstile.snapshot.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.turnstile.snapshot.SnapshotChunks;
-import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.log.Cursor;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.snapshot.SnapshotChunks;
+import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.FileDigest;
 import io.turnstile.transport.Address;
