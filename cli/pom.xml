@@ -57,10 +57,6 @@
               <addClasspath>true</addClasspath>
               <mainClass>io.turnstile.cli.TurnstileCommand</mainClass>
             </manifest>
-            <manifestEntries>
-              <!-- For the scheduler of SQL connections' virtual threads. -->
-              <Add-Opens>java.base/java.lang</Add-Opens>
-            </manifestEntries>
           </archive>
         </configuration>
       </plugin>

@@ -7,7 +7,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>turnstile-pgwire</artifactId>
-  <description>PostgreSQL protocol on Netty</description>
+  <description>PostgreSQL protocol</description>
   <dependencies>
     <dependency>
       <groupId>io.turnstile</groupId>

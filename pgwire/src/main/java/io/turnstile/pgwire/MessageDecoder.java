@@ -1,6 +1,5 @@
 package io.turnstile.pgwire;
 
-import io.netty.buffer.ByteBuf;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -10,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a connection's bytes into messages. A message that exceeds a limit is reported as soon as
  * its header arrives, and its body is skipped. {@code CopyData} of any size is passed on in chunks.
- * Confined to the connection's event loop.
+ * Confined to the connection's thread.
  */
 final class MessageDecoder {
   static final int MAX_MESSAGE_BYTES = 32 << 20;
   static final int MAX_UNAUTHENTICATED_MESSAGE_BYTES = 10_000;
   static final int COPY_CHUNK_BYTES = 64 << 10;
 
-  /** Smaller messages are bounded by each connection's queue, and bypass the shared budget. */
+  /** Smaller messages bypass the shared budget: a connection decodes one at a time. */
   private static final int MIN_BUDGETED_MESSAGE_BYTES = 16 << 10;
 
   /** The body, the decoded text or values, and their copy in a row or token list. */
@@ -29,7 +28,7 @@ final class MessageDecoder {
   private final MemoryBudget budget;
   private final ByteBuffer header = ByteBuffer.allocate(1 + LENGTH_SIZE_BYTES);
   private boolean isStartupExpected = true;
-  private volatile boolean isAuthenticated;
+  private boolean isAuthenticated;
   private MessageType type = MessageType.STARTUP;
 
   /** The part of the current message that is neither skipped nor in {@link #body}. */
@@ -48,20 +47,20 @@ final class MessageDecoder {
     isStartupExpected = false;
   }
 
-  /** Lifts the size limit for unauthenticated clients. Any thread may call this. */
+  /** Lifts the size limit for unauthenticated clients. */
   void markAuthenticated() {
     isAuthenticated = true;
   }
 
   /** Consumes {@code input} up to the end of the next message; returns null if it ends first. */
-  @Nullable Message decodeMessage(ByteBuf input) {
+  @Nullable Message decodeMessage(ByteBuffer input) {
     if (type == MessageType.INVALID) {
-      input.skipBytes(input.readableBytes());
+      input.position(input.limit());
       return null;
     }
     if (isSkipping) {
-      int count = Math.min(remainingBytes, input.readableBytes());
-      input.skipBytes(count);
+      int count = Math.min(remainingBytes, input.remaining());
+      input.position(input.position() + count);
       remainingBytes -= count;
       if (remainingBytes > 0) {
         return null;
@@ -140,9 +139,8 @@ final class MessageDecoder {
   }
 
   /** Returns whether {@code target} is full. */
-  private static boolean fillBuffer(ByteBuffer target, ByteBuf input) {
-    int count = Math.min(target.remaining(), input.readableBytes());
-    input.readBytes(target.array(), target.arrayOffset() + target.position(), count);
-    return !target.position(target.position() + count).hasRemaining();
+  private static boolean fillBuffer(ByteBuffer target, ByteBuffer input) {
+    var _ = ByteStream.transferBytes(input, target);
+    return !target.hasRemaining();
   }
 }

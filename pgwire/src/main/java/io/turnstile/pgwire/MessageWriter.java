@@ -1,9 +1,8 @@
 package io.turnstile.pgwire;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
@@ -58,13 +57,14 @@ final class MessageWriter {
   }
 
   private static final int INITIAL_CAPACITY_BYTES = 256;
+  private static final int MAX_RETAINED_CAPACITY_BYTES = 4 << 10;
   private static final int MAX_ROW_BYTES = 64 << 20;
   private static final int UNBUDGETED_ROW_BYTES = 64 << 10;
 
   /** An error can quote a value of any size. */
   private static final int MAX_ERROR_FIELD_LENGTH = 8192;
 
-  private final Channel channel;
+  private final MessageChannel channel;
   private final MemoryBudget budget;
   private ByteBuf buffer = Unpooled.buffer(INITIAL_CAPACITY_BYTES);
 
@@ -74,7 +74,7 @@ final class MessageWriter {
   /** Reserved for the large rows in the buffer, until the socket has taken them. */
   private long reservedBytes;
 
-  MessageWriter(Channel channel, MemoryBudget budget) {
+  MessageWriter(MessageChannel channel, MemoryBudget budget) {
     this.budget = budget;
     this.channel = channel;
   }
@@ -98,19 +98,10 @@ final class MessageWriter {
     if (sizeBytes == 0) {
       return;
     }
-    ChannelFuture write = sendBuffer();
-    if (!channel.isWritable()) {
-      write.awaitUninterruptibly();
+    channel.sendBytes(ByteBuffer.wrap(buffer.array(), 0, sizeBytes));
+    if (buffer.capacity() > MAX_RETAINED_CAPACITY_BYTES) {
+      buffer = Unpooled.buffer(INITIAL_CAPACITY_BYTES);
     }
-  }
-
-  /** Sends the buffer and closes the connection. */
-  void flushAndClose() {
-    sendBuffer().addListener(io.netty.channel.ChannelFutureListener.CLOSE);
-  }
-
-  /** Releases the reservation of output that will not be sent. */
-  void close() {
     truncate(0);
   }
 
@@ -286,17 +277,5 @@ final class MessageWriter {
       reservedBytes += bytes.length;
     }
     buffer.writeBytes(bytes);
-  }
-
-  private ChannelFuture sendBuffer() {
-    ByteBuf filled = buffer.writerIndex(sizeBytes);
-    buffer = Unpooled.buffer(INITIAL_CAPACITY_BYTES);
-    sizeBytes = 0;
-    ChannelFuture write = channel.writeAndFlush(filled);
-    long sentReservedBytes = reservedBytes;
-    reservedBytes = 0;
-    return sentReservedBytes == 0
-        ? write
-        : write.addListener(_ -> budget.release(sentReservedBytes));
   }
 }

@@ -1,26 +1,18 @@
 package io.turnstile.pgwire;
 
+import java.io.UncheckedIOException;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.turnstile.sql.session.SessionFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -39,95 +31,52 @@ public final class PgServer implements AutoCloseable {
   /** Covers a lifetime of 30 s, which is the least that HikariCP accepts. */
   public static final Duration RETIREMENT_TIMEOUT = Duration.ofSeconds(35);
 
-  private static final Duration RETIREMENT_POLL_INTERVAL = Duration.ofMillis(200);
-  private static final int MAX_EVENT_LOOP_COUNT = 8;
-  private static final int PROCESSORS_PER_EVENT_LOOP = 2;
+  private static final Logger LOGGER = LoggerFactory.getLogger(PgServer.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
   private static final int LISTEN_BACKLOG = 4096;
-  private static final int MIN_READ_BYTES = 1 << 10;
-  private static final int MAX_READ_BYTES = 16 << 10;
-
-  /** Below one piece of a streamed result, so that a client that does not read holds only one. */
-  private static final WriteBufferWaterMark WATER_MARK =
-      new WriteBufferWaterMark(8 << 10, 16 << 10);
 
   /** Sockets beyond the connection limit, for authentication, refusals and cancel requests. */
   private static final int EXTRA_SOCKET_COUNT = 1024;
 
   private final ServerContext context;
-  private final EventLoopGroup eventLoops;
-  private final Map<Executor, EventLoopCarrier> carriers = new HashMap<>();
-  private final ChannelGroup connections;
-  private final Channel listener;
+  private final int maxSocketCount;
+  private final ServerSocketChannel listener = ServerSocketChannel.open();
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final ThreadFactory connectionThreads =
+      Boolean.getBoolean("turnstile.virtualConnections") ? Thread.ofVirtual().factory() :
+      Thread.ofPlatform().name("sql-", 0).daemon().factory();
+  private final Thread acceptor =
+      Thread.ofPlatform().name("sql-accept").daemon().unstarted(this::acceptConnections);
+  private final ScheduledExecutorService monitor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("client-monitor").daemon().factory());
 
   private PgServer(PgServerConfiguration configuration, SessionFactory sessions)
       throws IOException {
     context = new ServerContext(configuration, sessions);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            Math.clamp(
-                Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_EVENT_LOOP,
-                1,
-                MAX_EVENT_LOOP_COUNT),
-            new DefaultThreadFactory("sql", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    eventLoops.forEach(loop -> carriers.put(loop, new EventLoopCarrier(loop, System::nanoTime)));
-    connections = new DefaultChannelGroup(eventLoops.next(), true);
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            // An idle client whose machine has vanished loses its connection and locks after 50 s.
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(
-                Epoll.isAvailable()
-                    ? EpollChannelOption.TCP_KEEPIDLE
-                    : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
-                20)
-            .childOption(
-                Epoll.isAvailable()
-                    ? EpollChannelOption.TCP_KEEPINTVL
-                    : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-                10)
-            .childOption(
-                Epoll.isAvailable()
-                    ? EpollChannelOption.TCP_KEEPCNT
-                    : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
-                3)
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptConnection(
-                        channel, configuration.maxConnectionCount() + EXTRA_SOCKET_COUNT);
-                  }
-                })
-            .bind(configuration.address())
-            .awaitUninterruptibly();
-    listener = binding.channel();
-    if (!binding.isSuccess()) {
-      var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    maxSocketCount = configuration.maxConnectionCount() + EXTRA_SOCKET_COUNT;
+    try {
+      listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      listener.bind(configuration.address(), LISTEN_BACKLOG);
+    } catch (IOException e) {
+      listener.close();
       throw new IOException(
-          "cannot listen on " + configuration.address() + ": " + binding.cause().getMessage(),
-          binding.cause());
+          "cannot listen on " + configuration.address() + ": " + e.getMessage(), e);
     }
   }
 
   /** Binds the address. Clients get {@code 57P03} until the node serves. */
   public static PgServer start(PgServerConfiguration configuration, SessionFactory sessions)
       throws IOException {
-    return new PgServer(configuration, sessions);
+    var server = new PgServer(configuration, sessions);
+    server.startThreads();
+    return server;
   }
 
   public int getPort() {
-    return ((InetSocketAddress) listener.localAddress()).getPort();
+    return listener.socket().getLocalPort();
   }
 
   /** Returns the number of authenticated connections. */
@@ -156,50 +105,103 @@ public final class PgServer implements AutoCloseable {
    * 57P01} once it has no open transaction, and closes the rest after a further {@code timeout}.
    */
   public void drain(Duration timeout) {
-    listener.close().awaitUninterruptibly();
+    closeListener();
     context.startDraining(RETIREMENT_TIMEOUT);
-    while (true) {
-      List<ConnectionHandler> handlers =
-          connections.stream()
-              .flatMap(
-                  connection ->
-                      Stream.ofNullable(connection.pipeline().get(ConnectionHandler.class)))
-              .toList();
-      boolean isAnyRetiring = handlers.stream().anyMatch(ConnectionHandler::isRetiring);
-      handlers.forEach(ConnectionHandler::wakeWorker);
-      if (!isAnyRetiring) {
-        break;
-      }
-      LockSupport.parkNanos(RETIREMENT_POLL_INTERVAL.toNanos());
-    }
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (Channel connection : connections) {
-      connection
-          .closeFuture()
-          .awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-    }
+    waitUntil(() -> connections.stream().noneMatch(Connection::isRetiring), RETIREMENT_TIMEOUT);
+    waitUntil(connections::isEmpty, timeout);
     close();
   }
 
   /** Closes the listener and all connections, which rolls back their transactions. */
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    closeListener();
+    // Repeated, because a connection can still be accepted while the listener closes.
+    waitUntil(
+        () -> {
+          connections.forEach(Connection::abort);
+          return !acceptor.isAlive() && connections.isEmpty();
+        },
+        CLOSE_TIMEOUT);
+    monitor.shutdown();
   }
 
-  private void acceptConnection(Channel channel, int maxSocketCount) {
-    if (connections.size() >= maxSocketCount) {
-      var writer = new MessageWriter(channel, context.getBudget());
-      writer.writeError(MessageWriter.Severity.FATAL, context.refuseConnection());
-      writer.flushAndClose();
+  private void startThreads() {
+    acceptor.start();
+    scheduleRepeatedly(CHECK_INTERVAL, () -> connections.forEach(Connection::checkProgress));
+    var detector = new DeadConnectionDetector(getPort());
+    scheduleRepeatedly(DeadConnectionDetector.SAMPLE_INTERVAL, () -> closeDeadConnections(detector));
+  }
+
+  private void scheduleRepeatedly(Duration interval, Runnable task) {
+    var _ =
+        monitor.scheduleWithFixedDelay(
+            task, interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void closeDeadConnections(DeadConnectionDetector detector) {
+    if (connections.isEmpty()) {
       return;
     }
-    connections.add(channel);
-    VanishedClients.watchConnection(channel);
-    channel
-        .pipeline()
-        .addLast(
-            new ConnectionHandler(
-                context, channel, requireNonNull(carriers.get(channel.eventLoop()))));
+    detector.sampleSockets();
+    for (Connection connection : connections) {
+      if (detector.isDead(connection.getSocket().getAddress())) {
+        connection.getSocket().reset();
+        connection.abort();
+      }
+    }
+  }
+
+  private void acceptConnections() {
+    while (listener.isOpen()) {
+      try {
+        startConnection(new Connection(context, new ClientSocket(listener.accept())));
+      } catch (IOException e) {
+        if (listener.isOpen()) {
+          // Without a free file descriptor, the same client would fail again at once.
+          LOGGER.warn("Cannot accept a SQL connection: {}", e.toString());
+          LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+        }
+      }
+    }
+  }
+
+  private void startConnection(Connection connection) {
+    if (connections.size() >= maxSocketCount) {
+      connection.close(context.refuseConnection());
+      return;
+    }
+    connections.add(connection);
+    try {
+      connectionThreads.newThread(() -> runConnection(connection)).start();
+    } catch (OutOfMemoryError e) {
+      LOGGER.warn("Cannot start the thread of a SQL connection: {}", e.getMessage());
+      connections.remove(connection);
+      connection.close(
+          context.refuseConnection().withDetail("The operating system refused another thread."));
+    }
+  }
+
+  private void runConnection(Connection connection) {
+    try {
+      connection.run();
+    } finally {
+      connections.remove(connection);
+    }
+  }
+
+  private void closeListener() {
+    try {
+      listener.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(SHUTDOWN_POLL_INTERVAL.toNanos());
+    }
   }
 }

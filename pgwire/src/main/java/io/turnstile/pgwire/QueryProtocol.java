@@ -1,6 +1,5 @@
 package io.turnstile.pgwire;
 
-import io.netty.channel.Channel;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -21,20 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol after startup: simple queries, extended queries and {@code COPY}. After an error in
- * an extended query, messages are discarded until Sync. Confined to the connection's consumer.
+ * an extended query, messages are discarded until Sync. Confined to the connection's thread.
  */
 final class QueryProtocol implements ClientConnection {
   private static final Object[] NO_PARAMETERS = new Object[0];
 
-  /** The chunks in the decoder and the queue, and the parser's buffer for ordinary records. */
+  /** The chunks in the decoder and the parser, and the parser's buffer for ordinary records. */
   private static final int COPY_BUFFER_BYTES = 6 * MessageDecoder.COPY_CHUNK_BYTES;
 
-  /** A client that does not read cannot delay its termination by more. */
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
+  /** While {@code COPY} waits for input, it checks for cancellation and timeout this often. */
+  private static final int COPY_POLL_INTERVAL_MILLIS = 100;
 
-  private final Channel channel;
   private final InetSocketAddress address;
-  private final MessageQueue input;
+  private final MessageChannel input;
+  private final Runnable requestClose;
   private final MessageWriter writer;
   private final MemoryBudget budget;
   private final Session session;
@@ -45,16 +44,17 @@ final class QueryProtocol implements ClientConnection {
   private boolean isDiscardingUntilSync;
   private boolean isReadyForQuery;
   private long statementReservedBytes;
-  private volatile boolean isTerminationRequested;
+  private volatile @Nullable SqlException fatalError;
 
   QueryProtocol(
-      Channel channel,
-      MessageQueue input,
+      InetSocketAddress address,
+      MessageChannel input,
       MessageWriter writer,
       MemoryBudget budget,
+      Runnable requestClose,
       Function<ClientConnection, Session> sessionOpener) {
-    this.channel = channel;
-    address = (InetSocketAddress) channel.remoteAddress();
+    this.address = address;
+    this.requestClose = requestClose;
     this.input = input;
     this.writer = writer;
     this.budget = budget;
@@ -76,12 +76,6 @@ final class QueryProtocol implements ClientConnection {
   /** Returns how long the client may wait before its next query, if there is a limit. */
   Optional<Duration> findIdleTimeout() {
     return isReadyForQuery ? session.findIdleTimeout() : Optional.empty();
-  }
-
-  /** Declares that the session waits for its client. Throws an error that ends the connection. */
-  void handleEmptyQueue() {
-    checkTermination();
-    session.setIdle(true);
   }
 
   /** Handles one message. Throws only an error that ends the connection. */
@@ -146,12 +140,13 @@ final class QueryProtocol implements ClientConnection {
     executor.flush();
   }
 
-  private void checkTermination() {
-    if (isTerminationRequested) {
+  /** Throws the error that ends the connection, if one is pending. */
+  void checkTermination() {
+    SqlException error = fatalError;
+    if (error != null) {
       executor.failTransaction();
       writer.flush();
-      throw new SqlException(
-          SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+      throw error;
     }
   }
 
@@ -230,18 +225,10 @@ final class QueryProtocol implements ClientConnection {
 
   @Override
   public void terminateConnection() {
-    isTerminationRequested = true;
+    fatalError = new SqlException(
+          SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
     session.terminate();
-    input.wakeConsumer();
-    var _ =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> {
-                  var _ = channel.close();
-                },
-                TERMINATION_TIMEOUT.toMillis(),
-                TimeUnit.MILLISECONDS);
+    requestClose.run();
   }
 
   @Override
@@ -262,12 +249,13 @@ final class QueryProtocol implements ClientConnection {
     while (true) {
       Message message = input.pollMessage();
       if (message == null) {
-        if (input.isClosed()) {
+        session.setIdle(true);
+        boolean isOpen = input.receiveInput(COPY_POLL_INTERVAL_MILLIS);
+        session.setIdle(false);
+        session.throwIfInterrupted();
+        if (!isOpen) {
           throw new SqlException(SqlState.CONNECTION_FAILURE, "connection closed during COPY");
         }
-        session.setIdle(true);
-        session.await(input.awaitArrival());
-        session.setIdle(false);
         continue;
       }
       budget.release(message.reservedBytes());
@@ -288,7 +276,7 @@ final class QueryProtocol implements ClientConnection {
           var violation =
               Message.createViolation(
                   "unexpected message " + message.type() + " during COPY from stdin");
-          input.addMessage(Message.createRejected(MessageType.INVALID, violation));
+          fatalError = violation;
           throw violation;
         }
       }

@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -56,8 +57,8 @@ final class MessageDecoderTest {
     decoder.markAuthenticated();
     List<List<Object>> summaries = new ArrayList<>();
     while (stream.isReadable()) {
-      ByteBuf chunk =
-          stream.readSlice(Math.min(1 + random.nextInt(maxChunkBytes), stream.readableBytes()));
+      ByteBuffer chunk =
+          stream.readSlice(Math.min(1 + random.nextInt(maxChunkBytes), stream.readableBytes())).nioBuffer();
       for (Message message = decoder.decodeMessage(chunk);
           message != null;
           message = decoder.decodeMessage(chunk)) {
@@ -69,7 +70,7 @@ final class MessageDecoderTest {
                 message.rejection() != null));
         budget.release(message.reservedBytes());
       }
-      assertThat(chunk.isReadable()).isFalse();
+      assertThat(chunk.hasRemaining()).isFalse();
     }
     decoder.close();
     return summaries;

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads this process's limits and counters from Linux's {@code /proc}. Methods block briefly. */
-final class KernelCounters {
+public final class KernelCounters {
   private static final Pattern DESCRIPTOR_LIMIT = Pattern.compile("Max open files +([0-9]+)");
 
   private KernelCounters() {}
@@ -23,6 +23,16 @@ final class KernelCounters {
       return Long.MAX_VALUE;
     } catch (IOException e) {
       // The listing itself needs a descriptor.
+      return 0;
+    }
+  }
+
+  /** Returns how long the calling thread has run or waited for a processor; zero if unknown. */
+  public static long readThreadRunnableNanos() {
+    try {
+      String[] counters = Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", 3);
+      return Long.parseLong(counters[0]) + Long.parseLong(counters[1]);
+    } catch (IOException e) {
       return 0;
     }
   }

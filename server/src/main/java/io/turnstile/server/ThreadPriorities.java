@@ -42,6 +42,7 @@ final class ThreadPriorities {
           Map.entry("consensus-log-w", COMMIT_NICE_INCREMENT),
           Map.entry("GC Thread", COLLECTOR_NICE_INCREMENT),
           Map.entry("VM Thread", COLLECTOR_NICE_INCREMENT),
+          Map.entry("sql-", WORKER_NICE_INCREMENT),
           Map.entry("ForkJoinPool-", WORKER_NICE_INCREMENT),
           Map.entry("C1 Compiler", WORKER_NICE_INCREMENT),
           Map.entry("C2 Compiler", WORKER_NICE_INCREMENT),

@@ -1,7 +1,6 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.executor.SkipLockedQueue;
-import io.turnstile.sql.expression.CarrierThreads;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
@@ -73,7 +72,6 @@ final class StatementCache {
           return plan;
         }
       }
-      CarrierThreads.leaveEventLoop();
       StatementPlan plan =
           memoryPool.runWithReservation(
               memoryAccount ->

@@ -175,7 +175,6 @@ public final class Frame implements AutoCloseable {
     }
     int growthBytes = sizeBytes - largestValueBytes[slot];
     if (growthBytes > 0) {
-      CarrierThreads.leaveEventLoop();
       largestValueBytes[slot] = sizeBytes;
       reserveMemory(COPIES_PER_LARGE_VALUE * growthBytes);
     }
@@ -196,7 +195,6 @@ public final class Frame implements AutoCloseable {
       }
       long growthBytes = sizeBytes - largestResultBytes.getOrDefault(expression, 0L);
       if (growthBytes > 0) {
-        CarrierThreads.leaveEventLoop();
         largestResultBytes.put(expression, sizeBytes);
         reserveMemory(growthBytes);
       }

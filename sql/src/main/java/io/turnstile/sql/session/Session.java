@@ -173,10 +173,18 @@ public final class Session implements AutoCloseable {
 
   /** Declares whether the session waits for its client to send or to read. */
   public void setIdle(boolean isIdle) {
+    if (isIdle) {
+      releaseExecutionPermit();
+    }
     if (isIdle != isWaitingForClient) {
       isWaitingForClient = isIdle;
       block.getStorage().setIdle(isIdle);
     }
+  }
+
+  /** Lets another session's statement start; see {@link TimeSlices}. Any thread may call this. */
+  public void releaseExecutionPermit() {
+    context.releaseExecutionPermit();
   }
 
   /** Returns whether the results so far, errors included, may come from a stale snapshot. */
@@ -240,9 +248,9 @@ public final class Session implements AutoCloseable {
     return context.getSettings().pollReportedValues();
   }
 
-  /** Waits for {@code future}, unless the statement is canceled or times out first. */
-  public <T> T await(CompletableFuture<T> future) {
-    return context.await(future);
+  /** Fails with {@code 57014} if the statement was canceled or has timed out. */
+  public void throwIfInterrupted() {
+    context.throwIfInterrupted();
   }
 
   /** Cancels the running statement. The request lasts until {@link #clearCancellation}. */
@@ -306,6 +314,7 @@ public final class Session implements AutoCloseable {
     block.getCursors().closeAll();
     namedStatements.clear();
     block.rollback();
+    releaseExecutionPermit();
   }
 
   private void enterTransaction(Command command) {

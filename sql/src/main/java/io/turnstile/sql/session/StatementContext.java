@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The clock, deadline and cancellation of the running statement. Any thread may cancel. */
 final class StatementContext implements ExecutionContext, SessionLocks.Host {
-  /** Virtual threads are not preempted, so a statement checks its time slice this often. */
+  /** A statement checks its deadline and its time slice this often. */
   private static final int CHECKS_PER_CLOCK_READ = 4;
 
   private final String userName;
@@ -70,12 +70,16 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   void startStatement() {
     statementTimestamp = DateTimes.fromInstant(Instant.now());
     checkCount = 0;
-    timeSlices.startSlice();
+    timeSlices.startFirstSlice();
     hasDeadline = settings.getStatementTimeoutMillis() > 0;
     if (hasDeadline) {
       deadlineNanos =
           System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(settings.getStatementTimeoutMillis());
     }
+  }
+
+  void releaseExecutionPermit() {
+    timeSlices.releasePermit();
   }
 
   void startTransaction() {
@@ -149,11 +153,11 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     if (future.isDone()) {
       return true;
     }
+    timeSlices.releasePermit();
     Thread thread = Thread.currentThread();
     waitingThread = thread;
     var _ = future.whenComplete((_, _) -> LockSupport.unpark(thread));
     while (!future.isDone() && findInterruption() == null) {
-      // With a future as its blocker, the thread may resume on its connection's event loop.
       if (hasDeadline) {
         LockSupport.parkNanos(future, deadlineNanos - System.nanoTime());
       } else {
@@ -161,7 +165,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
       }
     }
     waitingThread = null;
-    timeSlices.startSlice();
+    timeSlices.restartSlice();
     return future.isDone();
   }
 
@@ -194,7 +198,12 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   public void checkCancellation() {
     if (++checkCount % CHECKS_PER_CLOCK_READ == 0 || isCancelRequested) {
       throwIfInterrupted();
-      timeSlices.pauseIfExpired();
+      long pauseNanos = timeSlices.chargeSliceIfExpired();
+      if (pauseNanos > 0) {
+        waitForCompletion(
+            new CompletableFuture<>().completeOnTimeout(true, pauseNanos, TimeUnit.NANOSECONDS));
+        throwIfInterrupted();
+      }
     }
   }
 

@@ -1,46 +1,88 @@
 package io.turnstile.sql.session;
 
-import io.turnstile.sql.expression.CarrierThreads;
+import io.turnstile.runtime.KernelCounters;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 
 /**
- * Limits all long statements together to a share of the processors. Virtual threads are not
- * preempted, and a carrier stays with one queue until that is empty, so statements that merely
- * yield can keep new requests from ever starting. See journal/write-throughput.md.
+ * Bounds how many statements compete for the processors. The kernel shares them equally among
+ * runnable threads, so thousands of connections would starve the threads that commit and apply.
+ *
+ * <p>A statement's first time slice needs one of a fixed number of permits. Later slices need none,
+ * and together get a share of the processors. Only the time for which a thread is runnable counts,
+ * not its waits for the disk. One instance serves one session. See journal/connection-threads.md.
  */
 final class TimeSlices {
-  private static final long SLICE_NANOS = 2_000_000;
+  private static final long SLICE_NANOS = 5_000_000;
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final double PROCESSOR_SHARE = 0.85 * PROCESSOR_COUNT;
 
-  /** A longer slice was probably spent waiting, which is not charged. */
+  /** A pause of the whole process must not have a lasting effect. */
   private static final long MAX_CHARGED_NANOS = 50_000_000;
 
-  private static final double PROCESSOR_SHARE = 0.85 * Runtime.getRuntime().availableProcessors();
+  /** Far more than processors, because a holder can be waiting for the disk. */
+  private static final Semaphore permits = new Semaphore(16 * PROCESSOR_COUNT, true);
 
-  /** When the next slice of any statement in this process may start. */
+  /** When the next slice of any long statement in this process may start. */
   private static final AtomicLong nextSliceNanos = new AtomicLong(System.nanoTime());
 
+  private final AtomicBoolean hasPermit = new AtomicBoolean();
+  private boolean isFirstSlice;
   private long sliceStartNanos;
+  private long sliceStartRunnableNanos;
 
-  void startSlice() {
+  /** Starts a statement, after waiting for a permit. */
+  void startFirstSlice() {
+    isFirstSlice = true;
+    acquirePermit();
+    restartSlice();
+  }
+
+  /** Excludes a wait that has just ended from the current slice. */
+  void restartSlice() {
     sliceStartNanos = System.nanoTime();
   }
 
-  /** If the caller's slice has ended, yields, and parks while the share is used up. */
-  void pauseIfExpired() {
+  /** Precedes a wait. Any thread may call it, so that a statement that hangs holds no permit. */
+  void releasePermit() {
+    if (hasPermit.get() && hasPermit.getAndSet(false)) {
+      permits.release();
+    }
+  }
+
+  /** Returns for how long the statement must pause before it continues; usually zero. */
+  long chargeSliceIfExpired() {
     long nowNanos = System.nanoTime();
-    long usedNanos = nowNanos - sliceStartNanos;
-    if (usedNanos < SLICE_NANOS) {
-      return;
+    if (nowNanos - sliceStartNanos < SLICE_NANOS) {
+      if (isFirstSlice) {
+        acquirePermit();
+      }
+      return 0;
+    }
+    releasePermit();
+    long runnableNanos = KernelCounters.readThreadRunnableNanos();
+    long usedNanos = isFirstSlice ? 0 : runnableNanos - sliceStartRunnableNanos;
+    sliceStartNanos = nowNanos;
+    if (isFirstSlice || usedNanos >= SLICE_NANOS / 2) {
+      sliceStartRunnableNanos = runnableNanos;
+    }
+    isFirstSlice = false;
+    if (usedNanos < SLICE_NANOS / 2) {
+      return 0;
     }
     long chargedNanos = (long) ((double) Math.min(usedNanos, MAX_CHARGED_NANOS) / PROCESSOR_SHARE);
-    long resumeNanos =
+    sliceStartNanos =
         nextSliceNanos.updateAndGet(next -> (next - nowNanos > 0 ? next : nowNanos) + chargedNanos)
             - chargedNanos;
-    CarrierThreads.leaveEventLoop();
-    while (resumeNanos - System.nanoTime() > 0) {
-      LockSupport.parkNanos(resumeNanos - System.nanoTime());
+    return sliceStartNanos - nowNanos;
+  }
+
+  private void acquirePermit() {
+    if (!hasPermit.get()) {
+      permits.acquireUninterruptibly();
+      hasPermit.set(true);
+      restartSlice();
     }
-    startSlice();
   }
 }

@@ -1,0 +1,149 @@
+package io.turnstile.pgwire;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.locks.ReentrantLock;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A client's blocking TCP socket. Only the connection's thread reads and writes; any thread may call
+ * the other methods, which never block.
+ */
+final class ClientSocket implements ByteStream {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientSocket.class);
+  private static final int READ_AHEAD_BYTES = 4 << 10;
+
+  /** The JDK keeps a native buffer of the largest write for each thread. */
+  private static final int MAX_WRITE_BYTES = 40 << 10;
+
+  private final SocketChannel channel;
+  private final InputStream input;
+  private final InetSocketAddress address;
+
+  /** Held during each read and write. It guards {@link #readAhead} and the blocking mode. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Input that {@link #isClosedByClient} has consumed, before the buffer's position. */
+  private @Nullable ByteBuffer readAhead;
+
+  ClientSocket(SocketChannel channel) throws IOException {
+    this.channel = channel;
+    try {
+      input = channel.socket().getInputStream();
+      address = (InetSocketAddress) channel.getRemoteAddress();
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+      // An idle client that is unreachable loses its connection and locks after 50 s.
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 20);
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 10);
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 3);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  InetSocketAddress getAddress() {
+    return address;
+  }
+
+  @Override
+  public int read(ByteBuffer target, int timeoutMillis) throws IOException {
+    lock.lock();
+    try {
+      if (readAhead != null && readAhead.position() > 0) {
+        int count = ByteStream.transferBytes(readAhead.flip(), target);
+        readAhead.compact();
+        return count;
+      }
+      readAhead = null;
+      channel.socket().setSoTimeout(timeoutMillis);
+      int count = input.read(target.array(), target.arrayOffset() + target.position(), target.remaining());
+      target.position(target.position() + Math.max(count, 0));
+      return count;
+    } catch (SocketTimeoutException _) {
+      return 0;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void write(ByteBuffer source) throws IOException {
+    int endIndex = source.limit();
+    lock.lock();
+    try {
+      while (source.position() < endIndex) {
+        channel.write(source.limit(Math.min(endIndex, source.position() + MAX_WRITE_BYTES)));
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Lets the client read all output: closing a socket with unread input resets the connection. */
+  @Override
+  public void shutDownOutput() throws IOException {
+    channel.shutdownOutput();
+  }
+
+  /** Makes a blocked read, and each later one that would block, return the end of the stream. */
+  void shutDownInput() {
+    try {
+      channel.shutdownInput();
+    } catch (IOException e) {
+      LOGGER.debug("The connection from client={} has already ended", address, e);
+    }
+  }
+
+  /** Returns false during a read or a write, which detects the end of the connection itself. */
+  boolean isClosedByClient() {
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      if (readAhead == null) {
+        readAhead = ByteBuffer.allocate(READ_AHEAD_BYTES);
+      }
+      channel.configureBlocking(false);
+      int count;
+      do {
+        count = channel.read(readAhead);
+      } while (count > 0);
+      channel.configureBlocking(true);
+      return count < 0;
+    } catch (IOException _) {
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Closes the socket, and discards the output that the client has not acknowledged. */
+  void reset() {
+    try {
+      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+    } catch (IOException e) {
+      LOGGER.debug("The connection from client={} has already ended", address, e);
+    }
+    close();
+  }
+
+  /** Also ends a blocked read or write. */
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      LOGGER.debug("Cannot close the connection from client={}", address, e);
+    }
+  }
+}

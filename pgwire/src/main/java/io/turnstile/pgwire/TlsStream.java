@@ -1,0 +1,134 @@
+package io.turnstile.pgwire;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
+import javax.net.ssl.SSLException;
+
+/**
+ * The server's side of TLS on a blocking stream. The first read performs the handshake. Buffers
+ * hold a record of the maximum size only while the records are large. Not thread-safe.
+ */
+final class TlsStream implements ByteStream {
+  private static final int SMALL_BUFFER_BYTES = 2 << 10;
+
+  /** A record has at most 16 KiB of plaintext, and 2 KiB of overhead after its header. */
+  private static final int MAX_RECORD_BYTES = 5 + (18 << 10);
+
+  private final ByteStream socket;
+  private final SSLEngine engine;
+
+  /** Received bytes between the position and the limit. */
+  private ByteBuffer encryptedInput = ByteBuffer.allocate(SMALL_BUFFER_BYTES).flip();
+
+  /** Unread plaintext between the position and the limit. */
+  private ByteBuffer decryptedInput = ByteBuffer.allocate(SMALL_BUFFER_BYTES).flip();
+
+  private ByteBuffer encryptedOutput = ByteBuffer.allocate(SMALL_BUFFER_BYTES);
+
+  TlsStream(ByteStream socket, SslContext context) {
+    this.socket = socket;
+    engine = context.newEngine(ByteBufAllocator.DEFAULT);
+  }
+
+  @Override
+  public int read(ByteBuffer target, int timeoutMillis) throws IOException {
+    while (!decryptedInput.hasRemaining()) {
+      Status status = encryptedInput.hasRemaining() ? decryptRecord() : Status.BUFFER_UNDERFLOW;
+      if (status == Status.CLOSED) {
+        return -1;
+      }
+      if (status == Status.BUFFER_OVERFLOW) {
+        decryptedInput = growBuffer(decryptedInput).flip();
+      } else if (status == Status.BUFFER_UNDERFLOW) {
+        boolean isFull = encryptedInput.remaining() == encryptedInput.capacity();
+        encryptedInput = isFull ? growBuffer(encryptedInput) : compactBuffer(encryptedInput);
+        int count = socket.read(encryptedInput, timeoutMillis);
+        encryptedInput.flip();
+        if (count <= 0) {
+          return count;
+        }
+      }
+    }
+    return ByteStream.transferBytes(decryptedInput, target);
+  }
+
+  @Override
+  public void write(ByteBuffer source) throws IOException {
+    while (source.hasRemaining()) {
+      SSLEngineResult result = sendRecord(source);
+      if (result.bytesConsumed() == 0 && result.bytesProduced() == 0) {
+        throw new SSLException("cannot encrypt the output: " + result);
+      }
+    }
+  }
+
+  /** Sends {@code close_notify}, or the alert of a failed handshake. */
+  @Override
+  public void shutDownOutput() throws IOException {
+    engine.closeOutbound();
+    var _ = sendRecord(ByteBuffer.allocate(0));
+    socket.shutDownOutput();
+  }
+
+  @Override
+  public void close() {
+    ReferenceCountUtil.release(engine);
+    socket.close();
+  }
+
+  private Status decryptRecord() throws IOException {
+    decryptedInput = compactBuffer(decryptedInput);
+    SSLEngineResult result = engine.unwrap(encryptedInput, decryptedInput);
+    decryptedInput.flip();
+    HandshakeStatus handshake = result.getHandshakeStatus();
+    while (handshake == HandshakeStatus.NEED_TASK || handshake == HandshakeStatus.NEED_WRAP) {
+      if (handshake == HandshakeStatus.NEED_TASK) {
+        engine.getDelegatedTask().run();
+      } else if (sendRecord(ByteBuffer.allocate(0)).getStatus() == Status.CLOSED) {
+        return Status.CLOSED;
+      }
+      // After a task, BoringSSL continues the handshake only in its next wrap or unwrap.
+      handshake =
+          handshake == HandshakeStatus.NEED_TASK
+              ? HandshakeStatus.NEED_WRAP
+              : engine.getHandshakeStatus();
+    }
+    return result.getStatus();
+  }
+
+  private SSLEngineResult sendRecord(ByteBuffer source) throws IOException {
+    SSLEngineResult result = engine.wrap(source, encryptedOutput);
+    if (result.getStatus() == Status.BUFFER_OVERFLOW && result.bytesProduced() == 0) {
+      encryptedOutput = growBuffer(encryptedOutput.flip());
+      return sendRecord(source);
+    }
+    socket.write(encryptedOutput.flip());
+    encryptedOutput = compactBuffer(encryptedOutput);
+    return result;
+  }
+
+  /** Like {@link ByteBuffer#compact}, into a buffer for a record of the maximum size. */
+  private static ByteBuffer growBuffer(ByteBuffer buffer) throws SSLException {
+    if (buffer.capacity() == MAX_RECORD_BYTES) {
+      throw new SSLException("a TLS record exceeds maxRecordBytes=" + MAX_RECORD_BYTES);
+    }
+    return ByteBuffer.allocate(MAX_RECORD_BYTES).put(buffer);
+  }
+
+  /** Like {@link ByteBuffer#compact}, but replaces a large buffer whose last use was small. */
+  private static ByteBuffer compactBuffer(ByteBuffer buffer) {
+    boolean isOversized =
+        buffer.capacity() > SMALL_BUFFER_BYTES
+            && !buffer.hasRemaining()
+            && buffer.limit() > 0
+            && buffer.limit() < SMALL_BUFFER_BYTES / 2;
+    return isOversized ? ByteBuffer.allocate(SMALL_BUFFER_BYTES) : buffer.compact();
+  }
+}
