@@ -1,6 +1,7 @@
 """A temporary `turnstile local` cluster with TLS. BASE_PORT (default 15432) is the first of 1,000 ports."""
 
 import os
+import socket
 import subprocess
 import tempfile
 from contextlib import contextmanager
@@ -18,6 +19,20 @@ class LocalCluster:
 
     def get_process_ids(self):
         return [int((self.directory / f"node-{index}/pid").read_text()) for index in range(self.node_count)]
+
+    def report_exited_nodes(self):
+        """Prints the end of the log of each node that has exited, and returns their number."""
+        exited_node_count = 0
+        for index in range(self.node_count):
+            try:
+                socket.create_connection(("127.0.0.1", BASE_PORT + index)).close()
+            except ConnectionError:
+                exited_node_count += 1
+                print(f"Node {index} has exited:", (self.directory / f"node-{index}/node.log").read_text()[-2000:])
+        return exited_node_count
+
+    def get_connection_string(self, node_index):
+        return f"host=127.0.0.1 port={BASE_PORT + node_index} user=turnstile passfile={self.directory}/secrets/pgpass"
 
     def get_workload_command(self, verb, *options):
         addresses = ",".join(f"127.0.0.1:{BASE_PORT + index}" for index in range(self.node_count))

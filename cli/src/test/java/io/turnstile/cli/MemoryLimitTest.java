@@ -1,5 +1,8 @@
 package io.turnstile.cli;
 
+import java.io.Writer;
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.workload.Queries;
@@ -79,6 +82,37 @@ final class MemoryLimitTest {
   }
 
   @Test
+  void refusesLargeValuesThatManyConnectionsBuildAtOnce() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    while (connections.size() < 100) {
+      assertThat(runClients(node, _ -> {})).isEmpty();
+    }
+    String columns =
+        IntStream.range(0, 100).mapToObj("part_%d text"::formatted).collect(joining(","));
+    Queries.execute(
+        connections.getFirst(),
+        "CREATE TABLE document (body text); INSERT INTO document VALUES (repeat('x', 8000000));"
+            + " CREATE TABLE part (%s); CREATE INDEX ON part (part_0, part_1)".formatted(columns));
+    String bodies = String.join(",", Collections.nCopies(100, "body")) + " FROM document";
+    for (String statement :
+        List.of(
+            "SELECT length(body), pg_sleep(0.5) FROM document",
+            "SELECT length(repeat('€', 16000000)), pg_sleep(0.5)",
+            "SELECT length(max(body || n)) FROM document, generate_series(1, 100) n GROUP BY n",
+            "SELECT 1 FROM part WHERE part_0 = repeat('x', 100000)"
+                + " AND part_1 = ANY(ARRAY(SELECT generate_series(1, 9000)::text))",
+            "COPY (SELECT " + bodies + ") TO STDOUT",
+            "INSERT INTO part SELECT " + bodies)) {
+      List<Optional<String>> states =
+          Tasks.mapInParallel(
+              connections, each -> runClient(each, client -> executeOrExport(client, statement)));
+      assertThat(states).as(statement).contains(Optional.of("53200"));
+    }
+    assertThat(Queries.queryLong(connections.getFirst(), "SELECT length(body) FROM document"))
+        .isEqualTo(8_000_000);
+  }
+
+  @Test
   void refusesExpressionsWhoseValuesExceedTheHeap() throws Exception {
     LocalNode node = testCluster.start(1).getNode(0);
     String values = String.join(",", Collections.nCopies(60, "repeat('x', 16000000)"));
@@ -111,6 +145,14 @@ final class MemoryLimitTest {
     assertThat(runClients(node, MemoryLimitTest::holdSettingsInSavepoints)).contains("53200");
   }
 
+  private static void executeOrExport(Connection connection, String statement) throws Exception {
+    if (statement.startsWith("COPY")) {
+      connection.unwrap(PGConnection.class).getCopyAPI().copyOut(statement, Writer.nullWriter());
+    } else {
+      Queries.execute(connection, statement);
+    }
+  }
+
   private static void holdSettingsInSavepoints(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
     for (int i = 0; i < 20_000; i++) {
@@ -131,6 +173,14 @@ final class MemoryLimitTest {
     try {
       Connection connection = testCluster.connect(node);
       connections.add(connection);
+      return runClient(connection, client);
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static Optional<String> runClient(Connection connection, Client client) {
+    try {
       client.run(connection);
       return Optional.empty();
     } catch (SQLException e) {

@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.LargeAllocations;
 import static java.util.Objects.requireNonNull;
 
 import io.turnstile.sql.SqlException;
@@ -41,6 +42,7 @@ final class Connection implements Runnable {
   private final MessageDecoder decoder;
   private final MessageChannel channel;
   private final MessageWriter writer;
+  private final LargeAllocations.Account allocations;
   private final StartupProtocol startup;
   private final Set<Integer> answeredRequestCodes = new HashSet<>();
   private volatile @Nullable QueryProtocol queries;
@@ -69,6 +71,7 @@ final class Connection implements Runnable {
     decoder = new MessageDecoder(server.getBudget());
     channel = new MessageChannel(socket, decoder, this::abort);
     writer = new MessageWriter(channel, server.getBudget());
+    allocations = server.getSessions().createAllocationAccount();
     startup = new StartupProtocol(server, writer, socket.getAddress());
     closeDeadlineNanos = computeDeadline(AUTHENTICATION_TIMEOUT);
   }
@@ -81,7 +84,11 @@ final class Connection implements Runnable {
   public void run() {
     SqlException fatalError = null;
     try {
-      while (handleNextMessage()) {}
+      LargeAllocations.runWithAccount(
+          allocations,
+          () -> {
+            while (handleNextMessage()) {}
+          });
     } catch (RuntimeException failure) {
       fatalError = SqlErrors.translateFailure(failure);
     } finally {
@@ -177,6 +184,7 @@ final class Connection implements Runnable {
       return handleMessage(message);
     } finally {
       messagePhase = phase + 2;
+      allocations.release();
       server.getBudget().release(message.reservedBytes());
     }
   }

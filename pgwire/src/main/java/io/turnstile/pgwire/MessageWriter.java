@@ -1,5 +1,7 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.LargeAllocations;
+import io.turnstile.sql.type.Limits;
 import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -273,6 +275,8 @@ final class MessageWriter {
           "result row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
     if (rowBytes > UNBUDGETED_ROW_BYTES) {
+      // The buffer grows by copying.
+      LargeAllocations.reserve(rowBytes);
       Reservations.reserve(budget, bytes.length, "a result row");
       reservedBytes += bytes.length;
     }

@@ -37,7 +37,7 @@ abstract class ServerTestBase {
             new PgServerConfiguration(
                 address,
                 Optional.empty(),
-                MAX_CONNECTION_COUNT,
+                getMaxConnectionCount(),
                 new MemoryBudget(MEMORY_LIMIT_BYTES)),
             new SessionFactory(new SqlEngine(replica, new MemoryBudget(256 << 20)), replica));
     client = connect();
@@ -59,6 +59,10 @@ abstract class ServerTestBase {
     } finally {
       server.close();
     }
+  }
+
+  int getMaxConnectionCount() {
+    return MAX_CONNECTION_COUNT;
   }
 
   WireClient openSocket() throws IOException {

@@ -1,5 +1,6 @@
 package io.turnstile.sql.copy;
 
+import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -69,6 +70,7 @@ public final class CopyFormatter {
   }
 
   private void appendField(int index, @Nullable String text, boolean isQuoteForced) {
+    Limits.reserveForCopy(record.length(), text);
     if (index > 0) {
       record.append(options.delimiter());
     }

@@ -1,5 +1,6 @@
 package io.turnstile.sql.encoding;
 
+import io.turnstile.sql.type.Limits;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.type.Interval;
@@ -46,6 +47,7 @@ public final class KeyCodec {
   }
 
   public static void writeComponent(BinaryWriter key, SqlType type, @Nullable Object value) {
+    Limits.reserveForCopy(key.getSizeBytes(), value);
     switch (value) {
       case null -> KeyLayout.writeNull(key);
       case Long integer -> KeyLayout.writeInteger(key, integer);

@@ -1,5 +1,6 @@
 package io.turnstile.sql.encoding;
 
+import io.turnstile.sql.type.Limits;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.SqlException;
@@ -25,6 +26,7 @@ public final class ValueCodec {
   }
 
   static void writeValue(BinaryWriter output, Object value) {
+    Limits.reserveForCopy(output.getSizeBytes(), value);
     switch (value) {
       case Long integer -> writeSigned(output, integer);
       case String text -> output.writeBytes(text.getBytes(StandardCharsets.UTF_8));

@@ -1,5 +1,6 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Aggregation(
     PlanNode input, List<Expression> keys, int[] carriedSlots, List<Aggregate> aggregates)
     implements PlanNode {
-  private static final int ACCUMULATOR_BYTES = 64;
+  private static final long ACCUMULATOR_BYTES = 64;
 
   /** An aggregate call, whose result goes to {@code slot}. */
   public record Aggregate(
@@ -42,6 +43,7 @@ public record Aggregation(
     private final Aggregate aggregate;
     private final Accumulator accumulator;
     private final boolean isFiltered;
+    private final boolean isCounting;
 
     /** Whether the result contains every input, as that of {@code string_agg} does. */
     private final boolean isCollecting;
@@ -51,10 +53,14 @@ public record Aggregation(
     /** The arguments and sort keys of each input, if their order matters. */
     private final @Nullable List<@Nullable Object[]> bufferedRows;
 
+    /** The size charged for the one input that an accumulator such as {@code max} retains. */
+    private long largestInputBytes = ACCUMULATOR_BYTES;
+
     AggregateState(Aggregate aggregate, Frame frame) {
       this.aggregate = aggregate;
       accumulator = aggregate.function.factory().apply(frame.getContext());
       isCollecting = aggregate.function.name().endsWith("_agg");
+      isCounting = aggregate.function.name().equals("count");
       isFiltered = !Leaves.Constant.TRUE.equals(aggregate.filter);
       seenKeys = aggregate.isDistinct ? new HashSet<>() : null;
       bufferedRows = aggregate.orderBy.isEmpty() ? null : new ArrayList<>();
@@ -70,6 +76,12 @@ public record Aggregation(
       }
       if (isCollecting || seenKeys != null || bufferedRows != null) {
         memory.add(arguments, MemoryReservation.HASH_ENTRY_BYTES);
+      } else if (!isCounting) {
+        long growthBytes = MemoryPool.estimateSizeBytes(arguments[0]) - largestInputBytes;
+        if (growthBytes > 0) {
+          largestInputBytes += growthBytes;
+          memory.add(null, growthBytes);
+        }
       }
       if (bufferedRows == null) {
         accumulator.add(arguments);

@@ -31,6 +31,8 @@ public record KeyConditions(
   /** A prefix ends early rather than multiply lists into more ranges than this. */
   private static final int MAX_PRODUCT_RANGE_COUNT = 100_000;
 
+  private static final int RANGE_OVERHEAD_BYTES = 80;
+
   /** The possible values of one or more columns; they can be null only if {@code isNullTest}. */
   public record Equality(Function<Frame, List<@Nullable Object[]>> source, boolean isNullTest) {}
 
@@ -63,11 +65,14 @@ public record KeyConditions(
       componentCount++;
     }
     List<byte[]> prefixes = new ArrayList<>();
+    long sizeBytes = 0;
     for (long combination = 0; combination < combinationCount; combination++) {
       frame.countRow();
       byte[] prefix = encodePrefix(index, rowsByEquality, combination, componentCount);
       if (prefix != null) {
         prefixes.add(prefix);
+        sizeBytes += RANGE_OVERHEAD_BYTES + 2L * prefix.length;
+        frame.reserveForOwner(this, sizeBytes);
       }
     }
     prefixes.sort(Arrays::compareUnsigned);

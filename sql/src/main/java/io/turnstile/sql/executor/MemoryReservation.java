@@ -21,7 +21,7 @@ final class MemoryReservation implements AutoCloseable {
     return sizeBytes;
   }
 
-  void add(@Nullable Object value, int overheadBytes) {
+  void add(@Nullable Object value, long overheadBytes) {
     long byteCount = MemoryPool.estimateSizeBytes(value) + overheadBytes;
     sizeBytes += byteCount;
     frame.reserveMemory(byteCount);

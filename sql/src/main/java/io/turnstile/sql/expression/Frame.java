@@ -1,5 +1,7 @@
 package io.turnstile.sql.expression;
 
+import java.util.Arrays;
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.transaction.Transaction;
@@ -36,7 +38,7 @@ public final class Frame implements AutoCloseable {
   private final DeferredActions deferredActions;
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
-  private @Nullable IdentityHashMap<Expression, Long> largestResultBytes;
+  private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
   private int processedRowCount;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
@@ -185,21 +187,25 @@ public final class Frame implements AutoCloseable {
    * can retain while others are evaluated. Returns {@code result}.
    */
   public @Nullable Object reserveForResult(Expression expression, @Nullable Object result) {
-    if (!(result instanceof String || result instanceof byte[] || result instanceof List)) {
-      return result;
-    }
-    long sizeBytes = MemoryPool.estimateSizeBytes(result);
-    if (sizeBytes >= LARGE_VALUE_BYTES) {
-      if (largestResultBytes == null) {
-        largestResultBytes = new IdentityHashMap<>();
-      }
-      long growthBytes = sizeBytes - largestResultBytes.getOrDefault(expression, 0L);
-      if (growthBytes > 0) {
-        largestResultBytes.put(expression, sizeBytes);
-        reserveMemory(growthBytes);
-      }
+    if (result instanceof String || result instanceof byte[] || result instanceof List) {
+      reserveForOwner(expression, MemoryPool.estimateSizeBytes(result));
     }
     return result;
+  }
+
+  /** Accounts for the largest {@code sizeBytes} that {@code owner}, a part of the plan, reports. */
+  public void reserveForOwner(Object owner, long sizeBytes) {
+    if (sizeBytes < LARGE_VALUE_BYTES) {
+      return;
+    }
+    if (largestBytesByOwner == null) {
+      largestBytesByOwner = new IdentityHashMap<>();
+    }
+    long growthBytes = sizeBytes - largestBytesByOwner.getOrDefault(owner, 0L);
+    if (growthBytes > 0) {
+      largestBytesByOwner.put(owner, sizeBytes);
+      reserveMemory(growthBytes);
+    }
   }
 
   /** Makes memory available to this statement again; the pool gets it back at {@link #close}. */
@@ -209,6 +215,10 @@ public final class Frame implements AutoCloseable {
 
   @Override
   public void close() {
+    if (largestValueBytes != null || largestBytesByOwner != null) {
+      // A finished portal stays reachable until its transaction ends.
+      Arrays.fill(slots, null);
+    }
     memory.close();
   }
 }

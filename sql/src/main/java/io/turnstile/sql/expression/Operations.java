@@ -1,5 +1,6 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.function.Volatility;
 import io.turnstile.sql.type.Cast;
@@ -22,8 +23,11 @@ public final class Operations {
 
     @Override
     public @Nullable Object evaluate(Frame frame) {
-      return frame.reserveForResult(
-          this, function.invoke(frame.getContext(), frame.evaluateAll(operands)));
+      @Nullable Object[] arguments = frame.evaluateAll(operands);
+      for (Object argument : arguments) {
+        Limits.reserveForCopy(0, argument);
+      }
+      return frame.reserveForResult(this, function.invoke(frame.getContext(), arguments));
     }
 
     @Override
@@ -78,6 +82,7 @@ public final class Operations {
       if (value == null) {
         return null;
       }
+      Limits.reserveForCopy(0, value);
       value = cast.apply(value, frame.getContext().getTimeZone());
       return frame.reserveForResult(
           this,

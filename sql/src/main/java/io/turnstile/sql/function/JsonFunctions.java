@@ -32,9 +32,8 @@ final class JsonFunctions {
     addAccessors(registry, "->", TEXT, JsonFunctions::getChild);
     addAccessors(registry, "->", INT4, JsonFunctions::getChild);
     addAccessors(registry, "#>", TEXT_ARRAY, JsonFunctions::followPath);
-    registry.add("@>", JSONB, JSONB, BOOL, JsonFunctions::containsDocument);
-    registry.add(
-        "<@", JSONB, JSONB, BOOL, (String inner, String outer) -> containsDocument(outer, inner));
+    addContainment(registry, "@>", 0);
+    addContainment(registry, "<@", 1);
     registry.add(
         "?", JSONB, TEXT, BOOL, (String document, String key) -> getKeys(document).contains(key));
     registry.add(
@@ -125,27 +124,34 @@ final class JsonFunctions {
     return node;
   }
 
-  private static boolean containsDocument(String outerText, String innerText) {
+  private static void addContainment(FunctionRegistry registry, String name, int outerIndex) {
+    registry.add(name, List.of(JSONB, JSONB), BOOL, Volatility.IMMUTABLE,
+        (context, arguments) -> containsDocument(FunctionRegistry.getArgument(arguments, outerIndex), FunctionRegistry.getArgument(arguments, 1 - outerIndex), context));
+  }
+
+  private static boolean containsDocument(String outerText, String innerText, FunctionContext context) {
     Object outer = Json.parse(outerText);
     Object inner = Json.parse(innerText);
     return containsNode(
-        outer, outer instanceof List && Json.isScalar(inner) ? List.of(inner) : inner);
+        outer, outer instanceof List && Json.isScalar(inner) ? List.of(inner) : inner, context);
   }
 
-  private static boolean containsNode(@Nullable Object outer, Object inner) {
+  /** Two arrays take the product of their lengths. */
+  private static boolean containsNode(@Nullable Object outer, Object inner, FunctionContext context) {
+    context.checkCancellation();
     return switch (inner) {
       case Map<?, ?> members ->
           outer instanceof Map<?, ?> outerMembers
               && members.entrySet().stream()
                   .allMatch(
-                      member -> containsNode(outerMembers.get(member.getKey()), member.getValue()));
+                      member -> containsNode(outerMembers.get(member.getKey()), member.getValue(), context));
       case List<?> elements ->
           outer instanceof List<?> outerElements
               && elements.stream()
                   .allMatch(
                       element ->
                           outerElements.stream()
-                              .anyMatch(candidate -> containsNode(candidate, element)));
+                              .anyMatch(candidate -> containsNode(candidate, element, context)));
       default -> outer != null && Json.compareNodes(outer, inner) == 0;
     };
   }

@@ -1,5 +1,6 @@
 package io.turnstile.sql.function;
 
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.type.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class SubstringSearch {
 
   SubstringSearch(String substring) {
     this.substring = substring;
+    LargeAllocations.reserve((long) Integer.BYTES * substring.length());
     borderLengths = new int[substring.length() > MAX_DIRECT_LENGTH ? substring.length() : 0];
     for (int index = 1; index < borderLengths.length; index++) {
       borderLengths[index] = extendMatch(borderLengths[index - 1], substring.charAt(index));

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class Session implements AutoCloseable {
-  /** The tokens of a shorter text are too few to need a reservation. */
-  private static final int MIN_BUDGETED_TEXT_LENGTH = 16 << 10;
-
   private final ClientConnection client;
   private final SessionFactory factory;
   private final SqlEngine engine;
@@ -337,9 +334,7 @@ public final class Session implements AutoCloseable {
   }
 
   private List<Token> tokenize(String text) {
-    return text.length() < MIN_BUDGETED_TEXT_LENGTH
-        ? Lexer.tokenize(text)
-        : Lexer.tokenize(text, client::reserveMemory);
+    return Lexer.tokenize(text, client::reserveMemory);
   }
 
   private static SqlException shiftPosition(SqlException exception, int characterOffset) {

@@ -1,5 +1,8 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.runtime.LargeAllocations;
+import io.turnstile.sql.expression.AllocationAccount;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.activity.SingleNode;
 import io.turnstile.transaction.TransactionManager;
@@ -14,6 +17,7 @@ public final class SessionFactory {
   private final TransactionManager transactionManager;
   private final ConflictDescriber conflictDescriber;
 
+  private final MemoryPool largeValuePool;
   private final SessionRegistry registry;
   private final Optional<Duration> minLoggedDuration;
   private final InstantSource clock;
@@ -45,11 +49,16 @@ public final class SessionFactory {
     this.clock = clock;
     this.engine = engine;
     this.transactionManager = transactionManager;
+    largeValuePool = AllocationAccount.createShare(engine.getMemoryPool());
     conflictDescriber = new ConflictDescriber(transactionManager);
   }
 
   public SessionRegistry getRegistry() {
     return registry;
+  }
+
+  public LargeAllocations.Account createAllocationAccount() {
+    return new AllocationAccount(largeValuePool);
   }
 
   ConflictDescriber getConflictDescriber() {

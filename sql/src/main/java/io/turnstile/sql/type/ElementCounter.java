@@ -1,5 +1,6 @@
 package io.turnstile.sql.type;
 
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import java.math.BigDecimal;
@@ -25,6 +26,7 @@ final class ElementCounter {
               "the elements of an array or JSON document exceed maxBytes=" + MAX_SIZE_BYTES)
           .withHint("Split the value, or raise --memory.");
     }
+    LargeAllocations.reserve(sizeBytes);
     return element;
   }
 }

@@ -1,5 +1,7 @@
 package io.turnstile.sql.type;
 
+import io.turnstile.runtime.LargeAllocations;
+import org.jspecify.annotations.Nullable;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 
@@ -8,14 +10,32 @@ public final class Limits {
   /** In characters of a string or bytes of a {@code bytea}. */
   public static final int MAX_VALUE_LENGTH = 16 << 20;
 
+  /** A builder with spare capacity, and its final copy. */
+  private static final int BUILDER_BYTES_PER_CHARACTER = 3;
+
   private Limits() {}
 
-  /** Fails with {@code 54000} if a value of {@code length} may not be built. */
+  /** Reserves the memory for building a value of {@code length}, or fails with {@code 53200}. */
+  private static void reserveForValue(long length) {
+    LargeAllocations.reserve(BUILDER_BYTES_PER_CHARACTER * length);
+  }
+
+  /** Reserves the memory for appending {@code value} to a builder of {@code prefixLength}. */
+  public static void reserveForCopy(long prefixLength, @Nullable Object value) {
+    if (value instanceof String text) {
+      reserveForValue(prefixLength + text.length());
+    } else if (value instanceof byte[] bytes) {
+      reserveForValue(prefixLength + bytes.length);
+    }
+  }
+
+  /** Reserves the memory for a value of {@code length}; fails with {@code 54000} above the limit. */
   public static void checkValueLength(long length) {
     if (length > MAX_VALUE_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "value length " + length + " exceeds the limit of " + MAX_VALUE_LENGTH);
     }
+    reserveForValue(length);
   }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.storage.buffer;
 
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.log.Mutation;
 import io.turnstile.storage.EncodedMutations;
 import java.util.Arrays;
@@ -84,6 +85,7 @@ final class BufferRecords {
 
   /** Returns null for a delete. */
   static byte @Nullable [] copyValue(byte[] records, int offset) {
+    LargeAllocations.reserve(findRecordEnd(records, offset) - offset);
     return records[offset] == PUT_TYPE ? copyField(records, findKeyEnd(records, offset)) : null;
   }
 

@@ -230,7 +230,7 @@ final class RocksDbEngine implements BaseEngine {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return guard.<byte @Nullable []>call(() -> database.get(options, key));
+      return guard.<byte @Nullable []>call(() -> ValueReader.readValue(target -> database.get(options, key, target)));
     }
 
     @Override

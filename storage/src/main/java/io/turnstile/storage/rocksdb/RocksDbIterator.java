@@ -1,5 +1,6 @@
 package io.turnstile.storage.rocksdb;
 
+import java.util.Objects;
 import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
 import java.util.Arrays;
@@ -175,6 +176,6 @@ final class RocksDbIterator implements KeyValueIterator {
     if (isExhausted || !isValid) {
       throw new IllegalStateException("the iterator has no current entry");
     }
-    return iterator.value();
+    return Objects.requireNonNull(ValueReader.readValue(iterator::value));
   }
 }
