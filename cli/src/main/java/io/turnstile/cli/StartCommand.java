@@ -1,7 +1,6 @@
 package io.turnstile.cli;
 
 import io.turnstile.pgwire.PgServer;
-import io.turnstile.server.Libraries;
 import io.turnstile.server.MemoryPlan;
 import io.turnstile.server.Node;
 import io.turnstile.server.NodeConfiguration;
@@ -151,7 +150,6 @@ final class StartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws UnknownHostException {
     NodeConfiguration configuration = createConfiguration();
-    Libraries.waitUntilLoaded();
     Node node = startNode(configuration);
     var shutdownHook = new Thread(() -> shutDown(node), "shutdown");
     Runtime.getRuntime().addShutdownHook(shutdownHook);

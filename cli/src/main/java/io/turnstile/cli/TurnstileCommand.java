@@ -9,7 +9,6 @@ import io.turnstile.cli.bench.PrepareCommand;
 import io.turnstile.cli.bench.WorkloadCommand;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
-import io.turnstile.server.Libraries;
 import io.turnstile.server.StartupException;
 import io.turnstile.transport.Address;
 import io.turnstile.workload.WorkloadException;
@@ -67,9 +66,6 @@ public final class TurnstileCommand {
   public static void main(String[] arguments) {
 
     String name = arguments.length == 0 ? "" : arguments[0];
-    if (name.equals("start")) {
-      Libraries.startLoading();
-    }
     // Building the models of all subcommands would delay every start of a node.
     List<Class<?>> selected =
         SUBCOMMANDS.stream()
