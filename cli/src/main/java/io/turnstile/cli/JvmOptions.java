@@ -18,6 +18,9 @@ public final class JvmOptions {
   /** The size for which the options were chosen, which is the default of {@code --memory}. */
   static final String MEMORY_PROPERTY = "turnstile.memoryBytes";
 
+  /** The lowest address that the JVM accepts. It puts the heap exactly at an explicit one. */
+  private static final long HEAP_ADDRESS = 2L << 30;
+
   private JvmOptions() {}
 
   public static void main(String[] arguments) {
@@ -78,7 +81,8 @@ public final class JvmOptions {
     // nodes share a machine, so they take memory only as they use it. See
     // journal/write-throughput.md.
     if (heapBytes >= 1L << 30 && System.getProperty("os.name").equals("Linux")) {
-      options.add("-Dturnstile.prefaultHeap=true");
+      options.add(formatOption("-XX:HeapBaseMinAddress=", HEAP_ADDRESS));
+      options.add(formatOption("-Dturnstile.heapAddress=", HEAP_ADDRESS));
     }
     // Huge pages halve the page faults of a joiner. See journal/one-machine-cpu.md.
     if (heapBytes >= 512L << 20 && areHugePagesOnRequest()) {

@@ -10,17 +10,41 @@ import java.lang.invoke.MethodHandle;
 
 /** C library functions. Linked on first use, because linking would delay the node's start. */
 final class SystemCalls {
-  static final MethodHandle GET_PRIORITY = linkIntFunction("getpriority", JAVA_INT, JAVA_INT);
-  static final MethodHandle SET_PRIORITY =
-      linkIntFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final int PRIO_PROCESS = 0;
+  private static final int MADV_POPULATE_WRITE = 23;
 
-  static final MethodHandle MADVISE = linkIntFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle GET_PRIORITY = linkFunction("getpriority", JAVA_INT, JAVA_INT);
+  private static final MethodHandle SET_PRIORITY =
+      linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle MADVISE = linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
 
   private SystemCalls() {}
 
-  private static MethodHandle linkIntFunction(String name, MemoryLayout... parameters) {
+  static int getOwnNiceValue() {
+    return callFunction(GET_PRIORITY, PRIO_PROCESS, 0);
+  }
+
+  /** Has no effect if the value would fall and the process lacks the right to lower it. */
+  static void trySetNiceValue(int threadId, int niceValue) {
+    var _ = callFunction(SET_PRIORITY, PRIO_PROCESS, threadId, niceValue);
+  }
+
+  /** Faults pages in for writing, and leaves their contents unchanged. Fails before Linux 5.14. */
+  static boolean tryPopulatePages(long address, long lengthBytes) {
+    return callFunction(MADVISE, address, lengthBytes, MADV_POPULATE_WRITE) == 0;
+  }
+
+  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+  }
+
+  private static int callFunction(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call function=" + function, e);
+    }
   }
 }

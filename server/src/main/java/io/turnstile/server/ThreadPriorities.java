@@ -9,129 +9,90 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * On Linux, lets the threads of the commit path, which the whole cluster waits for, run before the
- * others. It lowers the others' priority, and raises theirs if the process has that right. RocksDB
- * and the JVM start threads at any time, so /proc is polled. See journal/commit-path.md.
+ * others. It lowers the others' priority, and raises theirs if the process has that right. /proc is
+ * polled for new threads, because RocksDB and the JVM start their own, and each inherits the nice
+ * value of its creator. See journal/commit-path.md.
  */
 final class ThreadPriorities {
   private static final Logger logger = LoggerFactory.getLogger(ThreadPriorities.class);
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
   private static final Duration POLL_PERIOD = Duration.ofSeconds(2);
-  private static final int PRIO_PROCESS = 0;
-  private static final int COMMIT_NICE_INCREMENT = -15;
 
-  /** The commit threads stand still during a collection. */
-  private static final int COLLECTOR_NICE_INCREMENT = -10;
-
-  private static final int WORKER_NICE_INCREMENT = 5;
-
-  /** RocksDB's own nice 19 would starve compaction on a node that is saturated with reads. */
-  private static final int COMPACTION_NICE_INCREMENT = 12;
-
-  /** No prefix is a prefix of another. Linux truncates thread names to 15 characters. */
-  private static final Map<String, Integer> NICE_INCREMENT_BY_NAME_PREFIX =
-      Map.ofEntries(
-          Map.entry("peer-log", COMMIT_NICE_INCREMENT),
-          Map.entry("peer-commit", COMMIT_NICE_INCREMENT),
-          Map.entry("consensus-log-w", COMMIT_NICE_INCREMENT),
-          Map.entry("GC Thread", COLLECTOR_NICE_INCREMENT),
-          Map.entry("VM Thread", COLLECTOR_NICE_INCREMENT),
-          Map.entry("sql-", WORKER_NICE_INCREMENT),
-          Map.entry("ForkJoinPool-", WORKER_NICE_INCREMENT),
-          Map.entry("C1 Compiler", WORKER_NICE_INCREMENT),
-          Map.entry("C2 Compiler", WORKER_NICE_INCREMENT),
-          Map.entry("store-files", WORKER_NICE_INCREMENT),
-          Map.entry("store-flush", WORKER_NICE_INCREMENT),
-          Map.entry("store-delete", WORKER_NICE_INCREMENT),
-          Map.entry("shard-reclaim", COMPACTION_NICE_INCREMENT),
-          Map.entry("store-scrub", COMPACTION_NICE_INCREMENT),
-          Map.entry("shard-flush", WORKER_NICE_INCREMENT),
-          Map.entry("shard-scan", WORKER_NICE_INCREMENT),
-          Map.entry("rocksdb:high", WORKER_NICE_INCREMENT),
-          Map.entry("peer-bulk", WORKER_NICE_INCREMENT),
-          Map.entry("copy-", WORKER_NICE_INCREMENT),
-          Map.entry(HeapPrefaulter.THREAD_NAME, COMPACTION_NICE_INCREMENT),
-          Map.entry(CodeWarmer.THREAD_NAME, COMPACTION_NICE_INCREMENT),
-          Map.entry(CodeWarmer.SCRATCH_THREAD_NAME, COMPACTION_NICE_INCREMENT),
-          Map.entry("rocksdb:low", COMPACTION_NICE_INCREMENT),
-          Map.entry("rocksdb:bottom", COMPACTION_NICE_INCREMENT));
+  private Set<Path> adjustedThreads = Set.of();
+  private boolean wasCopying;
 
   private ThreadPriorities() {}
 
-  /**
-   * {@code -Dturnstile.keepThreadPriorities=true} disables it, which gives compaction more CPU on a
-   * saturated node and lengthens commits. Use it to compare on other machines; see
-   * journal/write-throughput.md.
-   */
   static void startPolling(Environment environment, BooleanSupplier isCopying) {
-    if (new SystemDisk().isDirectory(THREADS_DIRECTORY)
-        && !Boolean.getBoolean("turnstile.keepThreadPriorities")) {
+    Disk disk = environment.getDisk();
+    if (new SystemDisk().isDirectory(THREADS_DIRECTORY)) {
+      var priorities = new ThreadPriorities();
       environment
           .createEventLoop("priorities")
           .scheduleRepeatedly(
-              POLL_PERIOD, () -> updatePriorities(environment.getDisk(), isCopying.getAsBoolean()));
+              POLL_PERIOD, () -> priorities.adjustThreads(disk, isCopying.getAsBoolean()));
     }
   }
 
-  private static void updatePriorities(Disk disk, boolean isCopying) {
+  /** Linux truncates {@code threadName} to 15 characters. */
+  private static int getNiceIncrement(String threadName, boolean isCopying) {
+    if (hasPrefix(threadName, "peer-log", "peer-commit", "consensus-log-w")) {
+      return -15;
+    }
+    // The commit threads stand still during a collection.
+    if (hasPrefix(threadName, "GC Thread", "VM Thread")) {
+      return -10;
+    }
+    // A joiner has no clients, and its copy must not wait for compilation or flushes.
+    if (hasPrefix(threadName, "peer-bulk", "copy-")) {
+      return isCopying ? 0 : 5;
+    }
+    // RocksDB's own nice 19 would starve compaction on a node that is saturated with reads.
+    if (hasPrefix(threadName, "rocksdb:low", "rocksdb:bottom", "shard-reclaim", "store-scrub")
+        || hasPrefix(threadName, CodeWarmer.THREAD_NAME, CodeWarmer.SCRATCH_THREAD_NAME)
+        || hasPrefix(threadName, HeapPrefaulter.THREAD_NAME)) {
+      return 12;
+    }
+    boolean isWorker =
+        hasPrefix(threadName, "sql-", "ForkJoinPool-", "C1 Compiler", "C2 Compiler")
+            || hasPrefix(threadName, "store-f", "store-delete", "shard-", "rocksdb:high");
+    return isWorker ? 5 : 0;
+  }
+
+  private static boolean hasPrefix(String threadName, String... prefixes) {
+    return Stream.of(prefixes).anyMatch(threadName::startsWith);
+  }
+
+  private void adjustThreads(Disk disk, boolean isCopying) {
     try {
-      disk.listDirectory(THREADS_DIRECTORY).forEach(thread -> updatePriority(thread, isCopying));
+      Set<Path> threads = Set.copyOf(disk.listDirectory(THREADS_DIRECTORY));
+      threads.stream()
+          .filter(thread -> isCopying != wasCopying || !adjustedThreads.contains(thread))
+          .forEach(thread -> adjustThread(thread, isCopying));
+      adjustedThreads = threads;
+      wasCopying = isCopying;
     } catch (UncheckedIOException e) {
       logger.debug("Cannot list directory={}", THREADS_DIRECTORY, e);
     }
   }
 
-  private static void updatePriority(Path threadDirectory, boolean isCopying) {
-    String name = readName(threadDirectory);
-
-    int increment = getNiceIncrement(name);
-    if (isCopying && (name.startsWith("peer-bulk") || name.startsWith("copy-"))) {
-      // A joiner has no clients, and its copy must not wait for compilation or flushes.
-      increment = 0;
-    }
+  /** The calling thread has the nice value with which the process was started. */
+  private static void adjustThread(Path threadDirectory, boolean isCopying) {
     try {
-      // ID 0 is the calling thread, which has the process's base nice value.
-      int baseNice = (int) SystemCalls.GET_PRIORITY.invokeExact(PRIO_PROCESS, 0);
-
-      // A thread without an increment is set too, because it inherits its creator's value.
-      setNiceValue(threadDirectory, baseNice + increment);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot set the priority of thread=" + threadDirectory, e);
-    }
-  }
-
-  private static void setNiceValue(Path threadDirectory, int niceValue) {
-    int threadId = Integer.parseInt(threadDirectory.getFileName().toString());
-    try {
-      if ((int) SystemCalls.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceValue) != 0) {
-        logger.debug("setpriority refused niceValue={} for threadId={}", niceValue, threadId);
-      }
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call setpriority for threadId=" + threadId, e);
-    }
-  }
-
-  private static int getNiceIncrement(String name) {
-    return NICE_INCREMENT_BY_NAME_PREFIX.entrySet().stream()
-        .filter(entry -> name.startsWith(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .findAny()
-        .orElse(0);
-  }
-
-  /** Returns an empty name if the thread has exited. */
-  static String readName(Path threadDirectory) {
-    try {
-      return Files.readString(threadDirectory.resolve("comm"));
+      String name = Files.readString(threadDirectory.resolve("comm"));
+      SystemCalls.trySetNiceValue(
+          Integer.parseInt(threadDirectory.getFileName().toString()),
+          SystemCalls.getOwnNiceValue() + getNiceIncrement(name, isCopying));
     } catch (IOException e) {
       logger.debug("thread={} has exited", threadDirectory, e);
-      return "";
     }
   }
 }
