@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A client's blocking TCP socket. Only the connection's thread reads and writes; any thread may call
- * the other methods, which never block.
+ * A client's blocking TCP socket. Only the connection's thread reads and writes; any thread may
+ * call the other methods, which never block.
  */
 final class ClientSocket implements ByteStream {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientSocket.class);
@@ -66,7 +66,8 @@ final class ClientSocket implements ByteStream {
       }
       readAhead = null;
       channel.socket().setSoTimeout(timeoutMillis);
-      int count = input.read(target.array(), target.arrayOffset() + target.position(), target.remaining());
+      int count =
+          input.read(target.array(), target.arrayOffset() + target.position(), target.remaining());
       target.position(target.position() + Math.max(count, 0));
       return count;
     } catch (SocketTimeoutException _) {

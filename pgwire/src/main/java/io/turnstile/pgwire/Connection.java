@@ -1,8 +1,8 @@
 package io.turnstile.pgwire;
 
-import io.turnstile.runtime.LargeAllocations;
 import static java.util.Objects.requireNonNull;
 
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.session.SqlErrors;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's connection, on a platform thread of its own: passes messages to the startup protocol
- * and then to the query protocol. A statement that blocks, also in native code, thus delays no other
- * connection. See journal/connection-threads.md.
+ * and then to the query protocol. A statement that blocks, also in native code, thus delays no
+ * other connection. See journal/connection-threads.md.
  */
 final class Connection implements Runnable {
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
@@ -133,8 +133,9 @@ final class Connection implements Runnable {
   }
 
   /**
-   * Does what the connection's thread cannot while it is blocked or busy: enforces deadlines, starts
-   * the drain, and stops a long statement whose client has left. One thread calls it periodically.
+   * Does what the connection's thread cannot while it is blocked or busy: enforces deadlines,
+   * starts the drain, and stops a long statement whose client has left. One thread calls it
+   * periodically.
    */
   void checkProgress() {
     OptionalLong deadlineNanos = closeDeadlineNanos;

@@ -1,10 +1,8 @@
 package io.turnstile.pgwire;
 
-import io.turnstile.runtime.LargeAllocations;
-import io.turnstile.sql.type.Limits;
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
@@ -12,6 +10,7 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.sql.type.BinaryFormat;
 import io.turnstile.sql.type.SqlType;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;

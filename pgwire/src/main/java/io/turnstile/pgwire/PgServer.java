@@ -1,30 +1,21 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.sql.session.SessionFactory;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
-
-import io.turnstile.sql.session.SessionFactory;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
-import jdk.net.ExtendedSocketOptions;
 
 /** The listener for PostgreSQL clients. */
 public final class PgServer implements AutoCloseable {
@@ -45,7 +36,6 @@ public final class PgServer implements AutoCloseable {
   private final ServerSocketChannel listener = ServerSocketChannel.open();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final ThreadFactory connectionThreads =
-      Boolean.getBoolean("turnstile.virtualConnections") ? Thread.ofVirtual().factory() :
       Thread.ofPlatform().name("sql-", 0).daemon().factory();
   private final Thread acceptor =
       Thread.ofPlatform().name("sql-accept").daemon().unstarted(this::acceptConnections);
@@ -130,7 +120,8 @@ public final class PgServer implements AutoCloseable {
     acceptor.start();
     scheduleRepeatedly(CHECK_INTERVAL, () -> connections.forEach(Connection::checkProgress));
     var detector = new DeadConnectionDetector(getPort());
-    scheduleRepeatedly(DeadConnectionDetector.SAMPLE_INTERVAL, () -> closeDeadConnections(detector));
+    scheduleRepeatedly(
+        DeadConnectionDetector.SAMPLE_INTERVAL, () -> closeDeadConnections(detector));
   }
 
   private void scheduleRepeatedly(Duration interval, Runnable task) {

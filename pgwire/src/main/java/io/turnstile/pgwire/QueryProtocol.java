@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -225,8 +224,9 @@ final class QueryProtocol implements ClientConnection {
 
   @Override
   public void terminateConnection() {
-    fatalError = new SqlException(
-          SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    fatalError =
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
     session.terminate();
     requestClose.run();
   }

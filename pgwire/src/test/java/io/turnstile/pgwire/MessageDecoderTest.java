@@ -1,12 +1,12 @@
 package io.turnstile.pgwire;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.turnstile.runtime.MemoryBudget;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,7 +58,9 @@ final class MessageDecoderTest {
     List<List<Object>> summaries = new ArrayList<>();
     while (stream.isReadable()) {
       ByteBuffer chunk =
-          stream.readSlice(Math.min(1 + random.nextInt(maxChunkBytes), stream.readableBytes())).nioBuffer();
+          stream
+              .readSlice(Math.min(1 + random.nextInt(maxChunkBytes), stream.readableBytes()))
+              .nioBuffer();
       for (Message message = decoder.decodeMessage(chunk);
           message != null;
           message = decoder.decodeMessage(chunk)) {

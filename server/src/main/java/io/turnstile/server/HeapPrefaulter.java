@@ -9,8 +9,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * On Linux, makes the heap resident once the node serves. Page faults inside a collection lengthen
- * its pause, and {@code -XX:+AlwaysPreTouch} would delay every join by seconds. The launcher chooses
- * the heap's address, and passes it as {@code -Dturnstile.heapAddress}. See journal/process-start.md.
+ * its pause, and {@code -XX:+AlwaysPreTouch} would delay every join by seconds. The launcher
+ * chooses the heap's address, and passes it as {@code -Dturnstile.heapAddress}. See
+ * journal/process-start.md.
  */
 record HeapPrefaulter(EventLoop loop, BooleanSupplier isServing, long endAddress) {
   static final String THREAD_NAME = "prefault";

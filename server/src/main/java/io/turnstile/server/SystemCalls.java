@@ -16,7 +16,8 @@ final class SystemCalls {
   private static final MethodHandle GET_PRIORITY = linkFunction("getpriority", JAVA_INT, JAVA_INT);
   private static final MethodHandle SET_PRIORITY =
       linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
-  private static final MethodHandle MADVISE = linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
 
   private SystemCalls() {}
 

@@ -1,9 +1,9 @@
 package io.turnstile.sql.copy;
 
-import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.type.Limits;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;

@@ -1,9 +1,9 @@
 package io.turnstile.sql.encoding;
 
-import io.turnstile.sql.type.Limits;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.type.Interval;
+import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;

@@ -1,10 +1,10 @@
 package io.turnstile.sql.encoding;
 
-import io.turnstile.sql.type.Limits;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.type.Interval;
+import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.ZeroBasedList;
 import java.math.BigDecimal;

@@ -1,9 +1,9 @@
 package io.turnstile.sql.executor;
 
-import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.Accumulator;
 import io.turnstile.sql.function.AggregateFunction;
 import java.util.ArrayList;

@@ -21,7 +21,8 @@ public final class AllocationAccount implements LargeAllocations.Account {
    */
   public static MemoryPool createShare(MemoryPool pool) {
     MemoryBudget budget = pool.getBudget();
-    return new MemoryPool(budget.createShare(Math.max(MIN_SHARE_BYTES, budget.getLimitBytes() / 4)));
+    return new MemoryPool(
+        budget.createShare(Math.max(MIN_SHARE_BYTES, budget.getLimitBytes() / 4)));
   }
 
   @Override

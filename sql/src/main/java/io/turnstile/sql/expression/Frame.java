@@ -1,10 +1,9 @@
 package io.turnstile.sql.expression;
 
-import java.util.Arrays;
-import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.transaction.Transaction;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;

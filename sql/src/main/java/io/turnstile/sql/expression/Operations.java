@@ -1,9 +1,9 @@
 package io.turnstile.sql.expression;
 
-import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.function.Volatility;
 import io.turnstile.sql.type.Cast;
+import io.turnstile.sql.type.Limits;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.util.List;

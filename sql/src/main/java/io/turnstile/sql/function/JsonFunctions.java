@@ -125,11 +125,20 @@ final class JsonFunctions {
   }
 
   private static void addContainment(FunctionRegistry registry, String name, int outerIndex) {
-    registry.add(name, List.of(JSONB, JSONB), BOOL, Volatility.IMMUTABLE,
-        (context, arguments) -> containsDocument(FunctionRegistry.getArgument(arguments, outerIndex), FunctionRegistry.getArgument(arguments, 1 - outerIndex), context));
+    registry.add(
+        name,
+        List.of(JSONB, JSONB),
+        BOOL,
+        Volatility.IMMUTABLE,
+        (context, arguments) ->
+            containsDocument(
+                FunctionRegistry.getArgument(arguments, outerIndex),
+                FunctionRegistry.getArgument(arguments, 1 - outerIndex),
+                context));
   }
 
-  private static boolean containsDocument(String outerText, String innerText, FunctionContext context) {
+  private static boolean containsDocument(
+      String outerText, String innerText, FunctionContext context) {
     Object outer = Json.parse(outerText);
     Object inner = Json.parse(innerText);
     return containsNode(
@@ -137,14 +146,17 @@ final class JsonFunctions {
   }
 
   /** Two arrays take the product of their lengths. */
-  private static boolean containsNode(@Nullable Object outer, Object inner, FunctionContext context) {
+  private static boolean containsNode(
+      @Nullable Object outer, Object inner, FunctionContext context) {
     context.checkCancellation();
     return switch (inner) {
       case Map<?, ?> members ->
           outer instanceof Map<?, ?> outerMembers
               && members.entrySet().stream()
                   .allMatch(
-                      member -> containsNode(outerMembers.get(member.getKey()), member.getValue(), context));
+                      member ->
+                          containsNode(
+                              outerMembers.get(member.getKey()), member.getValue(), context));
       case List<?> elements ->
           outer instanceof List<?> outerElements
               && elements.stream()

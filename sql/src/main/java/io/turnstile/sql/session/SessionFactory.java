@@ -1,10 +1,10 @@
 package io.turnstile.sql.session;
 
-import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.runtime.LargeAllocations;
-import io.turnstile.sql.expression.AllocationAccount;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.activity.SingleNode;
+import io.turnstile.sql.expression.AllocationAccount;
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.time.InstantSource;

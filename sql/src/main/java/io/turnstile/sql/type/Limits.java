@@ -1,9 +1,9 @@
 package io.turnstile.sql.type;
 
 import io.turnstile.runtime.LargeAllocations;
-import org.jspecify.annotations.Nullable;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** The size limit of a computed value. */
 public final class Limits {
@@ -29,7 +29,9 @@ public final class Limits {
     }
   }
 
-  /** Reserves the memory for a value of {@code length}; fails with {@code 54000} above the limit. */
+  /**
+   * Reserves the memory for a value of {@code length}; fails with {@code 54000} above the limit.
+   */
   public static void checkValueLength(long length) {
     if (length > MAX_VALUE_LENGTH) {
       throw new SqlException(

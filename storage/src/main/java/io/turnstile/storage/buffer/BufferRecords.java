@@ -1,7 +1,7 @@
 package io.turnstile.storage.buffer;
 
-import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.storage.EncodedMutations;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

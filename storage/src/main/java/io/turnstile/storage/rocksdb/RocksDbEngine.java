@@ -230,7 +230,8 @@ final class RocksDbEngine implements BaseEngine {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return guard.<byte @Nullable []>call(() -> ValueReader.readValue(target -> database.get(options, key, target)));
+      return guard.<byte @Nullable []>call(
+          () -> ValueReader.readValue(target -> database.get(options, key, target)));
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.turnstile.storage.rocksdb;
 
-import java.util.Objects;
 import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;

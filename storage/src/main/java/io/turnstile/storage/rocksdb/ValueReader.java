@@ -11,7 +11,8 @@ final class ValueReader {
     int copyValue(byte[] target) throws E;
   }
 
-  private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[4 << 10]);
+  private static final ThreadLocal<byte[]> BUFFER =
+      ThreadLocal.withInitial(() -> new byte[4 << 10]);
 
   private ValueReader() {}
 
