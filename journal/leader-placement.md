@@ -116,3 +116,19 @@ The first five voters had carried 39,000 in an earlier run. So this shows the es
   leader now waits for the replicas, and hands over only to the fastest follower.
 
 A follower's disk is still no signal.
+
+## One cumulative test
+
+On twelve machines the rules above replaced a voter 12 times in 17 minutes, spent both transfers within 64 s, and then kept a slow leader for almost ten minutes.
+They needed at least 9 s for a failing leader, and never saw its disk. All four are replaced by one CUSUM test in windows of 0.5 s.
+
+| Change | Reason |
+|---|---|
+| No voter is replaced for speed | It had gained a few percent at most. A commit already ignores the two slowest followers. |
+| Clients are no signal | The load balancer moves them off whichever node leads. |
+| The median time of a log flush is added to the round trip | Origins count the majority only after the leader's fsync. |
+| Each window adds ln(ratio / 1.4), at most 1, and 6 decides | The earlier sum was halved at each good window, and so needed a ratio well above the nominal one. A fourfold ratio now takes 3 s, and 1.6 takes 22 s. |
+| During a join, 20 ms are added to both latencies | A copy's few milliseconds move nothing, and a failing leader still goes. The same term replaces the rule for nodes on one host. |
+| Only a leader that was never fast in its term waits: 5, 20, 80 and 320 s after successive changes | A fixed budget punishes the third real fault as much as a cycle. In a cycle every leader is slow from its start, and a real fault strikes one that was fast. Each voter counts the terms itself, so elections no longer carry a tenure. |
+
+In simulated time (`LeaderStabilityTest`), five successive leaders each hand over within 5 s of a slow link or disk.

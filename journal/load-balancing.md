@@ -54,3 +54,34 @@ until they have caught up. Their connections are then young together and old tog
 
 The shipped file keeps `leastconn` until `roundrobin` has been run at full size and through a drain. It would not correct for clients that never reconnect.
 Two runs at full size on an overloaded machine did not hold their rate, and are discarded; they reached 0.9 after 22 and 52 s.
+
+## Weights
+
+A restarted node took its load at once and needed 30 s to drain the backlog, and a node on a starved host kept its full share. The shipped
+file now has `roundrobin`, and each node sets its own weight.
+
+| Signal | Verdict, by reasoning |
+|---|---|
+| HAProxy's `slowstart` | Covers a start, but not a starved node. |
+| `/readyz` fails when the node is slow | All or nothing, and under a general overload every node would fail it. |
+| Processor load or steal time | Blind to a slow link, and a busy node can be fast enough. |
+| **The 75th percentile of commit latency, against the median of seven random peers** | Chosen. It is what clients see, and a slow leader or a general overload changes no weight. |
+
+The weight is a function of the present ratio. Additive increase and multiplicative decrease would accumulate for the 30 s that connections take to move,
+and then overshoot. Only the rise is limited, which is also the slow start. The signal misses a node whose reads alone are slow, as with a cold cache.
+
+The agent check needs no port of its own, as I had assumed above: `agent-send` lets the HTTP listener tell it from a request by its first byte.
+
+## A vanished node
+
+| Option | Verdict |
+|---|---|
+| Keepalive and `tcp-ut 10s` towards the nodes | Errors after 11 to 13 s. It misses a frozen process, whose kernel still answers, and would end a `COPY` that the node does not read for 10 s. |
+| `on-marked-down shutdown-sessions` alone | Would end every connection of a draining node, and of each new sequencer, because both answer 503. |
+| **The same, with `error-status L7OKC`** | Chosen. A 503 only stops new connections, and silence ends the open ones: after 6 s, with the node in another network namespace. |
+
+`fall` rose from 2 to 5, because a false verdict now costs transactions.
+
+## PgBouncer
+
+A drain failed purchases behind PgBouncer 1.18, which passes no startup options. The lifetime is now an ordinary setting, which its `connect_query` sets.

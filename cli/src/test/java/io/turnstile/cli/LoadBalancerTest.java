@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -35,7 +36,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs {@code haproxy} and HikariCP with the files in deploy/, changing only their addresses. */
+/**
+ * Runs HAProxy, PgBouncer and HikariCP with the files in deploy/, changing only their addresses.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 final class LoadBalancerTest {
 
@@ -52,17 +55,16 @@ final class LoadBalancerTest {
   private final List<Thread> buyers = new ArrayList<>();
   private volatile boolean isSelling = true;
   private LocalCluster cluster;
-  private Process proxy;
+  private final List<Process> proxies = new ArrayList<>();
+  private Duration purchaseInterval = Duration.ofMillis(100);
 
   LoadBalancerTest() throws IOException {}
 
   @AfterEach
-  void stopProxy() {
+  void stopProxies() {
     isSelling = false;
     dns.close();
-    if (proxy != null) {
-      proxy.destroyForcibly().onExit().join();
-    }
+    proxies.forEach(proxy -> proxy.destroyForcibly().onExit().join());
   }
 
   @Test
@@ -132,6 +134,18 @@ final class LoadBalancerTest {
     }
   }
 
+  @Test
+  void stoppingABusyNodeBehindPgBouncerFailsNoPurchase() throws Exception {
+    startCluster(2);
+    purchaseInterval = Duration.ZERO;
+    try (HikariDataSource pool = startSale(startPgBouncer())) {
+      LocalNode replica = cluster.getNode(1);
+      waitUntil("the replica sells", () -> testCluster.getStatus(replica).writeCount() > 1000);
+      replica.stop(TIMEOUT);
+      finishSale(pool);
+    }
+  }
+
   private static boolean haveEqualShares(List<NodeStatus> statuses) {
     long totalRate = statuses.stream().mapToLong(NodeStatus::writesPerSecond).sum();
     return statuses.stream()
@@ -167,14 +181,46 @@ final class LoadBalancerTest {
       }
     }
     Path file = Files.writeString(directory.resolve("haproxy.cfg"), configuration);
-    proxy =
-        new ProcessBuilder("haproxy", "-db", "-f", file.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("haproxy.log").toFile())
-            .start();
+    startProxy(List.of("haproxy", "-db", "-f", file.toString()));
   }
 
-  /** The buyers never retry, and reuse connections too quickly for the pool to validate them. */
+  private HikariConfig startPgBouncer() throws IOException {
+    int port = proxyPort + 200;
+    SecretsDirectory secrets = cluster.getSecrets().orElseThrow();
+    String password = secrets.readPassword("writer");
+    Files.writeString(directory.resolve("userlist.txt"), "\"writer\" \"" + password + "\"\n");
+    Files.writeString(
+        directory.resolve("ca.crt"), Files.readString(secrets.getCaCertificateFile()));
+    Files.writeString(
+        directory.resolve("pgbouncer.ini"),
+        Files.readString(DEPLOY_DIRECTORY.resolve("pgbouncer.ini"))
+            .replace("lb.example.com port=5432", "127.0.0.1 port=" + proxyPort)
+            .replace("listen_port = 6432", "listen_port = " + port));
+    var command = new ArrayList<>(List.of("pgbouncer", "pgbouncer.ini"));
+    // PgBouncer refuses to run as root.
+    if (System.getProperty("user.name").equals("root")) {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+      command.add(1, "--user=nobody");
+    }
+    startProxy(command);
+    var configuration = new HikariConfig();
+    configuration.setJdbcUrl(
+        "jdbc:postgresql://127.0.0.1:" + port + "/turnstile?prepareThreshold=0");
+    configuration.setUsername("writer");
+    configuration.setPassword(password);
+    configuration.setMaximumPoolSize(BUYER_COUNT);
+    return configuration;
+  }
+
+  private void startProxy(List<String> command) throws IOException {
+    proxies.add(
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(command.getFirst() + ".log").toFile())
+            .start());
+  }
+
   private HikariDataSource startSale() throws Exception {
     var configuration = new HikariConfig(DEPLOY_DIRECTORY.resolve("hikari.properties").toString());
     SecretsDirectory secrets = cluster.getSecrets().orElseThrow();
@@ -184,6 +230,11 @@ final class LoadBalancerTest {
             .replace("lb.example.com:5432", "127.0.0.1:" + proxyPort)
             .replace("ca.crt", secrets.getCaCertificateFile().toString()));
     configuration.setPassword(secrets.readPassword(configuration.getUsername()));
+    return startSale(configuration);
+  }
+
+  /** The buyers never retry, and reuse connections too quickly for the pool to validate them. */
+  private HikariDataSource startSale(HikariConfig configuration) throws Exception {
     configuration.setInitializationFailTimeout(TIMEOUT.toMillis());
     var pool = new HikariDataSource(configuration);
     waitUntil(
@@ -201,7 +252,7 @@ final class LoadBalancerTest {
       try (Connection connection = pool.getConnection()) {
         Queries.execute(connection, "INSERT INTO purchase DEFAULT VALUES");
         purchaseCount.incrementAndGet();
-        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        LockSupport.parkNanos(purchaseInterval.toNanos());
       } catch (SQLException e) {
         failures.add(e);
       }

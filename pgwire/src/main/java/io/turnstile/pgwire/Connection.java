@@ -48,8 +48,7 @@ final class Connection implements Runnable {
   private volatile @Nullable QueryProtocol queries;
   private OptionalLong cancellationKey = OptionalLong.empty();
 
-  /** The time at which the client's pool closes the connection, if the client declared one. */
-  private volatile OptionalLong retirementNanos = OptionalLong.empty();
+  private final long acceptNanos = System.nanoTime();
 
   /** The time at which {@link #checkProgress} closes the socket. */
   private volatile OptionalLong closeDeadlineNanos;
@@ -128,7 +127,10 @@ final class Connection implements Runnable {
   /** Returns whether the client will close the connection itself during the drain. Thread-safe. */
   boolean isRetiring() {
     long deadlineNanos = server.getRetirementDeadlineNanos();
-    return retirementNanos.stream()
+    return Optional.ofNullable(queries)
+        .flatMap(protocol -> protocol.getSession().findConnectionLifetime())
+        .stream()
+        .mapToLong(lifetime -> acceptNanos + lifetime.plus(RETIREMENT_MARGIN).toNanos())
         .anyMatch(nanos -> nanos - System.nanoTime() > 0 && deadlineNanos - nanos >= 0);
   }
 
@@ -301,9 +303,6 @@ final class Connection implements Runnable {
                     .openSession(login.userName(), login.role(), login.settings(), client));
     closeDeadlineNanos = OptionalLong.empty();
     cancellationKey = OptionalLong.of(server.registerSession(protocol.getSession()));
-    if (login.lifetime().isPositive()) {
-      retirementNanos = computeDeadline(login.lifetime().plus(RETIREMENT_MARGIN));
-    }
     queries = protocol;
     // After the registration, so that a concurrent change of the users cannot miss this session.
     if (!server.isAuthorized(login.userName(), login.role())) {

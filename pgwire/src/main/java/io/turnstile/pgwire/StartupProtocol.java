@@ -5,12 +5,10 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.session.Role;
 import java.net.SocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,14 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles the startup message and authentication. Every error ends the connection. */
 final class StartupProtocol {
-  /**
-   * An authenticated client and the settings that it asked for.
-   *
-   * @param lifetime the time after which the client's pool closes the connection; zero if unknown
-   */
-  record Login(String userName, Role role, Map<String, String> settings, Duration lifetime) {}
-
-  private static final String LIFETIME_PARAMETER = "turnstile.connection_lifetime";
+  /** An authenticated client and the settings that it asked for. */
+  record Login(String userName, Role role, Map<String, String> settings) {}
 
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int AUTHENTICATION_OK = 0;
@@ -162,13 +154,6 @@ final class StartupProtocol {
               SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist")
           .withHint("The only database is \"" + SystemFunctions.DATABASE_NAME + "\".");
     }
-    String lifetime = Objects.requireNonNullElse(settings.remove(LIFETIME_PARAMETER), "0s");
-    if (!lifetime.matches("[0-9]{1,9}s")) {
-      throw new SqlException(
-              SqlState.INVALID_PARAMETER_VALUE,
-              "invalid value for parameter \"" + LIFETIME_PARAMETER + "\": \"" + lifetime + "\"")
-          .withHint("Give a number of seconds, such as 30s.");
-    }
-    return new Login(userName, role, settings, Duration.parse("PT" + lifetime));
+    return new Login(userName, role, settings);
   }
 }

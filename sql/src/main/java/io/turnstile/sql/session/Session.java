@@ -214,6 +214,11 @@ public final class Session implements AutoCloseable {
     return factory.getConflictDescriber().translateFailure(failure);
   }
 
+  /** Returns the time after which the client's pool closes the connection. Thread-safe. */
+  public Optional<Duration> findConnectionLifetime() {
+    return context.getSettings().findConnectionLifetime();
+  }
+
   /** Returns how long the session may now wait for its client, if there is a limit. */
   public Optional<Duration> findIdleTimeout() {
     return block.getStatus() == TransactionStatus.IDLE

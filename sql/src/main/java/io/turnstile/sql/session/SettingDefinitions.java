@@ -99,6 +99,7 @@ final class SettingDefinitions {
     addDuration("lock_timeout");
     addDuration("turnstile.idle_lock_timeout", "10s");
     addDuration("turnstile.max_staleness");
+    addDuration("turnstile.connection_lifetime");
     // Finds the statements that wait or scan. It is off because their text can hold personal data;
     // turn it on where the log is as private as the tables. See journal/session-activity.md.
     add(

@@ -187,6 +187,11 @@ final class Settings {
     return lockTimeout;
   }
 
+  /** Any thread may call it. */
+  Optional<Duration> findConnectionLifetime() {
+    return findTimeout("turnstile.connection_lifetime");
+  }
+
   Optional<Duration> getIdleLockTimeout() {
     return idleLockTimeout;
   }
