@@ -1,5 +1,7 @@
 package io.turnstile.consensus;
 
+import io.turnstile.consensus.core.ConsensusProtocol.FenceRequest;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusProtocol.PollRequest;
@@ -76,6 +78,9 @@ final class FaultyMinorityTest {
     var cluster = new TestCluster(1, 3);
     List<Integer> followerIds = cluster.getFollowerIds();
     cluster.getNode(followerIds.getLast()).process.setWorkerDelay(() -> Duration.ofSeconds(3));
+    // A simulated fsync also covers later writes, so a later request could succeed by chance.
+    var fenceCount = new AtomicInteger();
+    cluster.requestFilter = (_, _, request) -> request instanceof FenceRequest && fenceCount.incrementAndGet() > 1;
     cluster.stopNode(followerIds.getFirst());
     cluster.startNode(followerIds.getFirst());
     cluster.simulation.runFor(Duration.ofSeconds(10));

@@ -5,7 +5,7 @@ package io.turnstile.replication;
  * upstream node looks slow, and each move wastes the replies in flight.
  */
 final class MoveBackoff {
-  private static final int MIN_SILENT_TICK_COUNT = 4;
+  private static final int MIN_SILENT_TICK_COUNT = 3;
   private static final int MAX_SILENT_TICK_COUNT = 32;
   private static final int DECAY_TICK_COUNT = 20;
 

@@ -46,7 +46,7 @@ final class TailServer {
     int firstBatchOffset;
     long replyCount;
     boolean isReadingDisk;
-    boolean hasSentData;
+    
     int idleTickCount;
     @Nullable Refusal refusal;
 
@@ -94,10 +94,10 @@ final class TailServer {
       sendBatches(subscriber);
       if (subscriber.polls.isEmpty()) {
         subscriber.idleTickCount++;
-      } else if (!subscriber.hasSentData && !subscriber.isReadingDisk) {
+      } else if ( !subscriber.isReadingDisk) {
         sendReply(subscriber, List.of());
       }
-      subscriber.hasSentData = false;
+      
     }
     subscribers
         .values()
@@ -154,7 +154,7 @@ final class TailServer {
       } else if (subscriber.unsentBatches.isEmpty()) {
         return;
       } else {
-        subscriber.hasSentData = true;
+        
         sendReply(subscriber, takeFragments(subscriber));
       }
     }

@@ -261,14 +261,9 @@ final class MinorityFaults {
         && getLeader().haveAllClientsCommittedSince(startNanos);
   }
 
-  /** The last node to commit can be a follower whose origin has counted the majority. */
   private SimulatedNode getLeader() {
-    return cluster.listRunningNodes().stream()
-        .filter(node -> node.getCore().getConsensus().getStatus().isLeader())
-        .max(Comparator.comparingLong(node -> node.getCore().getConsensus().getStatus().term()))
-        .or(cluster.getRaftChecker()::findLastLeader)
-        .orElseThrow();
-  }
+return cluster.findLeader().or(cluster.getRaftChecker()::findLastLeader).orElseThrow();
+}
 
   private List<SimulatedNode> listHealthyNodes() {
     return cluster.getNodes().stream().filter(node -> !faults.containsKey(node)).toList();

@@ -1,5 +1,7 @@
 package io.turnstile.simulator;
 
+import java.util.Comparator;
+import java.util.Optional;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
@@ -75,7 +77,12 @@ final class SimulatedCluster {
     return nodes.stream().filter(SimulatedNode::isStarted).toList();
   }
 
-  List<String> describeNodes() {
+  /** Returns the node that claims to lead the highest term. */
+Optional<SimulatedNode> findLeader() {
+ return listRunningNodes().stream().filter(node -> node.getCore().getConsensus().getStatus().isLeader()).max(Comparator.comparingLong(node -> node.getCore().getConsensus().getStatus().term()));
+}
+
+List<String> describeNodes() {
     return nodes.stream().map(SimulatedNode::describeState).toList();
   }
 

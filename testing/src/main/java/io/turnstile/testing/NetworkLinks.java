@@ -14,15 +14,16 @@ public final class NetworkLinks {
   private record Direction(String from, String to) {}
 
   private final Simulation simulation;
-  private final double minLatencyMillis;
-  private final double maxLatencyMillis;
+  
   private final Map<String, SimulatedNetwork> endpoints = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
 
   /** Whether the connections that one host dials to another are refused, or else dropped. */
   private final Map<Direction, Boolean> isRefusedByBlockedDial = new HashMap<>();
 
-  private double resetProbability;
+  private double minLatencyMillis;
+private double maxLatencyMillis;
+private double resetProbability;
 
   /** Draws the range of the one-way latency, up to 20 ms. */
   public NetworkLinks(Simulation simulation) {
@@ -35,7 +36,12 @@ public final class NetworkLinks {
     this.maxLatencyMillis = maxLatencyMillis;
   }
 
-  public Duration drawLatency() {
+  public void setLatencyRange(double minMillis, double maxMillis) {
+minLatencyMillis = minMillis;
+maxLatencyMillis = maxMillis;
+}
+
+public Duration drawLatency() {
     return simulation.drawDuration(minLatencyMillis, maxLatencyMillis);
   }
 

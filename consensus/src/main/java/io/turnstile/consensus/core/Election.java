@@ -29,6 +29,7 @@ public final class Election {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private static final Duration CANDIDATE_MEMORY = Duration.ofSeconds(5);
+private static final Duration MAX_DISK_DELAY = Duration.ofSeconds(5);
 
   /** Each failed election doubles the time for the next, because votes can wait for slow disks. */
   private static final int MAX_BACKOFF_EXPONENT = 4;
@@ -122,7 +123,10 @@ public final class Election {
   }
 
   void onTick() {
-    if (node.getLeaderMonitor().hasLostLeader()
+    if (node.getIo().isSavingVote()) {
+      // The other voters' disks are probably as slow.
+      nextAttemptTick = Math.min(nextAttemptTick + 3, node.getTick() + ConsensusTuning.toTicks(MAX_DISK_DELAY));
+    } else if (node.getLeaderMonitor().hasLostLeader()
         && node.getTick() >= nextAttemptTick
         && canCampaign(node.checkLog())) {
       startPreVote();
@@ -157,7 +161,10 @@ public final class Election {
 
   /** Continues an earlier pre-vote of this term, whose responses can take longer than a retry. */
   private void startPreVote() {
-    postponeAttempt(RETRY_DELAY);
+    // At first, the other voters' timeouts are about to expire, so it asks at every tick.
+    if (!node.getLeaderMonitor().hasContactWithin(node.getTuning().election().plus(RETRY_DELAY))) {
+      postponeAttempt(RETRY_DELAY);
+    }
     requestVotes(
         attempt != null && attempt.isPreVote ? attempt : new Attempt(true), VoteKind.PRE_VOTE);
   }
@@ -197,6 +204,7 @@ public final class Election {
                 recordGrant(current, voter.nodeId());
               } else {
                 node.raiseTerm(response.term());
+recordRefusal(current);
               }
             },
             _ -> {});
@@ -213,6 +221,13 @@ public final class Election {
       } else {
         node.becomeLeader(state);
       }
+    }
+  }
+
+  /** The first vote is probably split, and the other responses are about to arrive. */
+  private void recordRefusal(Attempt current) {
+    if (current.equals(attempt) && !current.isPreVote && backoffExponent == 1) {
+      nextAttemptTick = Math.min(nextAttemptTick, node.getTick() + 2);
     }
   }
 

@@ -19,6 +19,7 @@ public final class LeaderMonitor {
   private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
 
   private final RaftNode node;
+private final AdaptiveTimeout timeout;
 
   /** The nodes to which the last probe has failed. */
   private final Set<Integer> unreachableNodeIds = new HashSet<>();
@@ -29,8 +30,12 @@ public final class LeaderMonitor {
   private boolean hasLeaderExited;
   private boolean isProbeDue;
 
+/** The last term whose leader has answered after that term had ended. */
+private long lateAnswerTerm;
+
   LeaderMonitor(RaftNode node) {
     this.node = node;
+timeout = new AdaptiveTimeout(ConsensusTuning.toTicks(node.getTuning().election()));
   }
 
   /** Returns the node that last acted as the leader, or 0. */
@@ -44,14 +49,19 @@ public final class LeaderMonitor {
 
   boolean hasLostLeader() {
     return node.getLeader().isEmpty()
-        && !hasContactWithin(
-            hasLeaderExited ? MIN_SILENCE_AFTER_EXIT : node.getTuning().election());
+        && (leaderNodeId == 0 || (hasLeaderExited && !hasContactWithin(MIN_SILENCE_AFTER_EXIT)) || node.getTick() - lastContactTick >= timeout.getTimeoutTicks(node.getTick()));
   }
 
   /** See {@link ConsensusProtocol.AppendRequest#quorumSilenceTicks}. */
   void recordContact(int nodeId, long quorumSilenceTicks) {
     long contactTick = node.getTick() - quorumSilenceTicks;
-    if (contactTick > lastContactTick || leaderTerm != node.getTerm()) {
+    boolean isNewLeader = leaderTerm != node.getTerm();
+    if (isNewLeader) {
+      timeout.recordNewLeader(node.getTick());
+    } else if (contactTick > lastContactTick) {
+      timeout.recordGap(node.getTick(), node.getTick() - lastContactTick);
+    }
+    if (isNewLeader || contactTick > lastContactTick) {
       lastContactTick = contactTick;
       hasLeaderExited = false;
     }
@@ -84,6 +94,8 @@ public final class LeaderMonitor {
       return;
     }
     long contactTick = lastContactTick;
+long term = nodeId == leaderNodeId && leaderTerm == node.getTerm() ? leaderTerm : 0;
+long sendTick = node.getTick();
     Runnable recordExit =
         () -> hasLeaderExited |= nodeId == leaderNodeId && contactTick == lastContactTick;
     node.getIo()
@@ -94,6 +106,10 @@ public final class LeaderMonitor {
             ConsensusTuning.RPC,
             response -> {
               unreachableNodeIds.remove(nodeId);
+ if (lateAnswerTerm < term && term < node.getTerm() && node.getTick() > sendTick + 1) {
+   lateAnswerTerm = term;
+   timeout.recordFalseTimeout(node.getTick(), node.getTick() - contactTick);
+ }
               if (!response.isLeader()) {
                 recordExit.run();
               }

@@ -30,7 +30,9 @@ public interface RaftIo {
    */
   void saveVote(Vote vote, Runnable onDurable, Consumer<Throwable> onFailure);
 
-  /** Writes and syncs the log, and then calls {@link RaftNode#onLogFlushed}. */
+  boolean isSavingVote();
+
+/** Writes and syncs the log, and then calls {@link RaftNode#onLogFlushed}. */
   void flushLog();
 
   /** Reads committed batches that are no longer in memory. */

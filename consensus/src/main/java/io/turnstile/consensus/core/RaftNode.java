@@ -43,7 +43,7 @@ public final class RaftNode {
   private final Consensus.Listener listener;
   private final Follower follower = new Follower(this);
   private final Election election = new Election(this);
-  private final LeaderMonitor leaderMonitor = new LeaderMonitor(this);
+  private final LeaderMonitor leaderMonitor;
   private volatile Vote vote;
   private RecoveryGate gate = new RecoveryGate();
   private volatile @Nullable Leader leader;
@@ -69,6 +69,7 @@ public final class RaftNode {
     this.io = io;
     this.tuning = tuning;
     this.listener = listener;
+leaderMonitor = new LeaderMonitor(this);
     logResetCount = log.getState().resetCount();
   }
 

@@ -129,7 +129,11 @@ final class EventLoopIo implements RaftIo {
   }
 
   @Override
-  public void flushLog() {
+public boolean isSavingVote() {
+return !writingWaiters.isEmpty();
+}
+
+@Override public void flushLog() {
     if (isFlushQueued.compareAndSet(false, true)) {
       long startNanos = environment.getClock().getMonotonicNanos();
       logWriter.execute(
