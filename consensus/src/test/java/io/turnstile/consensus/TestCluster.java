@@ -83,8 +83,7 @@ final class TestCluster {
     simulation = new Simulation(seed);
     links = new NetworkLinks(simulation, 0.8, 1.5);
     tuning =
-        new ConsensusTuning(
-            Duration.ofSeconds(1),
+        new ConsensusTuning(Duration.ofSeconds(1), ConsensusTuning.DEFAULT.gapWindow(),
             Duration.ofSeconds(2),
             replacementTimeout,
             rebalancingTime,

@@ -31,8 +31,7 @@ final class MinorityFaults {
     LOW_DISK_SPACE,
     WRITE_ERRORS,
     LOG_WRITE_ERRORS,
-    SLOW_DISK,
-    SLOW_MACHINE,
+    SLOW_DISK, HUNG_WORKERS, HUNG_THREAD, SLOW_MACHINE,
     INBOUND_PACKET_LOSS,
     OUTBOUND_PACKET_LOSS,
     PARTIAL_PARTITION,
@@ -174,7 +173,9 @@ final class MinorityFaults {
       case LOG_WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY.resolve("log"));
       case SLOW_DISK -> process.setWorkerDelay(() -> simulation.drawDuration(1000, 5000));
 
-      case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
+      case HUNG_WORKERS -> process.setWorkerDelay(() -> Duration.ofDays(1));
+      case HUNG_THREAD -> logger.info("hungThread={}", process.hangRandomThread());
+case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
       case INBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(peer, host));
       case OUTBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(host, peer));
       case PARTIAL_PARTITION -> {

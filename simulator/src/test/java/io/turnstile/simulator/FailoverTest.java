@@ -71,14 +71,22 @@ final class FailoverTest {
   }
 
   @Test
-  void deposesAtMostTwoLiveLeadersThatPauseWithoutWarning() {
+  void deposesOnlyTheFirstLeaderThatPausesUnexpectedly() {
     startCluster(1);
     long electionCount = getElectionCount();
     for (int millis : List.of(200, 200, 700, 300, 800, 850, 500)) {
       pauseLeader(Duration.ofMillis(millis));
       simulation.runFor(ADAPTATION_TIME);
     }
-    assertThat(getElectionCount()).isEqualTo(electionCount + 2);
+    assertThat(getElectionCount()).isEqualTo(electionCount + 1);
+  }
+
+  @Test
+  void keepsTheShortTimeoutAfterRealFailures() {
+    startCluster(1);
+    pauseLeader(Duration.ofSeconds(3));
+    simulation.runFor(ADAPTATION_TIME);
+    assertThat(measureMaxLatency(getLeader(), Fault.PAUSE)).isLessThan(Duration.ofMillis(300));
   }
 
   private void startCluster(long seed) {

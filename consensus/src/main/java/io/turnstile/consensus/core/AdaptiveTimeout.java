@@ -1,70 +1,59 @@
 package io.turnstile.consensus.core;
 
 import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The candidate rules for the leader's timeout, in ticks; {@code turnstile.detector} selects one. */
+/**
+ * How long the leader may be silent: twice the longest gap between its messages in the last one to
+ * two windows. A new leader gets the longest timeout, because its code is not compiled yet. So does
+ * every leader for a while after one was deposed that had only paused, which bounds the rate of
+ * false elections. See journal/failure-detection.md.
+ */
 final class AdaptiveTimeout {
-  private static final Logger logger = LoggerFactory.getLogger(AdaptiveTimeout.class);
-  private static final long PENALTY_TICKS = ConsensusTuning.toTicks(Duration.ofMinutes(30));
+  /** The lower bound, as a multiple of the last gap: 100 ms under load, and 200 ms when idle. */
+  private static final int MIN_GAP_MULTIPLE = 4;
 
-  private final String design = System.getProperty("turnstile.detector", "penalty");
-  private final long minTicks = Long.getLong("turnstile.detector.minTicks", 4);
-  private final long windowTicks = Long.getLong("turnstile.detector.windowTicks", 400);
-  private final long maxTicks;
-  private double meanGapTicks;
-  private double gapVariance;
+  static final Duration BACKOFF_PERIOD = Duration.ofMinutes(30);
+
+  private final long maxTimeoutTicks;
+  private final long windowTicks;
   private long windowStartTick;
+  private long lastGapTicks;
   private long maxGapTicks;
   private long previousMaxGapTicks;
-  private long penaltyTicks;
-  private long penaltyEndTick;
+  private long backoffEndTick;
 
-  AdaptiveTimeout(long maxTicks) {
-    this.maxTicks = maxTicks;
+  AdaptiveTimeout(ConsensusTuning tuning) {
+    maxTimeoutTicks = ConsensusTuning.toTicks(tuning.election());
+    windowTicks = ConsensusTuning.toTicks(tuning.gapWindow());
   }
 
   long getTimeoutTicks(long tick) {
-    long windowed = 2 * Math.max(maxGapTicks, previousMaxGapTicks);
-    long ticks =
-        switch (design) {
-          case "long" -> maxTicks;
-          case "short" -> minTicks;
-          // A phi accrual detector with the usual threshold of 8.
-          case "phi" -> (long) Math.ceil(meanGapTicks + 5.6 * Math.sqrt(gapVariance));
-          case "window" -> windowed;
-          default -> Math.max(windowed, tick < penaltyEndTick ? penaltyTicks : 0);
-        };
-    return Math.clamp(ticks, minTicks, maxTicks);
+    long ticks = Math.max(MIN_GAP_MULTIPLE * lastGapTicks, 2 * Math.max(maxGapTicks, previousMaxGapTicks));
+    return tick < backoffEndTick ? maxTimeoutTicks : Math.min(ticks, maxTimeoutTicks);
   }
 
   void recordNewLeader(long tick) {
-    windowStartTick = tick;
-    maxGapTicks = 0;
-    previousMaxGapTicks = maxTicks;
+    startWindow(tick, maxTimeoutTicks);
   }
 
   void recordGap(long tick, long gapTicks) {
-    if (gapTicks >= 3) {
-      logger.info("gapTicks={} timeoutTicks={}", gapTicks, getTimeoutTicks(tick));
-    }
     if (tick - windowStartTick >= windowTicks) {
-      windowStartTick = tick;
-      previousMaxGapTicks = maxGapTicks;
-      maxGapTicks = 0;
+      startWindow(tick, maxGapTicks);
     }
+    lastGapTicks = gapTicks;
     maxGapTicks = Math.max(maxGapTicks, gapTicks);
-    double deviation = (double) gapTicks - meanGapTicks;
-    meanGapTicks += deviation / 1000;
-    gapVariance += (deviation * deviation - gapVariance) / 1000;
   }
 
-  void recordFalseTimeout(long tick, long gapTicks) {
-    if (gapTicks >= minTicks && gapTicks < maxTicks) {
-      logger.info("False timeout after gapTicks={}", gapTicks);
-      penaltyTicks = tick < penaltyEndTick || design.equals("once") ? maxTicks : 2 * gapTicks;
-      penaltyEndTick = tick + PENALTY_TICKS;
-    }
+  /** Returns whether this begins a backoff. */
+  boolean recordFalseElection(long tick) {
+    boolean isFirst = tick >= backoffEndTick;
+    backoffEndTick = tick + ConsensusTuning.toTicks(BACKOFF_PERIOD);
+    return isFirst;
+  }
+
+  private void startWindow(long tick, long lastMaxGapTicks) {
+    windowStartTick = tick;
+    previousMaxGapTicks = lastMaxGapTicks;
+    maxGapTicks = 0;
   }
 }

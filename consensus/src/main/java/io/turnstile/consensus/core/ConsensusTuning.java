@@ -6,7 +6,8 @@ import java.time.Duration;
  * The timeouts and limits of consensus. None affects safety, except that a voter which does not
  * answer within {@code pollGracePeriod} counts as unreachable.
  *
- * @param election how long a leader that accepts connections may be silent
+ * @param election the longest time for which a leader may be silent
+ * @param gapWindow for how long, at least, a gap between its messages lengthens a leader's timeout
  * @param pollGracePeriod how long the recovery gate waits for all voters before a quorum suffices
  * @param voterReplacement how long a voter may be down or stalled before it is replaced
  * @param zoneRebalancing how long a node serves, in one term, before it can replace a healthy voter
@@ -14,14 +15,14 @@ import java.time.Duration;
  *     no heartbeat waits behind more than a few times this much
  */
 public record ConsensusTuning(
-    Duration election,
+    Duration election,Duration gapWindow,
     Duration pollGracePeriod,
     Duration voterReplacement,
     Duration zoneRebalancing,
     int maxRequestBytes) {
   public static final ConsensusTuning DEFAULT =
       new ConsensusTuning(
-          Duration.ofSeconds(1),
+          Duration.ofSeconds(1),Duration.ofSeconds(10),
           Duration.ofSeconds(10),
           Duration.ofSeconds(15),
           Duration.ofDays(1),

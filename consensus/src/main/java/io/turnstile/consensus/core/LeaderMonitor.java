@@ -1,5 +1,7 @@
 package io.turnstile.consensus.core;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.turnstile.consensus.core.ConsensusProtocol.ProbeRequest;
 import io.turnstile.log.Voter;
 import io.turnstile.transport.RpcException;
@@ -16,7 +18,9 @@ import java.util.Set;
  * refused probe, or the answer that the node no longer leads, shortens the timeout.
  */
 public final class LeaderMonitor {
-  private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
+  private static final Logger logger = LoggerFactory.getLogger(LeaderMonitor.class);
+private static final long LONG_AGO_TICK = Integer.MIN_VALUE;
+private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
 
   private final RaftNode node;
 private final AdaptiveTimeout timeout;
@@ -30,12 +34,15 @@ private final AdaptiveTimeout timeout;
   private boolean hasLeaderExited;
   private boolean isProbeDue;
 
-/** The last term whose leader has answered after that term had ended. */
-private long lateAnswerTerm;
+private long lastTimeoutTick = LONG_AGO_TICK;
+private long lastLeaderChangeTick = LONG_AGO_TICK;
+
+/** When a leader last answered a probe that it had left unanswered until its timeout. */
+private long lastLateAnswerTick = LONG_AGO_TICK;
 
   LeaderMonitor(RaftNode node) {
     this.node = node;
-timeout = new AdaptiveTimeout(ConsensusTuning.toTicks(node.getTuning().election()));
+timeout = new AdaptiveTimeout(node.getTuning());
   }
 
   /** Returns the node that last acted as the leader, or 0. */
@@ -49,7 +56,7 @@ timeout = new AdaptiveTimeout(ConsensusTuning.toTicks(node.getTuning().election(
 
   boolean hasLostLeader() {
     return node.getLeader().isEmpty()
-        && (leaderNodeId == 0 || (hasLeaderExited && !hasContactWithin(MIN_SILENCE_AFTER_EXIT)) || node.getTick() - lastContactTick >= timeout.getTimeoutTicks(node.getTick()));
+        && (leaderNodeId == 0 || (hasLeaderExited && !hasContactWithin(MIN_SILENCE_AFTER_EXIT)) || hasTimedOut());
   }
 
   /** See {@link ConsensusProtocol.AppendRequest#quorumSilenceTicks}. */
@@ -58,6 +65,8 @@ timeout = new AdaptiveTimeout(ConsensusTuning.toTicks(node.getTuning().election(
     boolean isNewLeader = leaderTerm != node.getTerm();
     if (isNewLeader) {
       timeout.recordNewLeader(node.getTick());
+lastLeaderChangeTick = node.getTick();
+detectFalseElection();
     } else if (contactTick > lastContactTick) {
       timeout.recordGap(node.getTick(), node.getTick() - lastContactTick);
     }
@@ -80,9 +89,8 @@ timeout = new AdaptiveTimeout(ConsensusTuning.toTicks(node.getTuning().election(
     } else if (leaderNodeId != node.getNodeId()
         && (isProbeDue || !(hasContactWithin(MIN_SILENCE_AFTER_EXIT) || hasLostLeader()))) {
       isProbeDue = false;
-      sendProbe(leaderNodeId);
-    }
-  }
+      sendProbe(leaderNodeId); }
+if (hasTimedOut()) { lastTimeoutTick = node.getTick(); } }
 
   boolean isUnreachable(int nodeId) {
     return unreachableNodeIds.contains(nodeId);
@@ -94,7 +102,7 @@ timeout = new AdaptiveTimeout(ConsensusTuning.toTicks(node.getTuning().election(
       return;
     }
     long contactTick = lastContactTick;
-long term = nodeId == leaderNodeId && leaderTerm == node.getTerm() ? leaderTerm : 0;
+boolean isLeaderProbe = nodeId == leaderNodeId;
 long sendTick = node.getTick();
     Runnable recordExit =
         () -> hasLeaderExited |= nodeId == leaderNodeId && contactTick == lastContactTick;
@@ -106,10 +114,10 @@ long sendTick = node.getTick();
             ConsensusTuning.RPC,
             response -> {
               unreachableNodeIds.remove(nodeId);
- if (lateAnswerTerm < term && term < node.getTerm() && node.getTick() > sendTick + 1) {
-   lateAnswerTerm = term;
-   timeout.recordFalseTimeout(node.getTick(), node.getTick() - contactTick);
- }
+ if (isLeaderProbe && sendTick + 1 < lastTimeoutTick && !node.hasElapsed(contactTick, node.getTuning().election())) {
+  lastLateAnswerTick = node.getTick();
+  detectFalseElection();
+}
               if (!response.isLeader()) {
                 recordExit.run();
               }
@@ -118,8 +126,17 @@ long sendTick = node.getTick();
               unreachableNodeIds.add(nodeId);
               if (!(failure instanceof RpcException e
                   && e.getReason() == RpcException.Reason.TIMEOUT)) {
-                recordExit.run();
-              }
-            });
+                recordExit.run(); } }); }
+
+  private boolean hasTimedOut() {
+    return node.getTick() - lastContactTick >= timeout.getTimeoutTicks(node.getTick());
+  }
+
+  /** The late answer can arrive before or after the successor's first message. */
+  private void detectFalseElection() {
+    Duration maxTimeout = node.getTuning().election();
+    if (!node.hasElapsed(Math.min(lastLateAnswerTick, lastLeaderChangeTick), maxTimeout) && timeout.recordFalseElection(node.getTick())) {
+      logger.info("The deposed leader was only paused; using timeoutMillis={} for {} minutes", maxTimeout.toMillis(), AdaptiveTimeout.BACKOFF_PERIOD.toMinutes());
+    }
   }
 }
