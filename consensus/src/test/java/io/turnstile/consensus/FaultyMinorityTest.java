@@ -1,14 +1,14 @@
 package io.turnstile.consensus;
 
-import io.turnstile.consensus.core.ConsensusProtocol.FenceRequest;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.consensus.core.ConsensusProtocol.FenceRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.PollRequest;
 import io.turnstile.log.Cursor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,7 +80,8 @@ final class FaultyMinorityTest {
     cluster.getNode(followerIds.getLast()).process.setWorkerDelay(() -> Duration.ofSeconds(3));
     // A simulated fsync also covers later writes, so a later request could succeed by chance.
     var fenceCount = new AtomicInteger();
-    cluster.requestFilter = (_, _, request) -> request instanceof FenceRequest && fenceCount.incrementAndGet() > 1;
+    cluster.requestFilter =
+        (_, _, request) -> request instanceof FenceRequest && fenceCount.incrementAndGet() > 1;
     cluster.stopNode(followerIds.getFirst());
     cluster.startNode(followerIds.getFirst());
     cluster.simulation.runFor(Duration.ofSeconds(10));
@@ -106,6 +107,34 @@ final class FaultyMinorityTest {
     assertThat(cluster.getNode(1).log.getState().voters())
         .as("the voters on the disk that the successor has counted")
         .hasSize(3);
+  }
+
+  @Test
+  void replacesALeaderWhoseSlowDiskHoldsBackTheCommits() {
+    var cluster = new TestCluster(1, 3);
+    TestNode leader = cluster.getNode(1);
+    leader.process.setWorkerDelay(() -> Duration.ofSeconds(5));
+    var _ = leader.proposeValue(2 << 20);
+    assertThat(
+            cluster.tryCommitValue(
+                cluster.waitForLeader(List.of(2, 3)), 100, Duration.ofSeconds(1)))
+        .isPresent();
+  }
+
+  /**
+   * Node 1 has the longest log, and would win with the two other open voters if it could ask them.
+   */
+  @Test
+  void opensTheGatesAlthoughAVoterThatCannotSendSeemsElectable() {
+    var cluster = new TestCluster(1, 5);
+    cluster.requestFilter = (from, _, _) -> from == 1;
+    assertThat(cluster.tryCommitValue(cluster.getNode(1), 100, Duration.ofMillis(10))).isEmpty();
+    List.of(2, 3).forEach(cluster::stopNode);
+    List.of(2, 3).forEach(cluster::startNode);
+    assertThat(
+            cluster.tryCommitValue(
+                cluster.waitForLeader(List.of(2, 3, 4, 5)), 100, Duration.ofSeconds(1)))
+        .isPresent();
   }
 
   /** Returns the end of the log of node 1, whose last batch no other node has. */

@@ -83,7 +83,9 @@ final class TestCluster {
     simulation = new Simulation(seed);
     links = new NetworkLinks(simulation, 0.8, 1.5);
     tuning =
-        new ConsensusTuning(Duration.ofSeconds(1), ConsensusTuning.DEFAULT.gapWindow(),
+        new ConsensusTuning(
+            Duration.ofSeconds(1),
+            ConsensusTuning.DEFAULT.gapWindow(),
             Duration.ofSeconds(2),
             replacementTimeout,
             rebalancingTime,

@@ -46,7 +46,7 @@ final class TailServer {
     int firstBatchOffset;
     long replyCount;
     boolean isReadingDisk;
-    
+
     int idleTickCount;
     @Nullable Refusal refusal;
 
@@ -94,10 +94,9 @@ final class TailServer {
       sendBatches(subscriber);
       if (subscriber.polls.isEmpty()) {
         subscriber.idleTickCount++;
-      } else if ( !subscriber.isReadingDisk) {
+      } else if (!subscriber.isReadingDisk) {
         sendReply(subscriber, List.of());
       }
-      
     }
     subscribers
         .values()
@@ -154,7 +153,7 @@ final class TailServer {
       } else if (subscriber.unsentBatches.isEmpty()) {
         return;
       } else {
-        
+
         sendReply(subscriber, takeFragments(subscriber));
       }
     }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,10 @@ final class MinorityFaults {
     LOW_DISK_SPACE,
     WRITE_ERRORS,
     LOG_WRITE_ERRORS,
-    SLOW_DISK, HUNG_WORKERS, HUNG_THREAD, SLOW_MACHINE,
+    SLOW_DISK,
+    HUNG_WORKERS,
+    HUNG_THREAD,
+    SLOW_MACHINE,
     INBOUND_PACKET_LOSS,
     OUTBOUND_PACKET_LOSS,
     PARTIAL_PARTITION,
@@ -175,7 +177,7 @@ final class MinorityFaults {
 
       case HUNG_WORKERS -> process.setWorkerDelay(() -> Duration.ofDays(1));
       case HUNG_THREAD -> logger.info("hungThread={}", process.hangRandomThread());
-case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
+      case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
       case INBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(peer, host));
       case OUTBOUND_PACKET_LOSS -> peers.forEach(peer -> links.blockDirection(host, peer));
       case PARTIAL_PARTITION -> {
@@ -263,8 +265,8 @@ case SLOW_MACHINE -> process.setMaxStall(simulation.drawDuration(100, 3000));
   }
 
   private SimulatedNode getLeader() {
-return cluster.findLeader().or(cluster.getRaftChecker()::findLastLeader).orElseThrow();
-}
+    return cluster.findLeader().or(cluster.getRaftChecker()::findLastLeader).orElseThrow();
+  }
 
   private List<SimulatedNode> listHealthyNodes() {
     return cluster.getNodes().stream().filter(node -> !faults.containsKey(node)).toList();

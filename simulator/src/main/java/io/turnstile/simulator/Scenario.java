@@ -99,7 +99,9 @@ record Scenario(
    * next one.
    */
   private static ConsensusTuning drawConsensusTuning(Simulation simulation) {
-    return new ConsensusTuning(Duration.ofMillis(500), Duration.ofMillis(500),
+    return new ConsensusTuning(
+        Duration.ofMillis(500),
+        Duration.ofMillis(500),
         Duration.ofMillis(200),
         Duration.ofSeconds(1),
         Duration.ofSeconds(30),

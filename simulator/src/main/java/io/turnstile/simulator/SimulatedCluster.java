@@ -1,14 +1,14 @@
 package io.turnstile.simulator;
 
-import java.util.Comparator;
-import java.util.Optional;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The nodes of one simulation and what connects them. */
@@ -78,11 +78,13 @@ final class SimulatedCluster {
   }
 
   /** Returns the node that claims to lead the highest term. */
-Optional<SimulatedNode> findLeader() {
- return listRunningNodes().stream().filter(node -> node.getCore().getConsensus().getStatus().isLeader()).max(Comparator.comparingLong(node -> node.getCore().getConsensus().getStatus().term()));
-}
+  Optional<SimulatedNode> findLeader() {
+    return listRunningNodes().stream()
+        .filter(node -> node.getCore().getConsensus().getStatus().isLeader())
+        .max(Comparator.comparingLong(node -> node.getCore().getConsensus().getStatus().term()));
+  }
 
-List<String> describeNodes() {
+  List<String> describeNodes() {
     return nodes.stream().map(SimulatedNode::describeState).toList();
   }
 

@@ -47,7 +47,9 @@ final class FailoverTest {
   void delaysNoWriteBeyond300MillisWhenTheSequencerFails(Fault fault) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       startCluster(seed);
-      assertThat(measureMaxLatency(getLeader(), fault)).as("seed=%d", seed).isLessThan(Duration.ofMillis(300));
+      assertThat(measureMaxLatency(getLeader(), fault))
+          .as("seed=%d", seed)
+          .isLessThan(Duration.ofMillis(300));
     }
   }
 
@@ -55,7 +57,9 @@ final class FailoverTest {
   void delaysNoWriteBeyond400MillisWhenARelayFreezes() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       startCluster(seed);
-      assertThat(measureMaxLatency(getRelay(), Fault.PAUSE)).as("seed=%d", seed).isLessThan(Duration.ofMillis(400));
+      assertThat(measureMaxLatency(getRelay(), Fault.PAUSE))
+          .as("seed=%d", seed)
+          .isLessThan(Duration.ofMillis(400));
     }
   }
 
@@ -109,13 +113,16 @@ final class FailoverTest {
       cluster.addNodes(nodeCount, 0);
       operator.waitForAll(SimulatedNode::isServing, "serve");
     }
-    cluster.getNodes().forEach(node -> node.getProcess().setWorkerDelay(() -> simulation.drawDuration(0.5, 3)));
+    cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().setWorkerDelay(() -> simulation.drawDuration(0.5, 3)));
     simulation.runFor(ADAPTATION_TIME.plus(simulation.drawDuration(100, 200)));
   }
 
   /** Returns the longest latency of the writes that the other nodes begin around the fault. */
   private Duration measureMaxLatency(SimulatedNode faulty, Fault fault) {
-    List<SimulatedNode> others = cluster.getNodes().stream().filter(node -> !node.equals(faulty)).toList();
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !node.equals(faulty)).toList();
     List<CompletableFuture<Duration>> latencies = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
       if (i == 50) {
@@ -134,8 +141,10 @@ final class FailoverTest {
       case KILL -> node.killProcess();
       case PAUSE -> node.getProcess().setPaused(true);
       case ISOLATION -> links.isolateHost(host);
-      case INBOUND_PACKET_LOSS -> others.forEach(other -> links.blockDirection(other.getHost(), host));
-      case OUTBOUND_PACKET_LOSS -> others.forEach(other -> links.blockDirection(host, other.getHost()));
+      case INBOUND_PACKET_LOSS ->
+          others.forEach(other -> links.blockDirection(other.getHost(), host));
+      case OUTBOUND_PACKET_LOSS ->
+          others.forEach(other -> links.blockDirection(host, other.getHost()));
       case NO_INBOUND_CONNECTIONS -> links.blockConnectionsTo(host);
       case NO_OUTBOUND_CONNECTIONS -> links.blockConnectionsFrom(host);
     }
@@ -145,7 +154,8 @@ final class FailoverTest {
   private CompletableFuture<Duration> startWrite(SimulatedNode node) {
     long startNanos = simulation.getNowNanos();
     byte[] prefix = WritePrograms.SEAT_RANGE.start();
-    byte[] key = ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(writeCount++).array();
+    byte[] key =
+        ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(writeCount++).array();
     return node.runCommand(
         core ->
             core.getOrigin()
@@ -155,7 +165,9 @@ final class FailoverTest {
                       var recorded = new RecordedTransaction(transaction);
                       var _ = recorded.get(key);
                       recorded.put(key, new byte[] {1});
-                      cluster.getModel().recordSubmission(transaction.getLogKey(), recorded.getAccesses());
+                      cluster
+                          .getModel()
+                          .recordSubmission(transaction.getLogKey(), recorded.getAccesses());
                       return transaction.commit().whenComplete((_, _) -> transaction.close());
                     })
                 .thenApply(_ -> Duration.ofNanos(simulation.getNowNanos() - startNanos)));
@@ -175,10 +187,14 @@ final class FailoverTest {
   private SimulatedNode getRelay() {
     int nodeId =
         cluster.getNodes().stream()
-            .flatMapToInt(node -> node.getCore().getTail().getStatistics().upstreamNodeId().stream())
+            .flatMapToInt(
+                node -> node.getCore().getTail().getStatistics().upstreamNodeId().stream())
             .findFirst()
             .orElseThrow();
-    return cluster.getNodes().stream().filter(node -> node.getHeldNodeId() == nodeId).findFirst().orElseThrow();
+    return cluster.getNodes().stream()
+        .filter(node -> node.getHeldNodeId() == nodeId)
+        .findFirst()
+        .orElseThrow();
   }
 
   private long getElectionCount() {

@@ -14,7 +14,7 @@ public final class NetworkLinks {
   private record Direction(String from, String to) {}
 
   private final Simulation simulation;
-  
+
   private final Map<String, SimulatedNetwork> endpoints = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
 
@@ -22,8 +22,8 @@ public final class NetworkLinks {
   private final Map<Direction, Boolean> isRefusedByBlockedDial = new HashMap<>();
 
   private double minLatencyMillis;
-private double maxLatencyMillis;
-private double resetProbability;
+  private double maxLatencyMillis;
+  private double resetProbability;
 
   /** Draws the range of the one-way latency, up to 20 ms. */
   public NetworkLinks(Simulation simulation) {
@@ -37,11 +37,11 @@ private double resetProbability;
   }
 
   public void setLatencyRange(double minMillis, double maxMillis) {
-minLatencyMillis = minMillis;
-maxLatencyMillis = maxMillis;
-}
+    minLatencyMillis = minMillis;
+    maxLatencyMillis = maxMillis;
+  }
 
-public Duration drawLatency() {
+  public Duration drawLatency() {
     return simulation.drawDuration(minLatencyMillis, maxLatencyMillis);
   }
 

@@ -28,7 +28,8 @@ final class AdaptiveTimeout {
   }
 
   long getTimeoutTicks(long tick) {
-    long ticks = Math.max(MIN_GAP_MULTIPLE * lastGapTicks, 2 * Math.max(maxGapTicks, previousMaxGapTicks));
+    long ticks =
+        Math.max(MIN_GAP_MULTIPLE * lastGapTicks, 2 * Math.max(maxGapTicks, previousMaxGapTicks));
     return tick < backoffEndTick ? maxTimeoutTicks : Math.min(ticks, maxTimeoutTicks);
   }
 

@@ -15,14 +15,16 @@ import java.time.Duration;
  *     no heartbeat waits behind more than a few times this much
  */
 public record ConsensusTuning(
-    Duration election,Duration gapWindow,
+    Duration election,
+    Duration gapWindow,
     Duration pollGracePeriod,
     Duration voterReplacement,
     Duration zoneRebalancing,
     int maxRequestBytes) {
   public static final ConsensusTuning DEFAULT =
       new ConsensusTuning(
-          Duration.ofSeconds(1),Duration.ofSeconds(10),
+          Duration.ofSeconds(1),
+          Duration.ofSeconds(10),
           Duration.ofSeconds(10),
           Duration.ofSeconds(15),
           Duration.ofDays(1),

@@ -29,7 +29,7 @@ public final class Election {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private static final Duration CANDIDATE_MEMORY = Duration.ofSeconds(5);
-private static final Duration MAX_DISK_DELAY = Duration.ofSeconds(5);
+  private static final Duration MAX_DISK_DELAY = Duration.ofSeconds(5);
 
   /** Each failed election doubles the time for the next, because votes can wait for slow disks. */
   private static final int MAX_BACKOFF_EXPONENT = 4;
@@ -125,7 +125,8 @@ private static final Duration MAX_DISK_DELAY = Duration.ofSeconds(5);
   void onTick() {
     if (node.getIo().isSavingVote()) {
       // The other voters' disks are probably as slow.
-      nextAttemptTick = Math.min(nextAttemptTick + 3, node.getTick() + ConsensusTuning.toTicks(MAX_DISK_DELAY));
+      nextAttemptTick =
+          Math.min(nextAttemptTick + 3, node.getTick() + ConsensusTuning.toTicks(MAX_DISK_DELAY));
     } else if (node.getLeaderMonitor().hasLostLeader()
         && node.getTick() >= nextAttemptTick
         && canCampaign(node.checkLog())) {
@@ -204,7 +205,7 @@ private static final Duration MAX_DISK_DELAY = Duration.ofSeconds(5);
                 recordGrant(current, voter.nodeId());
               } else {
                 node.raiseTerm(response.term());
-recordRefusal(current);
+                recordRefusal(current);
               }
             },
             _ -> {});

@@ -84,6 +84,9 @@ public final class Leader {
 
   private long quorumSilenceTicks;
 
+  /** Since when commits have waited for this node's present fsync alone. */
+  private long diskWaitStartTick = Long.MAX_VALUE;
+
   /** The end of the log when the majority fell silent, or null. */
   private @Nullable LogPosition silencePosition;
 
@@ -339,7 +342,7 @@ public final class Leader {
       lastProgressTick = node.getTick();
     }
     Optional<String> diskProblem = node.findDiskProblem();
-    if (diskProblem.isPresent()) {
+    if (diskProblem.isPresent() || node.hasElapsed(diskWaitStartTick, maxSilence)) {
       var _ = transferLeadership(_ -> true);
     }
     if (node.hasElapsed(responseTick, maxSilence)) {
@@ -361,6 +364,7 @@ public final class Leader {
   }
 
   void onLogFlushed() {
+    diskWaitStartTick = Long.MAX_VALUE;
     LogPosition synced = node.getLog().getState().syncedPosition();
     // This ends the term if the log is no longer this leader's.
     advance();
@@ -401,7 +405,8 @@ public final class Leader {
                           ? Long.MAX_VALUE
                           : other.getMatchPosition()));
     }
-    if (node.getLog().isBacklogged()) {
+    if (position > synced && node.getLog().isBacklogged()) {
+      diskWaitStartTick = Math.min(diskWaitStartTick, node.getTick());
       // This holds the sequencer back, so that the unwritten batches fit in memory.
       position = Math.min(position, synced);
     }

@@ -1,13 +1,13 @@
 package io.turnstile.consensus.core;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.turnstile.consensus.core.ConsensusProtocol.ProbeRequest;
 import io.turnstile.log.Voter;
 import io.turnstile.transport.RpcException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this node has lost its leader.
@@ -19,11 +19,11 @@ import java.util.Set;
  */
 public final class LeaderMonitor {
   private static final Logger logger = LoggerFactory.getLogger(LeaderMonitor.class);
-private static final long LONG_AGO_TICK = Integer.MIN_VALUE;
-private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
+  private static final long LONG_AGO_TICK = Integer.MIN_VALUE;
+  private static final Duration MIN_SILENCE_AFTER_EXIT = Duration.ofMillis(75);
 
   private final RaftNode node;
-private final AdaptiveTimeout timeout;
+  private final AdaptiveTimeout timeout;
 
   /** The nodes to which the last probe has failed. */
   private final Set<Integer> unreachableNodeIds = new HashSet<>();
@@ -34,15 +34,15 @@ private final AdaptiveTimeout timeout;
   private boolean hasLeaderExited;
   private boolean isProbeDue;
 
-private long lastTimeoutTick = LONG_AGO_TICK;
-private long lastLeaderChangeTick = LONG_AGO_TICK;
+  private long lastTimeoutTick = LONG_AGO_TICK;
+  private long lastLeaderChangeTick = LONG_AGO_TICK;
 
-/** When a leader last answered a probe that it had left unanswered until its timeout. */
-private long lastLateAnswerTick = LONG_AGO_TICK;
+  /** When a leader last answered a probe that it had left unanswered until its timeout. */
+  private long lastLateAnswerTick = LONG_AGO_TICK;
 
   LeaderMonitor(RaftNode node) {
     this.node = node;
-timeout = new AdaptiveTimeout(node.getTuning());
+    timeout = new AdaptiveTimeout(node.getTuning());
   }
 
   /** Returns the node that last acted as the leader, or 0. */
@@ -56,7 +56,9 @@ timeout = new AdaptiveTimeout(node.getTuning());
 
   boolean hasLostLeader() {
     return node.getLeader().isEmpty()
-        && (leaderNodeId == 0 || (hasLeaderExited && !hasContactWithin(MIN_SILENCE_AFTER_EXIT)) || hasTimedOut());
+        && (leaderNodeId == 0
+            || (hasLeaderExited && !hasContactWithin(MIN_SILENCE_AFTER_EXIT))
+            || hasTimedOut());
   }
 
   /** See {@link ConsensusProtocol.AppendRequest#quorumSilenceTicks}. */
@@ -65,8 +67,8 @@ timeout = new AdaptiveTimeout(node.getTuning());
     boolean isNewLeader = leaderTerm != node.getTerm();
     if (isNewLeader) {
       timeout.recordNewLeader(node.getTick());
-lastLeaderChangeTick = node.getTick();
-detectFalseElection();
+      lastLeaderChangeTick = node.getTick();
+      detectFalseElection();
     } else if (contactTick > lastContactTick) {
       timeout.recordGap(node.getTick(), node.getTick() - lastContactTick);
     }
@@ -89,8 +91,12 @@ detectFalseElection();
     } else if (leaderNodeId != node.getNodeId()
         && (isProbeDue || !(hasContactWithin(MIN_SILENCE_AFTER_EXIT) || hasLostLeader()))) {
       isProbeDue = false;
-      sendProbe(leaderNodeId); }
-if (hasTimedOut()) { lastTimeoutTick = node.getTick(); } }
+      sendProbe(leaderNodeId);
+    }
+    if (hasTimedOut()) {
+      lastTimeoutTick = node.getTick();
+    }
+  }
 
   boolean isUnreachable(int nodeId) {
     return unreachableNodeIds.contains(nodeId);
@@ -102,8 +108,8 @@ if (hasTimedOut()) { lastTimeoutTick = node.getTick(); } }
       return;
     }
     long contactTick = lastContactTick;
-boolean isLeaderProbe = nodeId == leaderNodeId;
-long sendTick = node.getTick();
+    boolean isLeaderProbe = nodeId == leaderNodeId;
+    long sendTick = node.getTick();
     Runnable recordExit =
         () -> hasLeaderExited |= nodeId == leaderNodeId && contactTick == lastContactTick;
     node.getIo()
@@ -114,10 +120,12 @@ long sendTick = node.getTick();
             ConsensusTuning.RPC,
             response -> {
               unreachableNodeIds.remove(nodeId);
- if (isLeaderProbe && sendTick + 1 < lastTimeoutTick && !node.hasElapsed(contactTick, node.getTuning().election())) {
-  lastLateAnswerTick = node.getTick();
-  detectFalseElection();
-}
+              if (isLeaderProbe
+                  && sendTick + 1 < lastTimeoutTick
+                  && !node.hasElapsed(contactTick, node.getTuning().election())) {
+                lastLateAnswerTick = node.getTick();
+                detectFalseElection();
+              }
               if (!response.isLeader()) {
                 recordExit.run();
               }
@@ -126,7 +134,10 @@ long sendTick = node.getTick();
               unreachableNodeIds.add(nodeId);
               if (!(failure instanceof RpcException e
                   && e.getReason() == RpcException.Reason.TIMEOUT)) {
-                recordExit.run(); } }); }
+                recordExit.run();
+              }
+            });
+  }
 
   private boolean hasTimedOut() {
     return node.getTick() - lastContactTick >= timeout.getTimeoutTicks(node.getTick());
@@ -135,8 +146,12 @@ long sendTick = node.getTick();
   /** The late answer can arrive before or after the successor's first message. */
   private void detectFalseElection() {
     Duration maxTimeout = node.getTuning().election();
-    if (!node.hasElapsed(Math.min(lastLateAnswerTick, lastLeaderChangeTick), maxTimeout) && timeout.recordFalseElection(node.getTick())) {
-      logger.info("The deposed leader was only paused; using timeoutMillis={} for {} minutes", maxTimeout.toMillis(), AdaptiveTimeout.BACKOFF_PERIOD.toMinutes());
+    if (!node.hasElapsed(Math.min(lastLateAnswerTick, lastLeaderChangeTick), maxTimeout)
+        && timeout.recordFalseElection(node.getTick())) {
+      logger.info(
+          "The deposed leader was only paused; using timeoutMillis={} for {} minutes",
+          maxTimeout.toMillis(),
+          AdaptiveTimeout.BACKOFF_PERIOD.toMinutes());
     }
   }
 }

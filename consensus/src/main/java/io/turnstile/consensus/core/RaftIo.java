@@ -32,7 +32,7 @@ public interface RaftIo {
 
   boolean isSavingVote();
 
-/** Writes and syncs the log, and then calls {@link RaftNode#onLogFlushed}. */
+  /** Writes and syncs the log, and then calls {@link RaftNode#onLogFlushed}. */
   void flushLog();
 
   /** Reads committed batches that are no longer in memory. */

@@ -69,7 +69,7 @@ public final class RaftNode {
     this.io = io;
     this.tuning = tuning;
     this.listener = listener;
-leaderMonitor = new LeaderMonitor(this);
+    leaderMonitor = new LeaderMonitor(this);
     logResetCount = log.getState().resetCount();
   }
 

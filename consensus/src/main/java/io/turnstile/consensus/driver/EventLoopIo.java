@@ -129,11 +129,12 @@ final class EventLoopIo implements RaftIo {
   }
 
   @Override
-public boolean isSavingVote() {
-return !writingWaiters.isEmpty();
-}
+  public boolean isSavingVote() {
+    return !writingWaiters.isEmpty();
+  }
 
-@Override public void flushLog() {
+  @Override
+  public void flushLog() {
     if (isFlushQueued.compareAndSet(false, true)) {
       long startNanos = environment.getClock().getMonotonicNanos();
       logWriter.execute(

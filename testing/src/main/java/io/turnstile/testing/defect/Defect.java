@@ -50,6 +50,8 @@ public enum Defect {
   SHORT_FENCE_TIMEOUT,
   /** A gate stays closed for as long as the open voters seem able to elect a leader. */
   UNBOUNDED_WAIT_FOR_ELECTION,
+  /** A leader stays although every commit waits seconds for its disk. */
+  NO_TRANSFER_FROM_SLOW_DISK,
   /** A dead leader does not count as a holder of its own change of voters. */
   UNCOUNTED_PREDECESSOR,
   /** One member that cannot open connections fails the address check of every starting node. */
@@ -197,6 +199,8 @@ public enum Defect {
                   "GateOpener",
                   "|| node.hasElapsed(lastLeaderTick,",
                   "|| false && node.hasElapsed(lastLeaderTick,"));
+      case NO_TRANSFER_FROM_SLOW_DISK ->
+          List.of(replace("Leader", "|| node.hasElapsed(diskWaitStartTick, maxSilence)", ""));
       case UNCOUNTED_PREDECESSOR ->
           List.of(replace("Leader", "changeHolderNodeId = predecessorNodeId;", ""));
       case ADDRESS_CHECK_BY_HOLDERS_ONLY ->
