@@ -65,3 +65,9 @@ CREATE SCHEMA public
 SELECT ('"' || current_database() || '"."public".framework_seat')::regclass, (current_database() || '.public.framework_seat')::regclass
 SELECT * FROM pg_policies
 SELECT information_schema._pg_char_max_length(1043, 14), information_schema._pg_char_max_length(1043, -1), information_schema._pg_char_max_length(1700, 14)
+
+-- What Rails sends.
+SELECT typname FROM pg_type WHERE typinput = 'array_in(cstring,oid,integer)'::regprocedure AND typelem = 23
+SET intervalstyle = iso_8601
+SELECT i, ARRAY[i, NULL] FROM unnest('{0,1 day,-14 months 3 days,1 year -1:02:03.5,100 hours,-0.25 seconds,-60.5 seconds}'::interval[]) i
+RESET intervalstyle

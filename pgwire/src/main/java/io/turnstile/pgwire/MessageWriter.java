@@ -9,10 +9,10 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.sql.type.BinaryFormat;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +173,7 @@ final class MessageWriter {
   }
 
   void writeDataRow(
-      List<ResultColumn> columns, @Nullable Object[] row, FormatCodes formats, ZoneId timeZone) {
+      List<ResultColumn> columns, @Nullable Object[] row, FormatCodes formats, OutputStyle style) {
     startMessage(Type.DATA_ROW).writeShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       Object value = row[index];
@@ -185,7 +185,7 @@ final class MessageWriter {
       byte[] bytes =
           formats.isBinary(index)
               ? BinaryFormat.encode(type, value)
-              : type.formatText(value, timeZone).getBytes(StandardCharsets.UTF_8);
+              : style.formatText(type, value).getBytes(StandardCharsets.UTF_8);
       buffer.writeInt(bytes.length);
       writeRowBytes(bytes);
     }

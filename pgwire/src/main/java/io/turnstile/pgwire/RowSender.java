@@ -28,7 +28,7 @@ final class RowSender {
         if (row == null) {
           break;
         }
-        writer.writeDataRow(columns, row, formats, session.getTimeZone());
+        writer.writeDataRow(columns, row, formats, session.getOutputStyle());
         executor.flushIfFull();
       }
     } catch (RuntimeException exception) {

@@ -1,6 +1,6 @@
 package io.turnstile.sql;
 
-import java.time.ZoneId;
+import io.turnstile.sql.type.OutputStyle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,13 +18,13 @@ record Outcome(String sqlState, List<String> columns, List<List<String>> rows, l
       List<ResultColumn> columns,
       Supplier<Object[]> rowReader,
       Supplier<String> commandTag,
-      ZoneId timeZone) {
+      OutputStyle style) {
     List<List<String>> rows = new ArrayList<>();
     for (Object[] row = rowReader.get(); row != null; row = rowReader.get()) {
       List<String> texts = new ArrayList<>();
       for (Object value : row) {
         texts.add(
-            value == null ? "NULL" : columns.get(texts.size()).type().formatText(value, timeZone));
+            value == null ? "NULL" : style.formatText(columns.get(texts.size()).type(), value));
       }
       rows.add(texts);
     }

@@ -1,7 +1,12 @@
 package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.expression.EngineServices;
+import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.transaction.Transaction;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -177,5 +183,25 @@ class StatementLimitsTest {
   void refusesRegularExpressionWhoseRepetitionsExpandBeyondTheLimit() {
     assertThat(database.tryExecute("SELECT 'x' ~ repeat('.{1,255}', 400)").sqlState())
         .isEqualTo("2201B");
+  }
+
+  @Test
+  void limitsTheWritesOfAStatementExceptCopyAndSchemaChanges() {
+    var services =
+        new EngineServices(database.getTransactionManager(), null, database.getMemoryPool(), null);
+    byte[] value = new byte[1 << 20];
+    Consumer<Frame> writeNineGibibytes =
+        frame ->
+            IntStream.range(0, 9 << 10).forEach(_ -> frame.getWrites().put(new byte[1], value));
+    try (Transaction transaction = database.begin()) {
+      assertThatThrownBy(
+              () ->
+                  writeNineGibibytes.accept(
+                      new Frame(0, transaction, database, services, false, null)))
+          .hasMessageContaining("maxBytes=8589934592");
+      writeNineGibibytes.accept(
+          new TablePlanner(new Catalog(transaction))
+              .createFrame(transaction, database, services, null));
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.AdvisoryLocks;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import java.time.Duration;
@@ -81,7 +82,10 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host {
   private Outcome execute(Transaction transaction, SqlStatement statement, Object[] parameters) {
     try (StatementResult result = statement.execute(transaction, parameters, this)) {
       return Outcome.read(
-          result.getColumns(), result::nextRow, result::getCommandTag, getTimeZone());
+          result.getColumns(),
+          result::nextRow,
+          result::getCommandTag,
+          new OutputStyle(getTimeZone(), false));
     }
   }
 

@@ -51,7 +51,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
                   portal.getColumns(),
                   portal::nextRow,
                   portal::getCommandTag,
-                  session.getTimeZone()));
+                  session.getOutputStyle()));
         }
       }
       session.commitImplicitTransaction();

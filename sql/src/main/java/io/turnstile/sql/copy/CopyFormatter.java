@@ -4,12 +4,12 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.Limits;
+import io.turnstile.sql.type.OutputStyle;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class CopyFormatter {
   private final List<ResultColumn> columns;
   private final CopyOptions options;
-  private final ZoneId timeZone;
+  private final OutputStyle style;
   private final boolean[] isForcedQuote;
   private final CharsetEncoder encoder;
   private final StringBuilder record = new StringBuilder();
   private boolean isBinaryHeaderSent;
 
-  public CopyFormatter(List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
+  public CopyFormatter(List<ResultColumn> columns, CopyOptions options, OutputStyle style) {
     this.columns = columns;
     this.options = options;
-    this.timeZone = timeZone;
+    this.style = style;
     isForcedQuote = options.getForcedFlags("force_quote", columns);
     encoder = options.charset().newEncoder();
   }
@@ -56,7 +56,7 @@ public final class CopyFormatter {
       Object value = row[index];
       appendField(
           index,
-          value == null ? null : columns.get(index).type().formatText(value, timeZone),
+          value == null ? null : style.formatText(columns.get(index).type(), value),
           isForcedQuote[index]);
     }
     return finishRecord();

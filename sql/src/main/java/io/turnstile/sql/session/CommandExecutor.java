@@ -264,7 +264,8 @@ final class CommandExecutor {
   private long copyToClient(Command.CopyTo copy) {
     copy.tableName().ifPresent(this::requireCopyableTable);
     try (StatementResult result = executeStatement(copy.query(), new Object[0], false)) {
-      var formatter = new CopyFormatter(result.getColumns(), copy.options(), context.getTimeZone());
+      var formatter =
+          new CopyFormatter(result.getColumns(), copy.options(), settings.getOutputStyle());
       client.startCopyOut(result.getColumns().size(), copy.options().isBinary());
       formatter.formatHeader().ifPresent(client::writeCopyData);
       long rowCount = 0;

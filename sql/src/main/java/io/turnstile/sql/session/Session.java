@@ -9,6 +9,7 @@ import io.turnstile.sql.activity.SessionActivity;
 import io.turnstile.sql.activity.Signal;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -238,6 +239,10 @@ public final class Session implements AutoCloseable {
   /** Returns how many savepoints the session has created. */
   public long getLastSavepointNumber() {
     return block.getLastSavepointNumber();
+  }
+
+  public OutputStyle getOutputStyle() {
+    return context.getSettings().getOutputStyle();
   }
 
   public ZoneId getTimeZone() {

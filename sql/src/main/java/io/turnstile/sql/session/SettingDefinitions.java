@@ -63,7 +63,13 @@ final class SettingDefinitions {
     addConstant("lc_ctype", "C.UTF-8", false);
     addConstant("max_identifier_length", "63", false);
     addSingleValued("DateStyle", "ISO, MDY", true, "iso|mdy|iso\\s*,\\s*(mdy|us)");
-    addSingleValued("IntervalStyle", "postgres", true, "postgres");
+    add(
+        "IntervalStyle",
+        "postgres",
+        true,
+        value ->
+            requireSupported(
+                "IntervalStyle", value, "postgres|iso_8601", Strings.toLowerCase(value)));
     addSingleValued("standard_conforming_strings", "on", true, "on|true");
     addSingleValued("bytea_output", "hex", false, "hex");
 

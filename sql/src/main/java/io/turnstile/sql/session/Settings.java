@@ -3,6 +3,7 @@ package io.turnstile.sql.session;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.SettingErrors;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.Strings;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -50,7 +51,7 @@ final class Settings {
   private volatile State state;
 
   private long minLoggedDurationMillis = -1;
-  private ZoneId timeZone = ZoneOffset.UTC;
+  private OutputStyle outputStyle = new OutputStyle(ZoneOffset.UTC, false);
   private long statementTimeoutMillis;
   private long maxStalenessMillis;
   private Optional<Duration> lockTimeout = Optional.empty();
@@ -136,7 +137,10 @@ final class Settings {
     }
     state = newState;
     hasUnreportedChange = true;
-    timeZone = SettingDefinitions.parseTimeZone(getValue("timezone"));
+    outputStyle =
+        new OutputStyle(
+            SettingDefinitions.parseTimeZone(getValue("timezone")),
+            getValue("intervalstyle").equals("iso_8601"));
     statementTimeoutMillis = getMillis("statement_timeout");
     maxStalenessMillis = getMillis("turnstile.max_staleness");
     minLoggedDurationMillis =
@@ -176,7 +180,11 @@ final class Settings {
   }
 
   ZoneId getTimeZone() {
-    return timeZone;
+    return outputStyle.timeZone();
+  }
+
+  OutputStyle getOutputStyle() {
+    return outputStyle;
   }
 
   long getStatementTimeoutMillis() {

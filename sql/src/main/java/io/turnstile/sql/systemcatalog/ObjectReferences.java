@@ -94,16 +94,38 @@ final class ObjectReferences {
   }
 
   private Map<String, Long> listSimpleNames() {
-    if (type == SqlType.REGPROC) {
+    if (type == SqlType.REGPROC || type == SqlType.REGPROCEDURE) {
       return TypeRows.INPUT_FUNCTIONS.stream()
-          .collect(Collectors.toMap(name -> name, name -> TypeRows.referToFunction(name).oid()));
+          .collect(
+              Collectors.toMap(
+                  this::formatInputFunction, name -> TypeRows.referToFunction(name).oid()));
     }
     return type == SqlType.REGROLE ? ServerRows.listRoles(catalog) : ServerRows.SCHEMA_OIDS;
   }
 
+  private String formatInputFunction(String name) {
+    return type == SqlType.REGPROC
+        ? name
+        : name
+            + switch (name) {
+              case "enum_in" -> "(cstring,oid)";
+              case "array_in",
+                  "record_in",
+                  "bpcharin",
+                  "varcharin",
+                  "numeric_in",
+                  "interval_in",
+                  "time_in",
+                  "timestamp_in",
+                  "timestamptz_in" ->
+                  "(cstring,oid,integer)";
+              default -> "(cstring)";
+            };
+  }
+
   private SqlException createUndefined(String text) {
-    if (type == SqlType.REGPROC) {
-      return SqlException.createUnsupported("the regproc \"" + text + "\"");
+    if (type == SqlType.REGPROC || type == SqlType.REGPROCEDURE) {
+      return SqlException.createUnsupported("the " + type + " \"" + text + "\"");
     }
     SqlState state =
         type == SqlType.REGCLASS

@@ -4,6 +4,9 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Period;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -83,6 +86,14 @@ final class IntervalFormat {
       DateTimes.appendTime(text, interval.microseconds());
     }
     return text.toString();
+  }
+
+  static String formatIso(Interval interval) {
+    Period period = Period.of(interval.months() / 12, interval.months() % 12, interval.days());
+    String time = Duration.of(interval.microseconds(), ChronoUnit.MICROS).toString();
+    return period.isZero()
+        ? time
+        : period + (interval.microseconds() == 0 ? "" : time.substring(1));
   }
 
   private void parseFields() {

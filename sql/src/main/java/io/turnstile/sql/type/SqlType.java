@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,7 @@ public final class SqlType {
   public static final SqlType REGCLASS = defineReference(2205, 2210, "regclass");
   public static final SqlType REGTYPE = defineReference(2206, 2211, "regtype");
   public static final SqlType REGPROC = defineReference(24, 1008, "regproc");
+  public static final SqlType REGPROCEDURE = defineReference(2202, 2207, "regprocedure");
   public static final SqlType REGNAMESPACE = defineReference(4089, 4090, "regnamespace");
   public static final SqlType REGROLE = defineReference(4096, 4097, "regrole");
   public static final SqlType VOID = define(Kind.VOID, 2278, 0, "void", "void", 4);
