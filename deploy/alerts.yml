@@ -45,6 +45,22 @@ groups:
         for: 1m
         annotations:
           summary: "A voter is down and has no replacement, so fewer further failures stop all writes"
+      - alert: TurnstileMemberDown
+        expr: max(turnstile_cluster_members_down) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} members do not answer the sequencer. Start them, or run 'turnstile node remove'."
+      - alert: TurnstileDiskSpaceLow
+        expr: turnstile_disk_free_bytes < clamp_min(turnstile_storage_disk_bytes / 8, 2^30)
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk space"
+      - alert: TurnstileDamagedFile
+        expr: |
+          increase(turnstile_storage_damage_reports_total[1h]) > 0
+          or (turnstile_storage_damage_reports_total > 0 unless turnstile_storage_damage_reports_total offset 1h)
+        annotations:
+          summary: "{{ $labels.instance }} has found a damaged file. It copies that shard again if it can; check its log and its disk."
       - alert: TurnstileArchiveLag
         expr: max(turnstile_archive_lag_seconds) > 30
         for: 30s

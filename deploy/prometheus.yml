@@ -9,11 +9,14 @@ scrape_configs:
   - job_name: turnstile
     scrape_interval: 5s
     scheme: https
-    tls_config:
+    tls_config: &tls
       ca_file: /etc/prometheus/turnstile/ca.crt
       server_name: turnstile-node
-    basic_auth:
+    basic_auth: &login
       username: reader
       password_file: /etc/prometheus/turnstile/reader-password
-    static_configs:
-      - targets: ["db1.example.com:8432", "db2.example.com:8432", "db3.example.com:8432"]
+    # Each of these lists all members, so replicas are scraped from their join until their removal.
+    http_sd_configs:
+      - {url: "https://db1.example.com:8432/prometheus-targets", refresh_interval: 10s, tls_config: *tls, basic_auth: *login}
+      - {url: "https://db2.example.com:8432/prometheus-targets", refresh_interval: 10s, tls_config: *tls, basic_auth: *login}
+      - {url: "https://db3.example.com:8432/prometheus-targets", refresh_interval: 10s, tls_config: *tls, basic_auth: *login}

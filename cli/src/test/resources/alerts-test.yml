@@ -26,6 +26,13 @@ tests:
       - {series: 'turnstile_node_ready{instance="db1"}', values: 0x100}
       - {series: 'turnstile_replication_lag_seconds{instance="db1"}', values: 6x100}
       - {series: 'turnstile_archive_lag_seconds{instance="db1"}', values: 0+5x100}
+      - {series: 'turnstile_cluster_members_down{instance="db1"}', values: 1x100}
+      - {series: 'turnstile_disk_free_bytes{instance="db1"}', values: 2e9x100}
+      - {series: 'turnstile_storage_disk_bytes{instance="db1"}', values: 2e10x100}
+      - {series: 'turnstile_storage_damage_reports_total{instance="db1"}', values: 1x100}
+      - {series: 'turnstile_disk_free_bytes{instance="joiner"}', values: 2e9x100}
+      - {series: 'turnstile_storage_disk_bytes{instance="joiner"}', values: 0x100}
+      - {series: 'turnstile_storage_damage_reports_total{instance="joiner"}', values: 0x100}
       - {series: 'turnstile_verify_mismatch{instance="db1"}', values: 1x100}
       - {series: 'turnstile_cluster_voters{instance="db1"}', values: 3x100}
       - {series: 'turnstile_cluster_voters_live{instance="db1"}', values: 2x100}
@@ -50,6 +57,9 @@ tests:
           - {labels: '{alertname="TurnstileVerifyMismatch", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileNodeNotReady", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileArchiveLag"}', value: 1}
+          - {labels: '{alertname="TurnstileMemberDown"}', value: 1}
+          - {labels: '{alertname="TurnstileDiskSpaceLow", instance="db1"}', value: 1}
+          - {labels: '{alertname="TurnstileDamagedFile", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileVoterDown"}', value: 1}
           - {labels: '{alertname="TurnstileCertificateExpiring", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileSecretsNotReloaded", instance="db1"}', value: 1}

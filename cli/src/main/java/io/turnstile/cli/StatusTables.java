@@ -53,7 +53,12 @@ final class StatusTables {
               "",
               "another node has its address; remove it, or start it on another address");
         } else {
-          table.addRow(member.nodeId(), member.sqlAddress(), member.zone(), role, "UNREACHABLE");
+          table.addRow(
+              member.nodeId(),
+              member.sqlAddress(),
+              member.zone(),
+              role,
+              entry.running() ? "SLOW" : "UNREACHABLE");
         }
         continue;
       }
@@ -67,7 +72,9 @@ final class StatusTables {
           status.lagMillis() + " ms",
           status.writesPerSecond(),
           String.format(Locale.ROOT, "%.1f ms", status.writeP99Millis()),
-          Units.formatSize(status.diskBytes()),
+          status.diskBytes() == 0 && status.state() != JoinStatus.State.SERVING
+              ? "-"
+              : Units.formatSize(status.diskBytes()),
           status.version(),
           renderNote(member, status));
       if (status.state() == JoinStatus.State.JOINING) {

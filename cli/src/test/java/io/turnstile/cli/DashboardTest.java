@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.cli.bench.LocalDeployment;
+import io.turnstile.server.SecretsGenerator;
+import io.turnstile.sql.session.Role;
 import io.turnstile.workload.sale.SaleLayout;
 import io.turnstile.workload.sale.SaleLoader;
 import java.nio.file.Path;
@@ -76,6 +78,9 @@ final class DashboardTest {
         .isEqualTo("true,0,grayscale(1)");
     cluster.getNode(0).sendSignal("CONT");
     waitUntilShown("#health", "Healthy");
+
+    SecretsGenerator.setUser(cluster.getSecrets().orElseThrow(), "reader", Role.READ_ONLY);
+    waitUntilShown("#health", "log in again");
   }
 
   @Test
@@ -97,6 +102,7 @@ final class DashboardTest {
     LocalNode joiner = cluster.addNodes(1, slowCopy).getFirst();
     waitUntilShown("#joins", "\tcopying\t");
     waitUntil("a third is copied", () -> getProgress() > 0.33);
+    assertThat(browser.getText("#health")).contains("Nodes [2] do not serve yet");
     browser.saveScreenshot("desktop-joining");
     joiner.kill();
     waitUntilShown("#joins", "\tunreachable\t");

@@ -64,11 +64,19 @@ final class SecurityTest {
     assertThat(post(url + "/verify", admin, "application/json", "{")).isEqualTo(400);
     assertThat(post(url + "/verify", admin, "application/json", body)).isEqualTo(200);
 
+    try (Connection connection = testCluster.connect(cluster.getNode(0))) {
+      assertThatThrownBy(() -> Queries.execute(connection, "SELECT 1 / 0"))
+          .hasMessageContaining("zero");
+    }
     String metrics = testCluster.sendRequest(createRequest(url + "/metrics", reader)).body();
     String alerts = Files.readString(TestCluster.DEPLOY_DIRECTORY.resolve("alerts.yml"));
     assertThat(java.util.regex.Pattern.compile("turnstile_\\w+").matcher(alerts).results())
         .isNotEmpty()
         .allSatisfy(name -> assertThat(metrics).contains("\n" + name.group()));
+    assertThat(metrics).contains("turnstile_sql_errors_total{sqlstate=\"22012\"} 1.0");
+    assertThat(testCluster.fetchPage(cluster.getNode(0), "/prometheus-targets").body())
+        .isEqualToIgnoringWhitespace(
+            "[{\"targets\": [\"" + cluster.getNode(0).getHttpAddress() + "\"]}]");
   }
 
   @Test

@@ -372,6 +372,11 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         .sum();
   }
 
+  /** Returns the free space of the log's disk, or {@link Long#MAX_VALUE} before there is a log. */
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
   /** Makes every appended batch durable now, instead of in the background. Blocks. */
   public void sync() {
     synchronized (maintenanceLock) {

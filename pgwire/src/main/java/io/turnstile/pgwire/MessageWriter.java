@@ -219,6 +219,7 @@ final class MessageWriter {
   }
 
   void writeError(Severity severity, SqlException error) {
+    ErrorCounts.addError(error.getState().getCode());
     startMessage(
         severity.compareTo(Severity.ERROR) < 0 ? Type.NOTICE_RESPONSE : Type.ERROR_RESPONSE);
     writeErrorField('S', severity.name());

@@ -1,14 +1,24 @@
 package io.turnstile.server;
 
+import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Member.Liveness;
 import io.turnstile.server.ClusterStatus.Entry;
 import io.turnstile.server.NodeStatus.MemberStatus;
+import io.turnstile.snapshot.CopyLimit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Summarizes the members' statuses for {@code node list} and the dashboard. */
 final class ClusterHealth {
+  private static final Set<CopyLimit> STOPPING_LIMITS =
+      Set.of(
+          CopyLimit.SOURCE_UNAVAILABLE,
+          CopyLimit.DISK_SPACE,
+          CopyLimit.FILE_DESCRIPTORS,
+          CopyLimit.DISK_ERROR);
+
   private ClusterHealth() {}
 
   /** Returns one sentence for each problem, the most serious first. */
@@ -33,17 +43,45 @@ final class ClusterHealth {
     if (voterCount == 1 && nodes.size() > 1) {
       problems.add("One voter: a commit is on one disk when it is acknowledged.");
     }
-    List<Integer> silentReplicaIds =
+    addProblem(
+        problems,
+        "Replicas %s do not answer.",
         listNodeIds(
             nodes,
             node ->
                 !node.member().voter()
                     && node.status() == null
-                    && node.member().liveness() != Liveness.DISPLACED);
-    if (!silentReplicaIds.isEmpty()) {
-      problems.add("Replicas " + silentReplicaIds + " do not answer.");
-    }
+                    && node.member().liveness() != Liveness.DISPLACED
+                    && !node.running()));
+    addProblem(
+        problems,
+        "Nodes %s are running, but did not report their status in time.",
+        listNodeIds(
+            nodes, node -> node.status() == null && node.running() && !node.member().joining()));
+    addProblem(
+        problems,
+        "The copies of nodes %s have stopped.",
+        listNodeIds(
+            nodes,
+            node -> node.status() != null && STOPPING_LIMITS.contains(node.status().copyLimit())));
+    addProblem(
+        problems,
+        "Nodes %s are recovering, and do not serve.",
+        listNodeIds(nodes, ClusterHealth::isRecovering));
     return problems;
+  }
+
+  private static boolean isRecovering(Entry node) {
+    NodeStatus status = node.status();
+    return status != null
+        && status.state() != JoinStatus.State.SERVING
+        && (status.state() == JoinStatus.State.RECOVERING || status.copyRestartCount() > 0);
+  }
+
+  private static void addProblem(List<String> problems, String template, List<Integer> nodeIds) {
+    if (!nodeIds.isEmpty()) {
+      problems.add(template.replace("%s", nodeIds.toString()));
+    }
   }
 
   private static List<Integer> listNodeIds(List<Entry> nodes, Predicate<Entry> filter) {

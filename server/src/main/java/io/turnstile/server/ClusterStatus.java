@@ -14,6 +14,7 @@ public record ClusterStatus(String clusterId, List<String> problems, List<Entry>
    * One member.
    *
    * @param status without its member list; null if the node did not answer
+   * @param running whether it answered, or was late while the sequencer hears from it
    */
-  public record Entry(MemberStatus member, @Nullable NodeStatus status) {}
+  public record Entry(MemberStatus member, @Nullable NodeStatus status, boolean running) {}
 }

@@ -13,6 +13,7 @@ import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcException;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.io.IOException;
@@ -179,7 +180,7 @@ public final class StatusService {
     if (member.liveness() != Liveness.LIVE
         && core.getLiveness().hasSequencerContact()
         && member.nodeId() != core.getLifecycle().getStatus().nodeId()) {
-      return CompletableFuture.completedFuture(new ClusterStatus.Entry(member, null));
+      return CompletableFuture.completedFuture(new ClusterStatus.Entry(member, null, false));
     }
     return network
         .call(Address.parse(member.peerAddress()), GET_STATUS, new RpcMethod.Empty(), PEER_TIMEOUT)
@@ -187,11 +188,19 @@ public final class StatusService {
             json -> {
               NodeStatus status = JsonMapper.shared().readValue(json.text(), NodeStatus.class);
               // Another process can answer at the address of a member that is down.
-              return new ClusterStatus.Entry(
-                  member, status.nodeId() == member.nodeId() ? status : null);
+              boolean isMember = status.nodeId() == member.nodeId();
+              return new ClusterStatus.Entry(member, isMember ? status : null, isMember);
             },
             eventLoop)
-        .exceptionally(_ -> new ClusterStatus.Entry(member, null));
+        .exceptionally(
+            failure ->
+                new ClusterStatus.Entry(
+                    member,
+                    null,
+                    Futures.unwrapFailure(failure) instanceof RpcException e
+                        && e.getReason() == RpcException.Reason.TIMEOUT
+                        && member.liveness() == Liveness.LIVE
+                        && core.getLiveness().hasSequencerContact()));
   }
 
   private void takeSample() {

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -69,6 +70,7 @@ public final class ShardedStore implements Store, AutoCloseable {
 
   private @Nullable OpenArguments openArguments;
   private volatile boolean isServing;
+  private final LongAdder damageCount = new LongAdder();
 
   public ShardedStore(
       Environment environment,
@@ -160,6 +162,10 @@ public final class ShardedStore implements Store, AutoCloseable {
           try {
             checkpoints.verifyCheckpoint(checkpoint);
           } catch (ShardException e) {
+            if (e.getKind() == ShardException.Kind.DAMAGED
+                && checkpoint.listPaths().stream().allMatch(environment.getDisk()::exists)) {
+              damageCount.increment();
+            }
             // The shard's own links decide: the checkpoint can have been deleted meanwhile.
             findInventory(shardIndex)
                 .ifPresent(inventory -> inventory.suspectFiles(e::mentionsFile));
@@ -285,6 +291,11 @@ public final class ShardedStore implements Store, AutoCloseable {
     return maintenance.getDiskBytes();
   }
 
+  /** Returns how often a shard was found damaged or unusable. */
+  public long getDamageCount() {
+    return damageCount.sum();
+  }
+
   /** Flushes and closes the open shards, so that the next start replays little. Blocks. */
   @Override
   public void close() {
@@ -403,11 +414,13 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   private void reportLostShard(int shardIndex, String reason) {
+    damageCount.increment();
     logger.warn("shardIndex={} is lost: {}", shardIndex, reason);
     getOpenArguments().listener().onShardLost(shardIndex, reason);
   }
 
   private void reportDamage(int shardIndex, String reason) {
+    damageCount.increment();
     logger.warn("shardIndex={} has a damaged file: {}", shardIndex, reason);
     damageListeners.forEach(listener -> listener.onShardLost(shardIndex, reason));
   }

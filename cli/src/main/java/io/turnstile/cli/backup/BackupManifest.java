@@ -52,6 +52,7 @@ record BackupManifest(
           .build();
 
   BackupManifest {
+    var _ = Instant.parse(createdAt);
     if (shards.isEmpty()
         || !logHash.matches("[0-9a-f]{16}")
         || shards.stream().anyMatch(files -> files == null || files.contains(null))) {

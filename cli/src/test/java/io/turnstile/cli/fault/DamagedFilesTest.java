@@ -127,6 +127,8 @@ final class DamagedFilesTest {
     waitUntil(
         "the source logs the damage",
         () -> cluster.countLogLines(0, "is damaged, and no other node serves a copy") > 0);
+    assertThat(cluster.readMetrics(0))
+        .containsPattern("\nturnstile_storage_damage_reports_total [1-9]");
     assertThat(cluster.isReady(0)).isTrue();
     assertThat(cluster.isReady(1)).isFalse();
   }

@@ -213,6 +213,11 @@ final class FaultCluster implements AfterEachCallback {
     }
   }
 
+  String readMetrics(int nodeIndex) throws Exception {
+    return TestCluster.runSuccessfully(
+        "curl", "-sf", getNode(nodeIndex).getHttpAddress() + "/metrics");
+  }
+
   NodeStatus waitUntilServing(int nodeIndex) throws Exception {
     return waitForStatus(
         nodeIndex,

@@ -11,8 +11,10 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member.Liveness;
 import io.turnstile.log.Terms;
+import io.turnstile.pgwire.ErrorCounts;
 import io.turnstile.sequencer.SequencerStatistics;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.NodeStatus;
@@ -48,6 +50,8 @@ final class Metrics {
     var metrics = new Metrics();
     metrics.addNodeMetrics(status);
     metrics.addJoinMetrics(status);
+    metrics.addDiskMetrics(core);
+    metrics.addErrorCounts();
     metrics.addCommitMetrics(core.getOrigin().getStatistics(), core.getSequencer().getStatistics());
     metrics.addCommitLatency(commitLatencyMicros);
     metrics.addGauge("sql_connections", "Open SQL connections.", sqlConnectionCount);
@@ -113,6 +117,32 @@ final class Metrics {
         "process_heap_used_bytes",
         "Java heap in use.",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+  }
+
+  private void addDiskMetrics(NodeCore core) {
+    addGauge(
+        "disk_free_bytes", "Free space of the data directory.", core.getChangeLog().getFreeBytes());
+    addGauge(
+        "log_disk_bytes",
+        "Size of the change log.",
+        core.getChangeLog().estimateBytesAfter(LogPosition.ZERO));
+    addCounter(
+        "storage_damage_reports",
+        "Damaged files and lost shards that this node has found.",
+        core.getStore().getDamageCount());
+  }
+
+  private void addErrorCounts() {
+    var counter =
+        CounterSnapshot.builder().name(PREFIX + "sql_errors").help("Errors sent to clients.");
+    ErrorCounts.visitCounts(
+        (sqlState, count) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder()
+                    .labels(Labels.of("sqlstate", sqlState))
+                    .value((double) count)
+                    .build()));
+    snapshots.metricSnapshot(counter.build());
   }
 
   private static long countMembers(NodeStatus status, Predicate<MemberStatus> filter) {

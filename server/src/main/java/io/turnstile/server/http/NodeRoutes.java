@@ -1,6 +1,7 @@
 package io.turnstile.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.turnstile.log.Member;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
 import io.turnstile.server.WriteStatistics;
@@ -78,6 +79,7 @@ public record NodeRoutes(
             Access.USER,
             _ -> statusService.collectClusterStatus().thenApply(Response::createJson)));
     routes.put("/metrics", Route.createImmediate(Access.USER, this::renderMetrics));
+    routes.put("/prometheus-targets", Route.createImmediate(Access.USER, this::listScrapeTargets));
     routes.put("/", createResourceRoute("dashboard.html", "text/html"));
     routes.put("/dashboard.js", createResourceRoute("dashboard.js", "text/javascript"));
     routes.put("/dashboard.css", createResourceRoute("dashboard.css", "text/css"));
@@ -100,6 +102,25 @@ public record NodeRoutes(
     return core.getSequencer().isLeading()
         ? Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, "this node is the sequencer")
         : checkReadiness();
+  }
+
+  /**
+   * The format of Prometheus's HTTP service discovery, which keeps its last list after an error.
+   */
+  private Response listScrapeTargets() {
+    return core.getMembershipView()
+        .getMembership()
+        .map(
+            view ->
+                view.members().stream()
+                    .filter(member -> member.liveness() != Member.Liveness.DISPLACED)
+                    .map(member -> member.descriptor().httpAddress().toString())
+                    .toList())
+        .map(targets -> Response.createJson(List.of(Map.of("targets", targets))))
+        .orElseGet(
+            () ->
+                Response.createText(
+                    HttpResponseStatus.SERVICE_UNAVAILABLE, "the node knows no cluster"));
   }
 
   private Response renderMetrics() {

@@ -4,7 +4,7 @@ const REQUEST_TIMEOUT_MILLIS = 5000;
 // A poll takes 2 s while a member does not answer, and its age counts from its start.
 const MAX_AGE_MILLIS = 6000;
 const MAX_LISTED_SOURCES = 6;
-const HEALTH_TITLES = { healthy: "Healthy", degraded: "Degraded", unavailable: "Unavailable", stale: "Out of date" };
+const HEALTH_TITLES = { healthy: "Healthy", joining: "Joining", degraded: "Degraded", unavailable: "Unavailable", stale: "Out of date" };
 
 let lastUpdateTime = null;
 let lastFailure = null;
@@ -57,8 +57,8 @@ function createProgressBar({ copiedBytes, totalBytes }) {
   return bar;
 }
 
-function getState({ member, status }) {
-  if (!status) return "unreachable";
+function getState({ member, status, running }) {
+  if (!status) return running ? "slow" : "unreachable";
   if (member.leaving) return "leaving";
   return status.state === "SERVING" && status.waitReason ? "not ready" : formatName(status.state);
 }
@@ -90,7 +90,7 @@ const NODE_COLUMNS = [
   ["Lag", "number", fromStatus((status) => formatMillis(status.lagMillis))],
   ["Writes/s", "number", fromStatus((status) => formatCount(status.writesPerSecond))],
   ["Write p99", "number", fromStatus((status) => formatMillis(status.writeP99Millis))],
-  ["Data", "number", fromStatus((status) => formatSize(status.diskBytes))],
+  ["Data", "number", fromStatus(({ state, diskBytes }) => (diskBytes === 0 && state !== "SERVING" ? "not open yet" : formatSize(diskBytes)))],
   ["Uploaded", "number", fromStatus((status) => formatSize(status.snapshotBytesSent))],
   ["Note", "", createNote],
 ];
@@ -108,7 +108,7 @@ const JOIN_COLUMNS = [
   ["Sources", "", fromStatus(formatSources)],
   ["Barrier", "number", fromStatus((status) => formatCount(status.barrierPosition))],
   ["Restarts", "number", fromStatus((status) => status.copyRestartCount)],
-  ["Note", "", ({ status }) => (status ? status.lastRestartReason : "Start it again to resume its copy.")],
+  ["Note", "", ({ status, running }) => status?.lastRestartReason ?? (running ? "It is running, but answers late." : "Start it again to resume its copy.")],
 ];
 
 function renderTable(sectionId, columns, rows) {
@@ -143,7 +143,9 @@ function assessHealth(problems, nodes, ownStatus) {
   ];
   const canCommit = nodes.some(({ member }) => member.sequencer) && nodes.some((node) => getState(node) === "serving");
   if (!canCommit) return ["unavailable", sentences];
-  return sentences.length > 0 ? ["degraded", sentences] : ["healthy", ["Every node answers, and writes commit."]];
+  const joining = describeNodes((node) => ["joining", "slow"].includes(getState(node)), "do not serve yet");
+  if (sentences.length > 0) return ["degraded", [...sentences, ...joining]];
+  return joining.length > 0 ? ["joining", [...joining, "Writes commit."]] : ["healthy", ["Every node serves, and writes commit."]];
 }
 
 function renderCluster({ clusterId, problems, nodes: members }, ownStatus) {
@@ -159,7 +161,7 @@ function renderCluster({ clusterId, problems, nodes: members }, ownStatus) {
   const summary = [
     ["Serving", `${serving.length} / ${nodes.length}`],
     ["Joining", joins.length],
-    ["Unreachable", nodes.length - statuses.length],
+    ["Unreachable", nodes.filter((node) => getState(node) === "unreachable").length],
     ["Writes/s", formatCount(statuses.reduce((sum, status) => sum + status.writesPerSecond, 0))],
     ["Worst write p99", formatWorst("writeP99Millis")],
     ["Worst serving lag", formatWorst("lagMillis")],
@@ -186,9 +188,11 @@ function renderHealth() {
   renderInto("#health", createElement("strong", "", HEALTH_TITLES[level]), " ", sentences.join(" "));
 }
 
+// Unlike the document's URL, location.href never has credentials, which fetch would refuse.
+const sendRequest = (path) => fetch(new URL(path, location.href), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+
 async function fetchJson(path) {
-  // Unlike the document's URL, location.href never has credentials, which fetch would refuse.
-  const response = await fetch(new URL(path, location.href), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  const response = await sendRequest(path);
   if (!response.ok) throw new Error((await response.text()).trim());
   return response.json();
 }
@@ -200,7 +204,11 @@ async function pollCluster() {
     lastUpdateTime = startTime;
     lastFailure = null;
   } catch (failure) {
-    lastFailure = `This node does not answer (${failure.message}); open another node's page.`;
+    // After a 401 the browser holds the request for its login dialog, so the page sees only a timeout.
+    const isLive = await sendRequest("livez").then(({ ok }) => ok, () => false);
+    lastFailure = isLive
+      ? "This node is running, but sends no status. If the password has changed, log in again."
+      : `This node does not answer (${failure.message}); open another node's page.`;
   }
   renderHealth();
   setTimeout(pollCluster, POLL_INTERVAL_MILLIS);
