@@ -58,7 +58,7 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
     if (editor.countEntries(indexes.getFirst()) == editor.countEntries(table.getPrimaryIndex())) {
       return;
     }
-    editor.visitRows(
+    editor.visitRowsWithoutLocks(
         table,
         getWrittenTable(table),
         new TablePlanner(editor.getCatalog()),

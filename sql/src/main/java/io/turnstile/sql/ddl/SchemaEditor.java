@@ -213,7 +213,7 @@ public final class SchemaEditor {
     visitRows(table, table, new TablePlanner(catalog), visitor);
   }
 
-  void visitRows(
+  private void visitRows(
       TableDefinition storedTable,
       TableDefinition writtenTable,
       TablePlanner planner,
@@ -224,6 +224,15 @@ public final class SchemaEditor {
             storedTable.indexes().stream()
                 .map(IndexDefinition::relationId)
                 .collect(Collectors.toSet())));
+    visitRowsWithoutLocks(storedTable, writtenTable, planner, visitor);
+  }
+
+  /** For a transaction that only reads, and therefore cannot conflict. */
+  void visitRowsWithoutLocks(
+      TableDefinition storedTable,
+      TableDefinition writtenTable,
+      TablePlanner planner,
+      RowVisitor visitor) {
     var codec = new RowCodec(storedTable);
     TableWriter writer =
         planner.createWriter(writtenTable.retainConstraints(writtenTable::isValidated), false);
