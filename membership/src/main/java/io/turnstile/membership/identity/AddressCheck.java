@@ -22,7 +22,8 @@ final class AddressCheck {
    * @param isOnlyVoter whether the node's own call suffices although a witness cannot reach it, so
    *     that no replica can keep the only voter from starting
    */
-  static Optional<Decision> findObjection(Survey survey, Address address, boolean isOnlyVoter) {
+  static Optional<Decision> findAddressConflict(
+      Survey survey, Address address, boolean isOnlyVoter) {
     Result ownCall = survey.getResult(address);
     List<Peer> peers = survey.listPeers();
     if (ownCall instanceof Result.OtherCluster
@@ -34,7 +35,7 @@ final class AddressCheck {
                   + address
                   + "; give this node an address of its own. The data directory is unchanged"));
     }
-    List<Peer> holders = peers.stream().filter(peer -> peer.getHolding().isPresent()).toList();
+    List<Peer> holders = peers.stream().filter(peer -> peer.getAssignment().isPresent()).toList();
     if (holders.stream().anyMatch(AddressCheck::hasFoundProcess)) {
       return Optional.empty();
     }
@@ -59,7 +60,7 @@ final class AddressCheck {
   }
 
   private static boolean listsMemberAt(Peer holder, Address address) {
-    return holder.getHolding().orElseThrow().view().members().stream()
+    return holder.getAssignment().orElseThrow().view().members().stream()
         .anyMatch(member -> member.getPeerAddress().equals(address));
   }
 

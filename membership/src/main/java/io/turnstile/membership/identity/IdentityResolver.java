@@ -11,7 +11,7 @@ import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Identity.Removal;
 import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
 import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.Holding;
+import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.StateFile;
@@ -69,7 +69,7 @@ public final class IdentityResolver {
   private final Executor worker;
   private final IdentityStore store;
   private final CommitMarkWriter commitMark;
-  private final Surveyor surveyor;
+  private final PeerDiscovery discovery;
   private final LivenessMonitor liveness;
   private final Listener listener;
   private final Observer observer;
@@ -85,7 +85,7 @@ public final class IdentityResolver {
   private Optional<String> formerCluster = Optional.of(StartPolicy.AWAITING_PING);
   private String waitReason = "";
   private long roundNumber;
-  private boolean hasListenedLongEnough;
+  private boolean hasPingTimeoutElapsed;
   private boolean isResolved;
   private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
   private @Nullable CompletableFuture<Integer> moveConfirmation;
@@ -110,7 +110,7 @@ public final class IdentityResolver {
     store = new IdentityStore(file, worker);
     commitMark = new CommitMarkWriter(configuration.machine(), node.changeLog());
     long processId = node.environment().getRandom().nextLong();
-    surveyor = new Surveyor(node.network(), loop, processId, getOwnAddress(), seeds);
+    discovery = new PeerDiscovery(node.network(), loop, processId, getOwnAddress(), seeds);
     newDiskId = node.environment().generateUuid();
     knownView = node.membershipView().getMembership();
   }
@@ -140,8 +140,8 @@ public final class IdentityResolver {
       return;
     }
     store.find().ifPresent(identity -> node.network().bindCluster(identity.clusterId()));
-    surveyor.startAnswering(this::describeProcess);
-    var _ = loop.schedule(LivenessMonitor.MAX_PING_GAP, () -> hasListenedLongEnough = true);
+    discovery.startAnswering(this::describeProcess);
+    var _ = loop.schedule(LivenessMonitor.MAX_PING_GAP, () -> hasPingTimeoutElapsed = true);
     startRound();
   }
 
@@ -193,15 +193,15 @@ public final class IdentityResolver {
     Optional<Identity> identity = store.find();
     Optional<Membership> view = node.membershipView().getMembership();
     LogState log = node.changeLog().getState();
-    Optional<Holding> holding =
+    Optional<NodeIdAssignment> assignment =
         identity
             .filter(stored -> isResolved && stored.nodeId() != 0)
             .map(
                 stored ->
-                    new Holding(
+                    new NodeIdAssignment(
                         stored.nodeId(), view.orElseThrow(), commitMark.isDirectoryCurrent()));
     return new Description(
-        surveyor.processId(),
+        discovery.processId(),
         identity.map(Identity::clusterId),
         view.map(HistoryPosition::of)
             .orElse(HistoryPosition.ZERO)
@@ -209,7 +209,7 @@ public final class IdentityResolver {
         formerCluster.filter(_ -> identity.isEmpty()),
         Optional.of(new Candidacy(getOwnAddress(), seedProcessIds))
             .filter(_ -> createPolicy().isCandidate()),
-        holding);
+        assignment);
   }
 
   private StartPolicy createPolicy() {
@@ -226,12 +226,12 @@ public final class IdentityResolver {
             node.membershipView()::isContradictedByLog),
         moveConfirmation != null,
         liveness.findCallingClusterId(),
-        hasListenedLongEnough);
+        hasPingTimeoutElapsed);
   }
 
   private void startRound() {
     long round = ++roundNumber;
-    surveyor.startRound(
+    discovery.startRound(
         createPolicy().listAddressesToCall(),
         survey -> {
           if (round == roundNumber) {
@@ -249,7 +249,7 @@ public final class IdentityResolver {
 
   private void handleSurvey(Survey survey) {
     StartPolicy policy = createPolicy();
-    Decision decision = policy.decide(survey);
+    Decision decision = policy.decideStart(survey);
     if (decision instanceof Decision.Wait && !survey.isComplete()) {
       return;
     }

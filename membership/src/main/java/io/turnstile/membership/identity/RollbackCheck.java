@@ -48,7 +48,7 @@ record RollbackCheck(
     List<String> possiblyNewerPeers =
         survey.describePossibleMatches(
             requiredAddresses,
-            peer -> peer.holding().isEmpty() && peer.committed().isAfter(getOwnPosition()));
+            peer -> peer.assignment().isEmpty() && peer.committed().isAfter(getOwnPosition()));
     return possiblyNewerPeers.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -64,7 +64,7 @@ record RollbackCheck(
    */
   LogPosition findRequiredPosition(Survey survey) {
     return survey.listPeers().stream()
-        .filter(peer -> isUnprovenVoter() && peer.getHolding().isPresent())
+        .filter(peer -> isUnprovenVoter() && peer.getAssignment().isPresent())
         .map(peer -> peer.description().committed())
         .filter(committed -> committed.isAfter(getOwnPosition()))
         .map(HistoryPosition::position)
@@ -104,8 +104,11 @@ record RollbackCheck(
   /** Two voters commit nothing without each other. */
   private boolean hasCurrentVoter(Survey survey) {
     return survey.listPeers().stream()
-        .flatMap(peer -> peer.getHolding().stream())
-        .anyMatch(held -> held.isDirectoryCurrent() && listVoterNodeIds().contains(held.nodeId()));
+        .flatMap(peer -> peer.getAssignment().stream())
+        .anyMatch(
+            assignment ->
+                assignment.isDirectoryCurrent()
+                    && listVoterNodeIds().contains(assignment.nodeId()));
   }
 
   /** The log's voters count, because a view lists a change of voters only after its commit. */

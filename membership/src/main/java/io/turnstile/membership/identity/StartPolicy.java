@@ -9,7 +9,7 @@ import io.turnstile.membership.identity.Survey.Peer;
 import io.turnstile.membership.identity.Survey.Result;
 import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
 import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.Holding;
+import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.transport.Address;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * @param peerList as read from {@code machine} at the start
  * @param knownView the stored view, merged with those of earlier rounds
  * @param callingClusterId a cluster that has lately called this address as one of its members
- * @param hasListenedLongEnough whether such a cluster would have called by now
+ * @param hasPingTimeoutElapsed whether such a cluster would have called by now
  */
 record StartPolicy(
     Address ownAddress,
@@ -41,7 +41,7 @@ record StartPolicy(
     LocalLog log,
     boolean isMoveConfirmed,
     Optional<UUID> callingClusterId,
-    boolean hasListenedLongEnough) {
+    boolean hasPingTimeoutElapsed) {
   /**
    * The directory's change log.
    *
@@ -87,7 +87,8 @@ record StartPolicy(
   Optional<Membership> findNewestView(Survey survey) {
     List<Peer> peers = identity.isPresent() ? survey.listPeers() : survey.listSeedPeers();
     List<Membership> views =
-        Stream.concat(knownView.stream(), listHoldings(peers).map(Holding::view)).toList();
+        Stream.concat(knownView.stream(), listAssignments(peers).map(NodeIdAssignment::view))
+            .toList();
     Optional<UUID> clusterId =
         identity
             .map(Identity::clusterId)
@@ -98,13 +99,13 @@ record StartPolicy(
         .reduce(Membership::merge);
   }
 
-  Decision decide(Survey survey) {
+  Decision decideStart(Survey survey) {
     if (identity.filter(stored -> stored.removal() == Removal.REMOVED).isPresent()) {
       return new Decision.ExitRemoved();
     }
     Optional<Membership> view = findNewestView(survey);
     return checkSeedCluster(survey, view)
-        .or(() -> AddressCheck.findObjection(survey, ownAddress, isOnlyVoter(view)))
+        .or(() -> AddressCheck.findAddressConflict(survey, ownAddress, isOnlyVoter(view)))
         .orElseGet(
             () ->
                 identity
@@ -127,7 +128,7 @@ record StartPolicy(
     }
     boolean hasForeignSeed =
         survey.listSeedResults().stream().anyMatch(Result.OtherCluster.class::isInstance)
-            || listHoldings(survey.listSeedPeers()).findAny().isPresent();
+            || listAssignments(survey.listSeedPeers()).findAny().isPresent();
     return hasForeignSeed
         ? Optional.of(
             new Decision.Refuse(
@@ -195,7 +196,7 @@ record StartPolicy(
               + ". To rejoin that cluster, restart with --join naming its nodes. To create another,"
               + " use another address, or remove that member with 'turnstile node remove'");
     }
-    return identity.isEmpty() && !hasListenedLongEnough
+    return identity.isEmpty() && !hasPingTimeoutElapsed
         ? Optional.of(AWAITING_PING)
         : findFormerCluster().flatMap(list -> checkClusterHasEnded(survey, list));
   }
@@ -298,7 +299,9 @@ record StartPolicy(
   private Decision decideForOtherAddress(
       Survey survey, Identity stored, Membership view, Location registration) {
     for (Peer peer : survey.listPeers()) {
-      if (peer.getHolding().filter(held -> held.nodeId() == stored.nodeId()).isPresent()) {
+      if (peer.getAssignment()
+          .filter(assignment -> assignment.nodeId() == stored.nodeId())
+          .isPresent()) {
         return decideForCopy(
             survey,
             view,
@@ -392,8 +395,8 @@ record StartPolicy(
   }
 
   private static boolean isNamedByJoin(Survey survey, Membership view) {
-    return listHoldings(survey.listSeedPeers())
-        .anyMatch(held -> held.view().clusterId().equals(view.clusterId()));
+    return listAssignments(survey.listSeedPeers())
+        .anyMatch(assignment -> assignment.view().clusterId().equals(view.clusterId()));
   }
 
   private static boolean hasSeedOfCluster(Survey survey, UUID clusterId) {
@@ -401,8 +404,8 @@ record StartPolicy(
         .anyMatch(seed -> seed.description().clusterId().equals(Optional.of(clusterId)));
   }
 
-  private static Stream<Holding> listHoldings(List<Peer> peers) {
-    return peers.stream().flatMap(peer -> peer.getHolding().stream());
+  private static Stream<NodeIdAssignment> listAssignments(List<Peer> peers) {
+    return peers.stream().flatMap(peer -> peer.getAssignment().stream());
   }
 
   private static Stream<Member> listVoters(Membership view) {

@@ -2,7 +2,7 @@ package io.turnstile.membership.identity;
 
 import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
 import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.Holding;
+import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.membership.identity.SurveyProtocol.Response;
 import io.turnstile.transport.Address;
 import java.util.Collection;
@@ -30,8 +30,8 @@ final class Survey {
   /** The answer of another process. */
   record Peer(
       Address address, boolean isSeed, Description description, Optional<CallbackResult> callback) {
-    Optional<Holding> getHolding() {
-      return description.holding();
+    Optional<NodeIdAssignment> getAssignment() {
+      return description.assignment();
     }
   }
 
@@ -141,8 +141,8 @@ final class Survey {
   }
 
   private static String describeProcess(Description description) {
-    if (description.holding().isPresent()) {
-      return "is nodeId=" + description.holding().get().nodeId();
+    if (description.assignment().isPresent()) {
+      return "is nodeId=" + description.assignment().get().nodeId();
     }
     return description.clusterId().isPresent() ? "is not a running member" : "has no cluster";
   }

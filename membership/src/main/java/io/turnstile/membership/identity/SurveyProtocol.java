@@ -23,7 +23,7 @@ final class SurveyProtocol {
    * @param clusterId empty while the data directory is empty
    * @param committed the last position that the process knows to be committed
    * @param formerCluster why a cluster may have a member at the address of this empty directory
-   * @param holding empty until the process knows that it is not a copy, so that no node enters a
+   * @param assignment empty until the process knows that it is not a copy, so that no node enters a
    *     cluster through a copy's stored view
    */
   record Description(
@@ -32,7 +32,7 @@ final class SurveyProtocol {
       HistoryPosition committed,
       Optional<String> formerCluster,
       Optional<Candidacy> candidacy,
-      Optional<Holding> holding) {}
+      Optional<NodeIdAssignment> assignment) {}
 
   /**
    * The process may create a cluster.
@@ -42,7 +42,7 @@ final class SurveyProtocol {
   record Candidacy(Address peerAddress, List<Long> seedProcessIds) {}
 
   /** The process holds {@code nodeId}. See {@link CommitMarkWriter#isDirectoryCurrent}. */
-  record Holding(int nodeId, Membership view, boolean isDirectoryCurrent) {}
+  record NodeIdAssignment(int nodeId, Membership view, boolean isDirectoryCurrent) {}
 
   /** What a witness found at the callback address. */
   sealed interface CallbackResult {

@@ -13,7 +13,7 @@ import io.turnstile.membership.identity.Survey.Result;
 import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
 import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
 import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.Holding;
+import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.membership.identity.SurveyProtocol.Response;
 import io.turnstile.transport.Address;
 import java.util.ArrayList;
@@ -75,16 +75,20 @@ class StartPolicyTest {
   @Test
   void cloneWhoseNameResolvesToItselfIsRefusedByAStoredVoter() {
     Result witness = createHolder(2, new CallbackResult.Answered(99));
-    assertThat(decide(1, "copy", false, THREE_VOTERS, List.of(), Map.of(2, witness, 3, NO_ANSWER)))
+    assertThat(
+            decideStart(
+                1, "copy", false, THREE_VOTERS, List.of(), Map.of(2, witness, 3, NO_ANSWER)))
         .isInstanceOf(Decision.Refuse.class);
   }
 
   @Test
   void witnessThatCannotReachTheAddressDelaysAllButTheOnlyVoter() {
     Result witness = createHolder(2, new CallbackResult.Failed("timeout"));
-    assertThat(decide(1, "copy", false, THREE_VOTERS, List.of(2), Map.of(2, witness, 3, NO_ANSWER)))
+    assertThat(
+            decideStart(
+                1, "copy", false, THREE_VOTERS, List.of(2), Map.of(2, witness, 3, NO_ANSWER)))
         .isInstanceOf(Decision.Wait.class);
-    assertThat(decide(1, "original", false, createView(1), List.of(2), Map.of(2, witness)))
+    assertThat(decideStart(1, "original", false, createView(1), List.of(2), Map.of(2, witness)))
         .isInstanceOf(Decision.Resume.class);
   }
 
@@ -105,19 +109,19 @@ class StartPolicyTest {
     var resume = new Decision.Resume(view, 0, LogPosition.ZERO);
     for (Result third : List.of(NO_ANSWER, laterCopy)) {
       Map<Integer, Result> results = Map.of(2, holder, 3, third);
-      assertThat(decide(1, "rebooted", false, view, List.of(2, 3), results))
+      assertThat(decideStart(1, "rebooted", false, view, List.of(2, 3), results))
           .isInstanceOf(Decision.Wait.class);
-      assertThat(decide(1, "rebooted", true, view, List.of(2, 3), results)).isEqualTo(resume);
-      assertThat(decide(1, "original", false, view, List.of(2, 3), results)).isEqualTo(resume);
+      assertThat(decideStart(1, "rebooted", true, view, List.of(2, 3), results)).isEqualTo(resume);
+      assertThat(decideStart(1, "original", false, view, List.of(2, 3), results)).isEqualTo(resume);
     }
-    assertThat(decide(1, "rebooted", false, view, List.of(1, 2), Map.of(2, holder)))
+    assertThat(decideStart(1, "rebooted", false, view, List.of(1, 2), Map.of(2, holder)))
         .isEqualTo(resume);
   }
 
   @Test
   void firstNodeOfAFullRestartResumesWithoutWitnesses() {
     assertThat(
-            decide(
+            decideStart(
                 1, "rebooted", false, THREE_VOTERS, List.of(2), Map.of(2, NO_ANSWER, 3, NO_ANSWER)))
         .isEqualTo(new Decision.Resume(THREE_VOTERS, 0, LogPosition.ZERO));
   }
@@ -126,17 +130,18 @@ class StartPolicyTest {
   void confirmationDoesNotTakeAnIdWhoseHolderAnswers() {
     Result seed = createHolder(2, new CallbackResult.Answered(9));
     Result holder = createHolder(1, new CallbackResult.Answered(9));
-    assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed)))
+    assertThat(decideStart(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed)))
         .isInstanceOf(Decision.Wait.class);
-    assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, holder)))
+    assertThat(decideStart(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, holder)))
         .isInstanceOf(Decision.BecomeReplica.class);
-    assertThat(decide(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, NO_ANSWER)))
+    assertThat(
+            decideStart(9, "copy", true, THREE_VOTERS, List.of(2), Map.of(2, seed, 1, NO_ANSWER)))
         .isEqualTo(new Decision.Resume(THREE_VOTERS, 1, LogPosition.ZERO));
   }
 
   @Test
   void movedNodeDoesNotEnterAClusterThatJoinDoesNotName() {
-    assertThat(decide(9, "original", true, THREE_VOTERS, List.of(), Map.of(1, NO_ANSWER)))
+    assertThat(decideStart(9, "original", true, THREE_VOTERS, List.of(), Map.of(1, NO_ANSWER)))
         .isInstanceOf(Decision.Wait.class);
   }
 
@@ -145,7 +150,7 @@ class StartPolicyTest {
     Result member = createHolder(2, new CallbackResult.Answered(1));
     Map<Integer, Result> results =
         Map.of(2, member, 3, NO_ANSWER, 8, new Result.OtherCluster("another clusterId"));
-    assertThat(decide(1, "original", false, THREE_VOTERS, List.of(8), results))
+    assertThat(decideStart(1, "original", false, THREE_VOTERS, List.of(8), results))
         .isInstanceOfSatisfying(
             Decision.Refuse.class,
             refusal -> assertThat(refusal.toString()).contains("another clusterId"));
@@ -199,7 +204,8 @@ class StartPolicyTest {
                 false,
                 Optional.empty(),
                 true);
-        if (policy.decide(survey) instanceof Decision.CreateCluster && !creators.contains(host)) {
+        if (policy.decideStart(survey) instanceof Decision.CreateCluster
+            && !creators.contains(host)) {
           creators.add(host);
         }
         seenProcessIds.set(host, seeds.stream().map(Integer::longValue).toList());
@@ -208,7 +214,7 @@ class StartPolicyTest {
     }
   }
 
-  private static Decision decide(
+  private static Decision decideStart(
       int host,
       String fingerprint,
       boolean isMoveConfirmed,
@@ -243,7 +249,7 @@ class StartPolicyTest {
             Optional.empty());
     survey.setResult(getAddress(host), new Result.Answered(new Response(self, Optional.empty())));
     results.forEach((other, result) -> survey.setResult(getAddress(other), result));
-    return policy.decide(survey);
+    return policy.decideStart(survey);
   }
 
   private static StartPolicy.LocalLog createLog(boolean isCurrent) {
@@ -256,8 +262,8 @@ class StartPolicyTest {
 
   private static Result createHolder(int nodeId, CallbackResult callback) {
     // An old view, so that the stored one decides who votes.
-    var holding =
-        new Holding(
+    var assignment =
+        new NodeIdAssignment(
             nodeId, new Membership(CLUSTER_ID, LogPosition.ZERO, 1, 0, 1, 2, List.of()), false);
     return createAnswer(
         new Description(
@@ -266,7 +272,7 @@ class StartPolicyTest {
             HistoryPosition.ZERO,
             Optional.empty(),
             Optional.empty(),
-            Optional.of(holding)),
+            Optional.of(assignment)),
         callback);
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Both sides of {@link SurveyProtocol}. Callbacks run on {@code loop}. */
-record Surveyor(
+record PeerDiscovery(
     Network network, EventLoop loop, long processId, Address ownAddress, List<Address> seeds) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(2);
