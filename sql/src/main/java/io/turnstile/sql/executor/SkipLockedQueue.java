@@ -13,13 +13,13 @@ import java.util.concurrent.TimeUnit;
  * journal/hot-rows.md. Thread-safe.
  */
 public final class SkipLockedQueue {
-  private static final int MAX_CONTENDED_COUNT =
+  private static final int MIN_CONCURRENCY_LIMIT =
       Math.clamp(4L * Runtime.getRuntime().availableProcessors(), 8, 32);
   private static final int MAX_UNCONTENDED_SKIP_COUNT = 16;
 
   /** If no execution ends in this time, as when all wait for locks, they no longer count. */
   private static final Executor STALL_TIMER =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
   /** One execution, which takes its snapshot after its admission. */
   public final class Ticket implements AutoCloseable {
@@ -67,6 +67,7 @@ public final class SkipLockedQueue {
   private long lastAdmissionNumber;
   private long lastUncountedAdmissionNumber;
   private int runningCount;
+private int concurrencyLimit = MIN_CONCURRENCY_LIMIT;
   private boolean isStallCheckScheduled;
   private volatile boolean isContended;
 
@@ -84,7 +85,7 @@ public final class SkipLockedQueue {
 
   private synchronized Ticket addTicket() {
     var ticket = new Ticket();
-    if (waiters.isEmpty() && (!isContended || runningCount < MAX_CONTENDED_COUNT)) {
+    if (waiters.isEmpty() && runningCount < concurrencyLimit) {
       admitTicket(ticket);
     } else {
       ticket.canShareScan = true;
@@ -99,14 +100,14 @@ public final class SkipLockedQueue {
       waiters.remove(ticket);
     } else if (ticket.admissionNumber > lastUncountedAdmissionNumber) {
       runningCount--;
+if (isContended) { concurrencyLimit = MIN_CONCURRENCY_LIMIT; } else if (!waiters.isEmpty()) { concurrencyLimit++; }
       admitWaiters();
     }
   }
 
   private void admitWaiters() {
-    // Without contention the concurrency doubles in each round, until nobody waits.
-    int maxCount = Math.max(MAX_CONTENDED_COUNT, isContended ? 0 : runningCount + 2);
-    while (runningCount < maxCount && !waiters.isEmpty()) {
+    
+    while (runningCount < concurrencyLimit && !waiters.isEmpty()) {
       admitTicket(waiters.remove());
     }
   }
