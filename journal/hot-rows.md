@@ -72,6 +72,29 @@ The median CPU cost fell by 46%, but the second pair shows no gain, and the rate
 PostgreSQL was not measured again, so the target of 2 is still unconfirmed. The largest remaining costs are decoding
 and filtering each passed row, which every buyer still does for itself.
 
+### Level throughput
+
+The cost of a buyer still grew with the number of buyers, and with their latency, so an overloaded node collapsed. I had written above that limiting concurrency only turns
+skipped rows into filtered ones. That is true of a limit alone: a buyer that waited must filter every seat sold meanwhile. I had also rejected starting behind the
+rows recently seen locked. Together they work, because of one observation: `SKIP LOCKED` may pass a row that was locked at *any* time during the statement. A waiting
+statement has begun, so it can rely on every scan that starts after its arrival.
+
+- `SkipLockedQueue` admits four executions for each core (8 to 32) while they skip more than 16 rows. Otherwise the limit grows until nobody waits.
+- `SharedScan` lets one that waited start where the others have got to. The first that arrived after that chain began scans in full, and starts the next chain. If the
+  `LIMIT` is not filled, the statement runs again in full, so nobody is told "sold out" from a stale range. It covers forward scans of a primary key.
+
+`taskset -c 0-5 benchmarks/hot_event.sh` with windows of 6 s, on an idle machine, alternating; two nodes and the generator share six cores. All checks passed. The new
+version includes the other changes since 0.2.0 up to that point, with statements still on virtual threads. The two parts were not measured separately.
+
+| Clients | 0.2.0, txn/s | With both |
+|---|---|---|
+| 64 | 14,816; 16,952; 15,448 | 16,105; 14,409; 15,132 |
+| 768 | 10,593; 7,397; 4,502 | 20,314; 17,129; 16,794 |
+| 1,800 | 3,364; 1,524; 6,525 | 15,572; 15,351; 11,964 |
+
+My first queue had no limit until contention was reported, and admitted more after 100 ms without progress. Warm, it held 14,000 txn/s with 1,800 clients. Cold, it did
+269: all entered before the first had finished, and the timer then fed the overload. The limit now starts low, and the timer is 1 s.
+
 ## Starvation
 
 These rules were later merged into [one policy](contention.md).

@@ -119,14 +119,16 @@ class RowLockingTest {
                 .mapToObj(
                     index ->
                         HOLD_BEST_SEATS.replace(
-                            "NOT is_held", "NOT is_held AND version = " + index % 2))
+                            "NOT is_held", "NOT is_held AND version = " + index % 3 / 2))
                 .map(statement -> executor.submit(() -> database.query(statement)))
                 .toList();
         for (Future<String> buyer : buyers) {
           buyer.get();
         }
-        assertThat(database.query("SELECT count(*), min(id), max(id) FROM seats WHERE is_held"))
-            .isEqualTo("600,101,700");
+        assertThat(
+                database.query(
+                    "SELECT count(*), min(id), max(id) FROM seats WHERE is_held GROUP BY version ORDER BY version"))
+            .isEqualTo("400,102,900;200,101,499");
       }
     }
   }

@@ -26,8 +26,11 @@ final class MonitoredExecutor implements Executor {
     submissionNanosByTaskId.put(taskId, clock.getMonotonicNanos());
     executor.execute(
         () -> {
-          task.run();
-          submissionNanosByTaskId.remove(taskId);
+          try {
+            task.run();
+          } finally {
+            submissionNanosByTaskId.remove(taskId);
+          }
         });
   }
 

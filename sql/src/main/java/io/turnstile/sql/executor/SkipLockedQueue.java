@@ -67,7 +67,7 @@ public final class SkipLockedQueue {
   private long lastAdmissionNumber;
   private long lastUncountedAdmissionNumber;
   private int runningCount;
-private int concurrencyLimit = MIN_CONCURRENCY_LIMIT;
+  private int concurrencyLimit = MIN_CONCURRENCY_LIMIT;
   private boolean isStallCheckScheduled;
   private volatile boolean isContended;
 
@@ -100,13 +100,17 @@ private int concurrencyLimit = MIN_CONCURRENCY_LIMIT;
       waiters.remove(ticket);
     } else if (ticket.admissionNumber > lastUncountedAdmissionNumber) {
       runningCount--;
-if (isContended) { concurrencyLimit = MIN_CONCURRENCY_LIMIT; } else if (!waiters.isEmpty()) { concurrencyLimit++; }
+      if (isContended) {
+        concurrencyLimit = MIN_CONCURRENCY_LIMIT;
+      } else if (!waiters.isEmpty()) {
+        concurrencyLimit++;
+      }
       admitWaiters();
     }
   }
 
   private void admitWaiters() {
-    
+
     while (runningCount < concurrencyLimit && !waiters.isEmpty()) {
       admitTicket(waiters.remove());
     }
