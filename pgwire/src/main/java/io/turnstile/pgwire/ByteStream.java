@@ -3,7 +3,7 @@ package io.turnstile.pgwire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** The blocking input and output of one connection, on heap buffers. */
+/** The blocking input and output of one connection. */
 interface ByteStream {
   int NO_TIMEOUT = 0;
 

@@ -65,10 +65,14 @@ final class ClientSocket implements ByteStream {
         return count;
       }
       readAhead = null;
+      if (timeoutMillis == NO_TIMEOUT) {
+        return channel.read(target);
+      }
+      // Only the stream has a timeout.
       channel.socket().setSoTimeout(timeoutMillis);
-      int count =
-          input.read(target.array(), target.arrayOffset() + target.position(), target.remaining());
-      target.position(target.position() + Math.max(count, 0));
+      byte[] bytes = new byte[target.remaining()];
+      int count = input.read(bytes);
+      target.put(bytes, 0, Math.max(count, 0));
       return count;
     } catch (SocketTimeoutException _) {
       return 0;

@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import java.lang.foreign.Arena;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
@@ -24,13 +25,21 @@ final class TlsStream implements ByteStream {
   private final ByteStream socket;
   private final SSLEngine engine;
 
+  /** The engine and the socket would each copy a heap buffer to native memory of their own. */
+  private final Arena arena = Arena.ofConfined();
+
+  private final ByteBuffer smallEncryptedInput = allocateSmallBuffer();
+  private final ByteBuffer smallDecryptedInput = allocateSmallBuffer();
+  private final ByteBuffer smallPlainOutput = allocateSmallBuffer();
+  private final ByteBuffer smallEncryptedOutput = allocateSmallBuffer();
+
   /** Received bytes between the position and the limit. */
-  private ByteBuffer encryptedInput = ByteBuffer.allocate(SMALL_BUFFER_BYTES).flip();
+  private ByteBuffer encryptedInput = smallEncryptedInput.flip();
 
   /** Unread plaintext between the position and the limit. */
-  private ByteBuffer decryptedInput = ByteBuffer.allocate(SMALL_BUFFER_BYTES).flip();
+  private ByteBuffer decryptedInput = smallDecryptedInput.flip();
 
-  private ByteBuffer encryptedOutput = ByteBuffer.allocate(SMALL_BUFFER_BYTES);
+  private ByteBuffer encryptedOutput = smallEncryptedOutput;
 
   TlsStream(ByteStream socket, SslContext context) {
     this.socket = socket;
@@ -48,7 +57,7 @@ final class TlsStream implements ByteStream {
         decryptedInput = growBuffer(decryptedInput).flip();
       } else if (status == Status.BUFFER_UNDERFLOW) {
         boolean isFull = encryptedInput.remaining() == encryptedInput.capacity();
-        encryptedInput = isFull ? growBuffer(encryptedInput) : compactBuffer(encryptedInput);
+        encryptedInput = isFull ? growBuffer(encryptedInput) : compactBuffer(encryptedInput, smallEncryptedInput);
         int count = socket.read(encryptedInput, timeoutMillis);
         encryptedInput.flip();
         if (count <= 0) {
@@ -61,8 +70,10 @@ final class TlsStream implements ByteStream {
 
   @Override
   public void write(ByteBuffer source) throws IOException {
-    while (source.hasRemaining()) {
-      SSLEngineResult result = sendRecord(source);
+    ByteBuffer plaintext =
+        source.remaining() <= SMALL_BUFFER_BYTES ? smallPlainOutput.clear().put(source).flip() : source;
+    while (plaintext.hasRemaining()) {
+      SSLEngineResult result = sendRecord(plaintext);
       if (result.bytesConsumed() == 0 && result.bytesProduced() == 0) {
         throw new SSLException("cannot encrypt the output: " + result);
       }
@@ -80,11 +91,16 @@ final class TlsStream implements ByteStream {
   @Override
   public void close() {
     ReferenceCountUtil.release(engine);
+    arena.close();
     socket.close();
   }
 
+  private ByteBuffer allocateSmallBuffer() {
+    return arena.allocate(SMALL_BUFFER_BYTES).asByteBuffer();
+  }
+
   private Status decryptRecord() throws IOException {
-    decryptedInput = compactBuffer(decryptedInput);
+    decryptedInput = compactBuffer(decryptedInput, smallDecryptedInput);
     SSLEngineResult result = engine.unwrap(encryptedInput, decryptedInput);
     decryptedInput.flip();
     HandshakeStatus handshake = result.getHandshakeStatus();
@@ -110,7 +126,7 @@ final class TlsStream implements ByteStream {
       return sendRecord(source);
     }
     socket.write(encryptedOutput.flip());
-    encryptedOutput = compactBuffer(encryptedOutput);
+    encryptedOutput = compactBuffer(encryptedOutput, smallEncryptedOutput);
     return result;
   }
 
@@ -123,12 +139,12 @@ final class TlsStream implements ByteStream {
   }
 
   /** Like {@link ByteBuffer#compact}, but replaces a large buffer whose last use was small. */
-  private static ByteBuffer compactBuffer(ByteBuffer buffer) {
+  private static ByteBuffer compactBuffer(ByteBuffer buffer, ByteBuffer smallBuffer) {
     boolean isOversized =
         buffer.capacity() > SMALL_BUFFER_BYTES
             && !buffer.hasRemaining()
             && buffer.limit() > 0
             && buffer.limit() < SMALL_BUFFER_BYTES / 2;
-    return isOversized ? ByteBuffer.allocate(SMALL_BUFFER_BYTES) : buffer.compact();
+    return isOversized ? smallBuffer.clear() : buffer.compact();
   }
 }
