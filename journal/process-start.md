@@ -64,6 +64,9 @@ default memory of a 16 GiB machine, the heap is 2.8 GiB, and a joiner began to l
 | Allocate large arrays after serving | Starts collections, and can exhaust the heap. |
 | `madvise(MADV_POPULATE_WRITE)` over the heap's address range, after serving, at low priority | Changes no contents and needs no pause. Chosen. |
 
+The address range first came from the text of `GC.heap_info`. The launcher now chooses it with `-XX:HeapBaseMinAddress`. If the JVM cannot use that address, `madvise` fails or populates other memory, and changes no contents.
+Loading the native libraries on a second thread had no gain of its own on record, and is gone.
+
 ## Who reads `--memory`
 
 The heap size must be known before the JVM starts. The launcher used to find it with `sed`, a second parser that knew

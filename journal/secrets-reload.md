@@ -23,3 +23,11 @@ whose clients do not verify it would stop for no gain.
 
 Reloading exposed two races. A SQL login read the user twice, so a user deleted in between would have got the read-only role of an
 unknown one. The HTTP cache of accepted passwords is now tied to the verifier that accepted them.
+
+## Open sessions
+
+They first kept their rights after their user was deleted or demoted. Each reload now ends every session whose user is missing or has a lower role, and a login
+checks again after its session is registered, because a client can hold a SCRAM exchange open for 30 s.
+
+Checking the role at each statement instead would leave a running export, and the session's locks, in place. A new password ends no session, as in PostgreSQL: a user has
+only one password, so a pool could not reconnect until it had the new one.

@@ -54,6 +54,8 @@ a live client whose window stays full, such as an export into a slow pipe. The n
 connection with unanswered retransmissions or probes after 50 s without an acknowledgment. An idle and a waiting client then lost their locks
 after 52 and 54 s, while a paused export continued. HAProxy offers only the socket option: 50 and 52 s, and the paused export fails.
 
+The JDK's sockets, which connections now use, offer no `TCP_INFO`. The same two counters come from `/proc/self/net/tcp` and `tcp6`, and ten consecutive samples replace the time of the last acknowledgment.
+
 ## The slow-statement log
 
 It is off by default, as in PostgreSQL, because literals are often emails and tokens. Replacing them would need the tokens of a text

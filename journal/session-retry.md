@@ -47,3 +47,9 @@ which is the noise here.
 
 `RetryTest` freezes a replica's local snapshot. With the validation calls and the `AND CHAIN` fix removed, four of its
 tests fail.
+
+## Prepared statements whose reply is dropped
+
+Dropping unvalidated output also undid its Parse messages. That is consistent with what the client received, but in a pipeline psycopg records a statement as prepared
+when it sends it, and got `26000` ever after one `lock_timeout`. Simply keeping the statement would give `42P05` to a driver that waits for the reply and prepares the name again.
+Sending the replies up to the first Execute would not cover a second statement of the pipeline. Such a statement now stays, and a Parse may replace it once.
