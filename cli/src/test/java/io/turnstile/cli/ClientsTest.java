@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import java.util.Random;
 import static io.turnstile.cli.ClientCluster.NODE_COUNT;
 import static io.turnstile.cli.ClientCluster.SCRIPT_DIRECTORY;
 import static io.turnstile.workload.Queries.execute;
@@ -64,6 +65,24 @@ final class ClientsTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  /** The sizes cross those of the connection's buffers and of a TLS record, in any order. */
+  @Test
+  void valuesOfAnySizePassThroughTlsUnchanged() throws Exception {
+    var random = new Random(Long.getLong("turnstile.seed", 1));
+    try (Connection connection = clients.connect(0, "reader");
+        var statement = connection.prepareStatement("SELECT ?::bytea")) {
+      for (int iteration = 0; iteration < 300; iteration++) {
+        byte[] value = new byte[(int) Math.pow(100_000, random.nextDouble())];
+        random.nextBytes(value);
+        statement.setBytes(1, value);
+        try (var rows = statement.executeQuery()) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getBytes(1)).as("iteration %d", iteration).isEqualTo(value);
+        }
+      }
+    }
   }
 
   @Test
