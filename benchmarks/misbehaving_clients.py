@@ -63,6 +63,9 @@ LARGE_VALUE_STATEMENTS = [
     f"BEGIN; SAVEPOINT draft; INSERT INTO drafts (body) SELECT body {LARGE_ROW}; ROLLBACK",
     "SELECT count(*) FROM seats WHERE event_id = ANY(ARRAY(SELECT generate_series(-9000, -1)))"
     " AND seat_id = ANY(ARRAY(SELECT generate_series(1, 9000)))",
+    "SELECT length('€'::char(10000000))",
+    "SELECT array_agg(n ORDER BY body || n) FROM documents, generate_series(1, 500) n WHERE id = 6",
+    "SELECT count(pg_advisory_unlock(n)) FROM generate_series(1, 100000000) n",
     "SELECT 1 IN (" + "1," * 8000 + "1)",
 ]
 EXPENSIVE_STATEMENTS = [

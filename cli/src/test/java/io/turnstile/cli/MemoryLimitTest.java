@@ -101,6 +101,9 @@ final class MemoryLimitTest {
             "SELECT length(max(body || n)) FROM document, generate_series(1, 100) n GROUP BY n",
             "SELECT 1 FROM part WHERE part_0 = repeat('x', 100000)"
                 + " AND part_1 = ANY(ARRAY(SELECT generate_series(1, 9000)::text))",
+            "SELECT length('€'::char(10000000)), pg_sleep(0.5)",
+            "SELECT array_agg(n ORDER BY body || n) FROM document, generate_series(1, 100) n",
+            "SELECT count(pg_advisory_unlock(n)) FROM generate_series(1, 100000000) n",
             "COPY (SELECT " + bodies + ") TO STDOUT",
             "INSERT INTO part SELECT " + bodies)) {
       List<Optional<String>> states =

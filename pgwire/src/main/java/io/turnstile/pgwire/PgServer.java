@@ -38,7 +38,7 @@ public final class PgServer implements AutoCloseable {
   private final ThreadFactory connectionThreads =
       Thread.ofPlatform().name("sql-", 0).daemon().factory();
   private final Thread acceptor =
-      Thread.ofPlatform().name("sql-accept").daemon().unstarted(this::acceptConnections);
+      Thread.ofPlatform().name("client-accept").daemon().unstarted(this::acceptConnections);
   private final ScheduledExecutorService monitor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("client-monitor").daemon().factory());

@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -30,6 +31,9 @@ final class QueryProtocol implements ClientConnection {
   /** While {@code COPY} waits for input, it checks for cancellation and timeout this often. */
   private static final int COPY_POLL_INTERVAL_MILLIS = 100;
 
+  /** A typical notice, in a buffer that grows by copying. */
+  private static final int NOTICE_BYTES = 256;
+
   private final InetSocketAddress address;
   private final MessageChannel input;
   private final Runnable requestClose;
@@ -43,6 +47,7 @@ final class QueryProtocol implements ClientConnection {
   private boolean isDiscardingUntilSync;
   private boolean isReadyForQuery;
   private long statementReservedBytes;
+  private long noticeCount;
   private volatile @Nullable SqlException fatalError;
 
   QueryProtocol(
@@ -116,6 +121,7 @@ final class QueryProtocol implements ClientConnection {
     } finally {
       budget.release(statementReservedBytes);
       statementReservedBytes = 0;
+      noticeCount = 0;
     }
     clearPortalsIfIdle();
     if (endsWithReady) {
@@ -233,6 +239,8 @@ final class QueryProtocol implements ClientConnection {
 
   @Override
   public void sendNotice(boolean isWarning, SqlException notice) {
+    // A statement can raise any number of them between two rows, where no output may be sent.
+    LargeAllocations.reserve(++noticeCount * NOTICE_BYTES);
     writer.writeError(
         isWarning ? MessageWriter.Severity.WARNING : MessageWriter.Severity.NOTICE, notice);
   }

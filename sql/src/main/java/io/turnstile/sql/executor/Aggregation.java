@@ -91,6 +91,7 @@ public record Aggregation(
           Arrays.copyOf(arguments, arguments.length + aggregate.orderBy.size());
       for (int i = arguments.length; i < row.length; i++) {
         row[i] = aggregate.orderBy.get(i - arguments.length).expression().evaluate(frame);
+        memory.add(row[i], 0);
       }
       bufferedRows.add(row);
     }

@@ -171,6 +171,7 @@ public final class Frame implements AutoCloseable {
     if (sizeBytes < LARGE_VALUE_BYTES) {
       return;
     }
+    context.checkCancellation();
     if (largestValueBytes == null) {
       largestValueBytes = new int[slots.length + 1];
     }
@@ -197,6 +198,8 @@ public final class Frame implements AutoCloseable {
     if (sizeBytes < LARGE_VALUE_BYTES) {
       return;
     }
+    // One row with such a value can take as long as thousands of others.
+    context.checkCancellation();
     if (largestBytesByOwner == null) {
       largestBytesByOwner = new IdentityHashMap<>();
     }

@@ -100,8 +100,12 @@ public final class TypeModifiers {
   private static String applyLength(SqlType type, int modifier, String text, boolean isExplicit) {
     int limit = getLength(modifier);
     int length = Strings.countCharacters(text);
+    if (type == SqlType.CHAR && length < limit) {
+      Limits.checkValueLength(limit);
+      return text + " ".repeat(limit - length);
+    }
     if (length <= limit) {
-      return type == SqlType.CHAR && length < limit ? text + " ".repeat(limit - length) : text;
+      return text;
     }
     int end = text.offsetByCodePoints(0, limit);
     if (!isExplicit && Strings.stripPadding(text).length() > end) {
