@@ -1,5 +1,8 @@
 package io.turnstile.sql.session;
 
+import java.util.Collections;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import io.turnstile.runtime.KernelCounters;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,7 +25,11 @@ final class TimeSlices {
   private static final long MAX_CHARGED_NANOS = 50_000_000;
 
   /** Far more than processors, because a holder can be waiting for the disk. */
-  private static final Semaphore permits = new Semaphore(16 * PROCESSOR_COUNT, true);
+  private static final int PERMIT_COUNT = 16 * PROCESSOR_COUNT;
+
+  /** A {@code Semaphore} wakes a waiter only once the previous one runs, which limits the rate. */
+  private static final BlockingQueue<Boolean> permits =
+      new LinkedTransferQueue<>(Collections.nCopies(PERMIT_COUNT, true));
 
   /** When the next slice of any long statement in this process may start. */
   private static final AtomicLong nextSliceNanos = new AtomicLong(System.nanoTime());
@@ -47,7 +54,7 @@ final class TimeSlices {
   /** Precedes a wait. Any thread may call it, so that a statement that hangs holds no permit. */
   void releasePermit() {
     if (hasPermit.get() && hasPermit.getAndSet(false)) {
-      permits.release();
+      permits.add(true);
     }
   }
 
@@ -80,7 +87,12 @@ final class TimeSlices {
 
   private void acquirePermit() {
     if (!hasPermit.get()) {
-      permits.acquireUninterruptibly();
+      try {
+        var _ = permits.take();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return;
+      }
       hasPermit.set(true);
       restartSlice();
     }
