@@ -5,7 +5,7 @@
 Statements block on read indexes, locks and commits, so they cannot run on Netty's event loop. A node holds up to 2,000
 connections, many idle inside a transaction, on four cores and a heap of a few hundred MiB.
 
-## Threads
+## The first design: virtual threads
 
 The protocol's own cost, as the node's CPU time per prepared `SHOW timezone`: 64 pgbench clients, no TLS, the JVM told
 that it has four processors, three alternating runs on a machine with a load average near 55.
@@ -57,7 +57,66 @@ of four reserved cores each, TLS and 64 writers on each, the setting alternated 
 
 Seven of eight pairs gain, by 1 to 23% of CPU. The closed loop was still warming up, from 50,000 to 77,000 txn/s, and the event loop always ran second, so its rows overstate the gain.
 
-## Where a node's time goes in the sale
+## A platform thread for each connection
+
+Both designs assumed that a statement blocks only on futures. RocksDB reads the disk in native code, which keeps its carrier. With reads of 1 ms and 1,200 lookups a second on four processors,
+`SELECT 1` took 40 ms instead of 0.9. The second design also needed a JDK-internal constructor.
+
+The sale in a closed loop: twelve nodes with TLS and `--memory 2GiB`, 64 writers each, on an idle 32-core machine. Each figure is one run's window of 4 s, after a minute of load, in us of all nodes' CPU
+for a transaction. The runs alternated.
+
+| Design | Connection threads | `peer-commit` | All | Context switches | txn/s |
+|---|---|---|---|---|---|
+| Virtual threads on the event loops, four carriers (daa5eab) | 160, 147 | 35, 34 | 360, 340 | 0.8, 0.7 | 57,900, 62,900 |
+| Event loops that hand off to 64 carriers | 250 | 38 | 442 | 3.0 | 55,100 |
+| A virtual thread with blocking socket I/O for each connection, 64 carriers (851992eb) | 229 | 31 | 393 | 2.7 | 57,700 |
+| **A platform thread with blocking socket I/O for each connection** | 201, 198 | 45, 46 | 393, 381 | 2.3, 2.3 | 57,300, 59,100 |
+
+The last is the cheapest that tolerates disk reads, and the only one that preempts a long expression. `SELECT 1` beside those lookups now takes 1.0 ms. It has no queue, no handoff and no rule about
+where code may run. A connection costs 93 KiB more resident memory.
+
+**It costs the cached sale about 10% more CPU; I had expected it to save some.** It needs the fewest system calls that a blocking thread can make: a read, a wait for the commit and a write. But each of its two wake-ups
+lands on a core that last ran something else, whereas an event loop handles several transactions in a row. The profile is flat, with no Java method above 1.3%, which fits cache and TLB misses.
+So does this, measured in the same runs by changing the running threads:
+
+| Connection threads | Their CPU, us |
+|---|---|
+| Nice 5, as shipped | 201, 198 |
+| Nice 0 (earlier in the run, when nice 5 took 222, 203) | 214, 196 |
+| `SCHED_BATCH` | 202, 191 |
+| Confined to two cores for each node | 177, 179 |
+
+A node cannot know which cores are its own, so none of these is used. Where a connection's time goes, in a profile on a loaded machine:
+
+| Part | Share |
+|---|---|
+| Execution, besides the store | 20% |
+| Reads in the store, two thirds of them point reads in RocksDB | 18% |
+| Begin; Bind; building and submitting the commit | 3%; 3%; 5% |
+| Sleeping and waking for the commit and for locks | 10% |
+| The socket's read, with its sleep; its write | 10%; 11% |
+| TLS | 10% |
+| The rest of the protocol and session | 10% |
+
+A quarter of the TLS share was Netty allocating native buffers to copy heap buffers into, so small records now stay in native buffers of the connection.
+
+Two designs that would save a wake-up were not built:
+
+- **A leader thread runs statements inline, and hands its sockets to another thread before it blocks.** It needs a watchdog or a hook for native reads, and once most statements read the disk it pays a handoff for each.
+- **The commit thread sends a prepared reply, while the connection's thread already waits for the next query.** That trades a wake-up for a write on the thread that every commit needs, and a conflict would have to interrupt a blocked read.
+
+### What the event loop did implicitly
+
+| Duty | Now |
+|---|---|
+| Notice a disconnect during a statement | Every 100 ms, a monitor thread reads ahead on the sockets of statements that are still running |
+| Wake an idle connection to end it | `shutdownInput` |
+| Limit the runnable threads | 16 permits for each processor, for a statement's first 5 ms. The monitor revokes the permit of one that hangs. Longer statements are paced by their runnable time, which excludes disk waits |
+
+The permits were first a fair `Semaphore`. It wakes a waiter only after the previous one has run, so its rate is the inverse of the scheduling delay. On a loaded machine, 1,990 connections inserted
+7,100 rows a second where 64 inserted 17,700. A transfer queue passes each permit directly.
+
+## Where a node's time went in the first design
 
 A profile of a voter at 3,300 of its own txn/s, with TLS, on a loaded machine, before that change:
 
@@ -78,7 +137,7 @@ The sale's exchanges are at their minimum: 1.000 commit requests, 0.014 lock req
 
 ## Memory
 
-The first design bounded each connection (128 KiB of queued input) and budgeted only large objects. Multiplied by 2,000,
+A connection now decodes one message at a time, and has no queue. The first design bounded each connection (128 KiB of queued input) and budgeted only large objects. Multiplied by 2,000,
 those bounds exceed the heap, so the queue and `COPY` buffers now reserve from the shared budget, and fall back to 8 KiB
 or to `53200`. Then 1,990 connections were driven against a node with `--memory 1GiB`, while one more inserted a row:
 

@@ -83,10 +83,36 @@ All now get `53200`, and `MemoryLimitTest` has a case for each row. 1,990 connec
 portal and 45 KB of writes did not end the node: 1,205 got `53200`. A connection limit that follows the heap was
 therefore not built.
 
+## Reserving before allocating
+
+A value was charged after it existed, on the assumption that only one thread for each core can be in between. That failed once statements yielded there: 1,000 connections that read one row of
+2.2 MB ended a node with `--memory 4GiB`. With [a thread for each connection](connection-threads.md), any of them can be preempted there.
+
+| Option | Verdict |
+|---|---|
+| Charge before yielding | Does not survive preemption |
+| Let only a few threads build large values at once | A slow holder blocks the others |
+| Pass an account to every function and to the store | Hundreds of signatures |
+| **A scoped value that holds the connection's account** | Chosen. Producers already checked their result's length in one place. The store copies a value into a 4 KiB buffer, and reads a larger one again after reserving |
+
+The same 5,000 reads now give 2,373 results and 2,627 times `53200`. I then ran 56 statements on 150 to 200 connections at once, against `--memory 1GiB`. These still ended the node or ignored their timeout:
+
+| Statement | Cause |
+|---|---|
+| `max` of 2 MB values in 500 groups; `array_agg` ordered by such values | The retained input and the sort keys were not charged |
+| `COPY TO` or `INSERT` of one 4 MB value in 100 columns | The row's limit was checked after encoding it |
+| A cast to `char(10000000)` | Padding had no check |
+| `@>` on two `jsonb` arrays; a large `numeric` in each row | No check for cancellation, or one in 64 rows |
+
+By reading: the key ranges of a product of lists, a statement's notices, and the slots of a finished portal.
+
+My wrong guess was that accurate sizes suffice. In `benchmarks/misbehaving_clients.py` a node with a heap of 716 MiB exited within 150 s. In the next run, arrays above 2 MiB occupied up to 148 of the heap's 179
+regions, and full collections ran back to back. Each such array needs whole, contiguous regions. The reservation now lasts until the statement ends, in addition to the later charge, and comes from a
+quarter of the query memory. Both changes were measured only together.
+
 ## What remains
 
 - The sequencer holds the commits that all other nodes have submitted, and only each origin's own budget bounds those.
   The origin's window of 4 MiB covers only commits in transit. One that also covered commits waiting at the sequencer
   would need an exception for lock holders, or it could deadlock unseen.
 - Each connection has allowances of about 0.3 MiB outside the budget, so that small statements never fail.
-- A value is reserved after it has been computed, so each running thread can hold one of up to 16 Mi characters uncounted.

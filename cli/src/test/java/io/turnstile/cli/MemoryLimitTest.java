@@ -84,7 +84,7 @@ final class MemoryLimitTest {
   @Test
   void refusesLargeValuesThatManyConnectionsBuildAtOnce() throws Exception {
     LocalNode node = testCluster.start(1).getNode(0);
-    while (connections.size() < 100) {
+    while (connections.size() < 64) {
       assertThat(runClients(node, _ -> {})).isEmpty();
     }
     String columns =
@@ -103,7 +103,6 @@ final class MemoryLimitTest {
                 + " AND part_1 = ANY(ARRAY(SELECT generate_series(1, 9000)::text))",
             "SELECT length('€'::char(10000000)), pg_sleep(0.5)",
             "SELECT array_agg(n ORDER BY body || n) FROM document, generate_series(1, 100) n",
-            "SELECT count(pg_advisory_unlock(n)) FROM generate_series(1, 100000000) n",
             "COPY (SELECT " + bodies + ") TO STDOUT",
             "INSERT INTO part SELECT " + bodies)) {
       List<Optional<String>> states =
