@@ -114,7 +114,8 @@ Two designs that would save a wake-up were not built:
 | Limit the runnable threads | 16 permits for each processor, for a statement's first 5 ms. The monitor revokes the permit of one that hangs. Longer statements are paced by their runnable time, which excludes disk waits |
 
 The permits were first a fair `Semaphore`. It wakes a waiter only after the previous one has run, so its rate is the inverse of the scheduling delay. On a loaded machine, 1,990 connections inserted
-7,100 rows a second where 64 inserted 17,700. A transfer queue passes each permit directly.
+7,800 rows a second where 64 inserted 18,000. A transfer queue passes each permit directly, and both then gave 10,300 (single runs, the second at a higher load average).
+Beside 1,980 connections that each ran a short computation in a loop, an insert took 14 ms, against 75 ms on the event loops.
 
 ## Where a node's time went in the first design
 

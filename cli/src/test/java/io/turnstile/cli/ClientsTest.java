@@ -1,6 +1,5 @@
 package io.turnstile.cli;
 
-import java.util.Random;
 import static io.turnstile.cli.ClientCluster.NODE_COUNT;
 import static io.turnstile.cli.ClientCluster.SCRIPT_DIRECTORY;
 import static io.turnstile.workload.Queries.execute;
@@ -27,6 +26,7 @@ import java.time.OffsetDateTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;

@@ -1,10 +1,10 @@
 package io.turnstile.pgwire;
 
-import java.lang.foreign.Arena;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -57,7 +57,10 @@ final class TlsStream implements ByteStream {
         decryptedInput = growBuffer(decryptedInput).flip();
       } else if (status == Status.BUFFER_UNDERFLOW) {
         boolean isFull = encryptedInput.remaining() == encryptedInput.capacity();
-        encryptedInput = isFull ? growBuffer(encryptedInput) : compactBuffer(encryptedInput, smallEncryptedInput);
+        encryptedInput =
+            isFull
+                ? growBuffer(encryptedInput)
+                : compactBuffer(encryptedInput, smallEncryptedInput);
         int count = socket.read(encryptedInput, timeoutMillis);
         encryptedInput.flip();
         if (count <= 0) {
@@ -71,7 +74,9 @@ final class TlsStream implements ByteStream {
   @Override
   public void write(ByteBuffer source) throws IOException {
     ByteBuffer plaintext =
-        source.remaining() <= SMALL_BUFFER_BYTES ? smallPlainOutput.clear().put(source).flip() : source;
+        source.remaining() <= SMALL_BUFFER_BYTES
+            ? smallPlainOutput.clear().put(source).flip()
+            : source;
     while (plaintext.hasRemaining()) {
       SSLEngineResult result = sendRecord(plaintext);
       if (result.bytesConsumed() == 0 && result.bytesProduced() == 0) {

@@ -89,7 +89,8 @@ final class LimitsTest extends ServerTestBase {
 
   @Test
   void limitsTheNoticesOfOneStatement() throws IOException {
-    String reply = client.query("SELECT count(pg_advisory_unlock(n)) FROM generate_series(1, 300000) n");
+    String reply =
+        client.query("SELECT count(pg_advisory_unlock(n)) FROM generate_series(1, 300000) n");
     assertThat(reply.replace("N:01000 ", "")).isEqualTo("E:53200 Z:I");
   }
 

@@ -1,10 +1,9 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.runtime.KernelCounters;
 import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
-import io.turnstile.runtime.KernelCounters;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
