@@ -70,4 +70,5 @@ SELECT information_schema._pg_char_max_length(1043, 14), information_schema._pg_
 SELECT typname FROM pg_type WHERE typinput = 'array_in(cstring,oid,integer)'::regprocedure AND typelem = 23
 SET intervalstyle = iso_8601
 SELECT i, ARRAY[i, NULL] FROM unnest('{0,1 day,-14 months 3 days,1 year -1:02:03.5,100 hours,-0.25 seconds,-60.5 seconds}'::interval[]) i
+SELECT i::text, 'in ' || i, concat(i), to_json(i), jsonb_build_object('a', i), array_to_string(ARRAY[i], ','), ARRAY[i]::text, interval '2 days'::text FROM unnest('{1 day,100 hours}'::interval[]) i
 RESET intervalstyle

@@ -185,7 +185,7 @@ final class MessageWriter {
       byte[] bytes =
           formats.isBinary(index)
               ? BinaryFormat.encode(type, value)
-              : style.formatText(type, value).getBytes(StandardCharsets.UTF_8);
+              : type.formatText(value, style).getBytes(StandardCharsets.UTF_8);
       buffer.writeInt(bytes.length);
       writeRowBytes(bytes);
     }

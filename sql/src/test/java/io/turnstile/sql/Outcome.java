@@ -24,7 +24,7 @@ record Outcome(String sqlState, List<String> columns, List<List<String>> rows, l
       List<String> texts = new ArrayList<>();
       for (Object value : row) {
         texts.add(
-            value == null ? "NULL" : style.formatText(columns.get(texts.size()).type(), value));
+            value == null ? "NULL" : columns.get(texts.size()).type().formatText(value, style));
       }
       rows.add(texts);
     }

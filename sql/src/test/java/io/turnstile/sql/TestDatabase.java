@@ -11,8 +11,6 @@ import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,10 +80,7 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host {
   private Outcome execute(Transaction transaction, SqlStatement statement, Object[] parameters) {
     try (StatementResult result = statement.execute(transaction, parameters, this)) {
       return Outcome.read(
-          result.getColumns(),
-          result::nextRow,
-          result::getCommandTag,
-          new OutputStyle(getTimeZone(), false));
+          result.getColumns(), result::nextRow, result::getCommandTag, getOutputStyle());
     }
   }
 
@@ -108,8 +103,8 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host {
   public void sendNotice(String message) {}
 
   @Override
-  public ZoneId getTimeZone() {
-    return ZoneOffset.UTC;
+  public OutputStyle getOutputStyle() {
+    return OutputStyle.CANONICAL;
   }
 
   @Override

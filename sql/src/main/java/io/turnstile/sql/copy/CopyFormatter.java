@@ -56,7 +56,7 @@ public final class CopyFormatter {
       Object value = row[index];
       appendField(
           index,
-          value == null ? null : style.formatText(columns.get(index).type(), value),
+          value == null ? null : columns.get(index).type().formatText(value, style),
           isForcedQuote[index]);
     }
     return finishRecord();

@@ -113,7 +113,7 @@ public final class ConstraintErrors {
                   .columns()
                   .get(columnIndex)
                   .getType()
-                  .formatText(value, frame.getContext().getTimeZone());
+                  .formatText(value, frame.getContext().getOutputStyle());
       String prefix = Strings.truncate(text, MAX_VALUE_BYTES);
       texts.add(prefix.length() < text.length() ? prefix + "..." : text);
     }

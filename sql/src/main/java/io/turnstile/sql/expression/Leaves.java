@@ -1,7 +1,7 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneOffset;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +72,7 @@ public final class Leaves {
 
     @Override
     public String getLabel() {
-      return value == null ? "NULL" : "'" + type.formatText(value, ZoneOffset.UTC) + "'";
+      return value == null ? "NULL" : "'" + type.formatText(value, OutputStyle.CANONICAL) + "'";
     }
   }
 

@@ -83,7 +83,7 @@ public final class Operations {
         return null;
       }
       Limits.reserveForCopy(0, value);
-      value = cast.apply(value, frame.getContext().getTimeZone());
+      value = cast.apply(value, frame.getContext().getOutputStyle());
       return frame.reserveForResult(
           this,
           typeModifier == TypeModifiers.NONE

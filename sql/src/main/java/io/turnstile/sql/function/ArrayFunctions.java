@@ -11,10 +11,10 @@ import static io.turnstile.sql.type.SqlType.UNKNOWN;
 
 import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.Limits;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.ZeroBasedList;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -100,7 +100,7 @@ public final class ArrayFunctions {
           parameters,
           TEXT,
           STABLE,
-          (context, arguments) -> joinElements(elementType, arguments, context.getTimeZone()));
+          (context, arguments) -> joinElements(elementType, arguments, context.getOutputStyle()));
     }
     if (type.isComparable()) {
       registry.add(
@@ -227,7 +227,7 @@ public final class ArrayFunctions {
   }
 
   private static @Nullable String joinElements(
-      SqlType elementType, @Nullable Object[] arguments, ZoneId zone) {
+      SqlType elementType, @Nullable Object[] arguments, OutputStyle style) {
     if (!(arguments[0] instanceof List<?> array) || !(arguments[1] instanceof String separator)) {
       return null;
     }
@@ -235,7 +235,7 @@ public final class ArrayFunctions {
     for (Object element : array) {
       Object text =
           element != null
-              ? elementType.formatText(element, zone)
+              ? elementType.formatText(element, style)
               : arguments.length > 2 ? arguments[2] : null;
       if (text != null) {
         Limits.checkValueLength(result.add((String) text).length());

@@ -2,6 +2,7 @@ package io.turnstile.sql.function;
 
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.type.OutputStyle;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The session state that functions and the executor read during one statement. */
 public interface FunctionContext {
-  ZoneId getTimeZone();
+  OutputStyle getOutputStyle();
+
+  default ZoneId getTimeZone() {
+    return getOutputStyle().timeZone();
+  }
 
   /** Returns the start of the transaction as a {@code timestamptz} value. */
   long getTransactionTimestamp();

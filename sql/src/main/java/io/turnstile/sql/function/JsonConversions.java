@@ -17,8 +17,8 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.Json;
 import io.turnstile.sql.type.Limits;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -62,10 +62,10 @@ public final class JsonConversions {
                       ", ",
                       "]",
                       arguments.length,
-                      i -> convert(types.get(i), arguments[i], context.getTimeZone()));
+                      i -> convert(types.get(i), arguments[i], context.getOutputStyle()));
           case "json_build_object" ->
               (context, arguments) ->
-                  buildObject(resultType, types, arguments, context.getTimeZone());
+                  buildObject(resultType, types, arguments, context.getOutputStyle());
           default -> null;
         };
     return Optional.ofNullable(body)
@@ -92,7 +92,7 @@ public final class JsonConversions {
                 name,
                 types,
                 resultType,
-                context -> new Collector(resultType, types, context.getTimeZone())))
+                context -> new Collector(resultType, types, context.getOutputStyle())))
         : List.of();
   }
 
@@ -101,14 +101,15 @@ public final class JsonConversions {
   }
 
   private static ScalarFunction.Body convertFirst(List<SqlType> types) {
-    return (context, arguments) -> convert(types.getFirst(), arguments[0], context.getTimeZone());
+    return (context, arguments) ->
+        convert(types.getFirst(), arguments[0], context.getOutputStyle());
   }
 
   private static String finish(SqlType resultType, String text) {
     return resultType == JSONB ? Json.format(Json.parse(text)) : text;
   }
 
-  private static String convert(SqlType type, @Nullable Object value, ZoneId zone) {
+  private static String convert(SqlType type, @Nullable Object value, OutputStyle style) {
     if (value == null) {
       return "null";
     }
@@ -119,7 +120,7 @@ public final class JsonConversions {
               ",",
               "]",
               values.size(),
-              i -> convert(type.getElementType(), values.get(i), zone))
+              i -> convert(type.getElementType(), values.get(i), style))
           : join(
               "{",
               ",",
@@ -128,9 +129,9 @@ public final class JsonConversions {
               i ->
                   Json.format(type.getFields().get(i).name())
                       + ":"
-                      + convert(type.getFields().get(i).type(), values.get(i), zone));
+                      + convert(type.getFields().get(i).type(), values.get(i), style));
     }
-    String text = type.formatText(value, zone);
+    String text = type.formatText(value, style);
     return switch (type.getKind()) {
       case BOOL -> value.toString();
       case INT2, INT4, INT8, NUMERIC, JSON, JSONB -> text;
@@ -150,7 +151,7 @@ public final class JsonConversions {
   }
 
   private static String buildObject(
-      SqlType resultType, List<SqlType> types, @Nullable Object[] arguments, ZoneId zone) {
+      SqlType resultType, List<SqlType> types, @Nullable Object[] arguments, OutputStyle style) {
     if (arguments.length % 2 != 0) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "argument list must have even number of elements");
@@ -160,7 +161,7 @@ public final class JsonConversions {
         ", ",
         "}",
         arguments.length / 2,
-        i -> formatMember(resultType, types, arguments, 2 * i, zone));
+        i -> formatMember(resultType, types, arguments, 2 * i, style));
   }
 
   /** Formats the key at {@code keyIndex} and the value after it. */
@@ -169,7 +170,7 @@ public final class JsonConversions {
       List<SqlType> types,
       @Nullable Object[] arguments,
       int keyIndex,
-      ZoneId zone) {
+      OutputStyle style) {
     SqlType keyType = types.get(keyIndex);
     if (arguments[keyIndex] == null
         || arguments[keyIndex] instanceof List
@@ -179,23 +180,23 @@ public final class JsonConversions {
           SqlState.INVALID_PARAMETER_VALUE,
           "the key of a " + resultType + " object must be a non-null scalar");
     }
-    String key = convert(keyType, arguments[keyIndex], zone);
+    String key = convert(keyType, arguments[keyIndex], style);
     return (key.startsWith("\"") ? key : Json.format(key))
         + " : "
-        + convert(types.get(keyIndex + 1), arguments[keyIndex + 1], zone);
+        + convert(types.get(keyIndex + 1), arguments[keyIndex + 1], style);
   }
 
   /** Builds an array from one argument or an object from two, with PostgreSQL's whitespace. */
   private static final class Collector implements Accumulator {
     private final SqlType resultType;
     private final List<SqlType> types;
-    private final ZoneId zone;
+    private final OutputStyle style;
     private final StringBuilder text = new StringBuilder();
 
-    Collector(SqlType resultType, List<SqlType> types, ZoneId zone) {
+    Collector(SqlType resultType, List<SqlType> types, OutputStyle style) {
       this.resultType = resultType;
       this.types = types;
-      this.zone = zone;
+      this.style = style;
     }
 
     @Override
@@ -204,8 +205,8 @@ public final class JsonConversions {
       text.append(text.isEmpty() ? "" : !isObject && arguments[0] instanceof List ? ", \n " : ", ");
       text.append(
           isObject
-              ? formatMember(resultType, types, arguments, 0, zone)
-              : convert(types.getFirst(), arguments[0], zone));
+              ? formatMember(resultType, types, arguments, 0, style)
+              : convert(types.getFirst(), arguments[0], style));
       Limits.checkValueLength(text.length());
     }
 

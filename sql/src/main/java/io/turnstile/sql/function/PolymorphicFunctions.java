@@ -52,7 +52,7 @@ final class PolymorphicFunctions {
             (context, arguments) -> {
               String text = FunctionRegistry.getArgument(arguments, isLeftText ? 0 : 1);
               Object other = FunctionRegistry.getArgument(arguments, isLeftText ? 1 : 0);
-              String otherText = (String) cast.apply(other, context.getTimeZone());
+              String otherText = (String) cast.apply(other, context.getOutputStyle());
               return isLeftText
                   ? StringFunctions.concatenate(text, otherText)
                   : StringFunctions.concatenate(otherText, text);
@@ -83,7 +83,7 @@ final class PolymorphicFunctions {
                                   ? (String)
                                       cast.apply(
                                           FunctionRegistry.getArgument(arguments, 0),
-                                          context.getTimeZone())
+                                          context.getOutputStyle())
                                   : null)));
     }
     Matcher extraction = PATH_EXTRACTION.matcher(name);
@@ -186,7 +186,7 @@ final class PolymorphicFunctions {
       Object value = arguments[index];
       if (value != null) {
         Limits.checkValueLength(
-            result.add(types.get(index).formatText(value, context.getTimeZone())).length());
+            result.add(types.get(index).formatText(value, context.getOutputStyle())).length());
       }
     }
     return result.toString();
@@ -198,7 +198,8 @@ final class PolymorphicFunctions {
     List<@Nullable String> texts = new ArrayList<>();
     for (int index = 1; index < arguments.length; index++) {
       Object value = arguments[index];
-      texts.add(value == null ? null : types.get(index).formatText(value, context.getTimeZone()));
+      texts.add(
+          value == null ? null : types.get(index).formatText(value, context.getOutputStyle()));
     }
     return texts;
   }

@@ -2,6 +2,7 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.type.EnumType;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.time.ZoneId;
@@ -32,6 +33,6 @@ public record LiteralContext(ZoneId timeZone, Optional<EnumType> relabeledEnum) 
         relabeledEnum
             .map(changed -> ColumnType.of(type, TypeModifiers.NONE).updateEnum(changed).toSqlType())
             .orElse(type);
-    return outputType.formatText(type.parseText(text, timeZone), ZoneOffset.UTC);
+    return outputType.formatText(type.parseText(text, timeZone), OutputStyle.CANONICAL);
   }
 }

@@ -6,8 +6,6 @@ import io.turnstile.sql.function.SettingErrors;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.Strings;
 import java.time.Duration;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,7 +49,7 @@ final class Settings {
   private volatile State state;
 
   private long minLoggedDurationMillis = -1;
-  private OutputStyle outputStyle = new OutputStyle(ZoneOffset.UTC, false);
+  private OutputStyle outputStyle = OutputStyle.CANONICAL;
   private long statementTimeoutMillis;
   private long maxStalenessMillis;
   private Optional<Duration> lockTimeout = Optional.empty();
@@ -177,10 +175,6 @@ final class Settings {
         .collect(
             Collectors.toMap(
                 SettingDefinitions.Definition::name, definition -> getValue(definition.name())));
-  }
-
-  ZoneId getTimeZone() {
-    return outputStyle.timeZone();
   }
 
   OutputStyle getOutputStyle() {

@@ -9,12 +9,12 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.type.DateTimes;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.Strings;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -220,8 +220,8 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   }
 
   @Override
-  public ZoneId getTimeZone() {
-    return settings.getTimeZone();
+  public OutputStyle getOutputStyle() {
+    return settings.getOutputStyle();
   }
 
   @Override

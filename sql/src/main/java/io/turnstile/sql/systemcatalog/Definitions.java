@@ -97,7 +97,7 @@ final class Definitions {
     SqlType type = SqlType.TIMESTAMPTZ;
     return Identifiers.quoteLiteral(
             type.formatText(
-                type.parseText(text, ZoneOffset.UTC), catalog.getContext().getTimeZone()))
+                type.parseText(text, ZoneOffset.UTC), catalog.getContext().getOutputStyle()))
         + "::"
         + formatType(type, modifier);
   }

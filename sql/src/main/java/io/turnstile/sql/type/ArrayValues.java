@@ -44,7 +44,7 @@ public final class ArrayValues {
             .toList());
   }
 
-  static String format(SqlType elementType, List<?> elements, ZoneId timeZone) {
+  static String format(SqlType elementType, List<?> elements, OutputStyle style) {
     boolean hasBounds = elements instanceof ZeroBasedList && !elements.isEmpty();
     var result =
         new StringJoiner(",", hasBounds ? "[0:" + (elements.size() - 1) + "]={" : "{", "}");
@@ -53,7 +53,7 @@ public final class ArrayValues {
         result.add("NULL");
         continue;
       }
-      String text = elementType.formatText(element, timeZone);
+      String text = elementType.formatText(element, style);
       result.add(
           NEEDS_QUOTES.matcher(text).find()
               ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"'

@@ -40,7 +40,7 @@ public final class BinaryFormat {
       case FLOAT8 -> ByteBuffer.allocate(8).putDouble((Double) value).array();
       case NUMERIC -> encodeNumeric((BigDecimal) value);
       case TEXT, VARCHAR, CHAR, NAME, JSON, UNKNOWN, VOID, ENUM, ENUM_LABEL ->
-          type.formatText(value, ZoneOffset.UTC).getBytes(StandardCharsets.UTF_8);
+          type.formatText(value, OutputStyle.CANONICAL).getBytes(StandardCharsets.UTF_8);
       case CHAR_CODE -> Arrays.copyOf(((String) value).getBytes(StandardCharsets.UTF_8), 1);
       case JSONB -> ((char) JSONB_VERSION + (String) value).getBytes(StandardCharsets.UTF_8);
       case BYTEA -> (byte[]) value;

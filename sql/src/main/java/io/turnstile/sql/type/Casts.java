@@ -58,7 +58,11 @@ public final class Casts {
     addNumberCasts();
     addDateTimeCasts();
     addOidCasts();
-    add(JSON, JSONB, ASSIGNMENT, (value, zone) -> JSONB.parseText((String) value, zone));
+    add(
+        JSON,
+        JSONB,
+        ASSIGNMENT,
+        (value, style) -> JSONB.parseText((String) value, style.timeZone()));
     add(JSONB, JSON, ASSIGNMENT, Cast.IDENTITY);
     addJsonCast(BOOL, BOOL, "boolean");
     for (SqlType target : List.of(INT2, INT4, INT8, FLOAT4, FLOAT8, NUMERIC)) {
@@ -76,8 +80,8 @@ public final class Casts {
       return find(source.getElementType(), target.getElementType(), context)
           .map(
               cast ->
-                  (array, zone) ->
-                      ArrayValues.mapElements(array, element -> cast.apply(element, zone)));
+                  (array, style) ->
+                      ArrayValues.mapElements(array, element -> cast.apply(element, style)));
     }
     Entry entry = findEntry(source, target);
     return entry == null || entry.context.compareTo(context) > 0
@@ -91,14 +95,14 @@ public final class Casts {
     if (entry != null || target == UNKNOWN) {
       return entry;
     }
-    Cast parser = (value, zone) -> target.parseText((String) value, zone);
+    Cast parser = (value, style) -> target.parseText((String) value, style.timeZone());
     if (source == UNKNOWN
         || (source.getKind() == SqlType.Kind.ENUM_LABEL && source.getOid() == target.getOid())) {
       return new Entry(IMPLICIT, parser);
     }
     if (target.getCategory() == SqlType.Category.STRING) {
       return new Entry(
-          ASSIGNMENT, (value, zone) -> parser.apply(source.formatText(value, zone), zone));
+          ASSIGNMENT, (value, style) -> parser.apply(source.formatText(value, style), style));
     }
     return source.getCategory() == SqlType.Category.STRING ? new Entry(EXPLICIT, parser) : null;
   }
@@ -142,8 +146,12 @@ public final class Casts {
           type,
           NAME,
           IMPLICIT,
-          (value, zone) -> NAME.parseText((String) toText.apply(value, zone), zone));
-      add(type, CHAR_CODE, ASSIGNMENT, (value, zone) -> CHAR_CODE.parseText((String) value, zone));
+          (value, style) -> NAME.parseText((String) toText.apply(value, style), style.timeZone()));
+      add(
+          type,
+          CHAR_CODE,
+          ASSIGNMENT,
+          (value, style) -> CHAR_CODE.parseText((String) value, style.timeZone()));
     }
     add(NAME, TEXT, IMPLICIT, Cast.IDENTITY);
     add(CHAR_CODE, TEXT, IMPLICIT, Cast.IDENTITY);
@@ -177,7 +185,7 @@ public final class Casts {
             type,
             INT4,
             ASSIGNMENT,
-            (value, zone) -> oidToSigned.apply(toOid.apply(value, zone), zone));
+            (value, style) -> oidToSigned.apply(toOid.apply(value, style), style));
       }
     }
     add(TEXT, SqlType.REGCLASS, IMPLICIT, CATALOG_LOOKUP);
@@ -226,7 +234,7 @@ public final class Casts {
         TIMESTAMPTZ,
         TIME,
         ASSIGNMENT,
-        (value, zone) -> getTimeOfDay(DateTimes.convertToLocal((Long) value, zone)));
+        (value, style) -> getTimeOfDay(DateTimes.convertToLocal((Long) value, style.timeZone())));
     add(TIME, INTERVAL, IMPLICIT, (value, _) -> new Interval(0, 0, (Long) value));
     add(
         INTERVAL,
@@ -238,25 +246,27 @@ public final class Casts {
         DATE,
         TIMESTAMPTZ,
         IMPLICIT,
-        (value, zone) ->
-            DateTimes.convertToUtc(DateTimes.convertDateToTimestamp((Long) value), zone));
+        (value, style) ->
+            DateTimes.convertToUtc(
+                DateTimes.convertDateToTimestamp((Long) value), style.timeZone()));
     add(
         TIMESTAMP,
         TIMESTAMPTZ,
         IMPLICIT,
-        (value, zone) -> DateTimes.convertToUtc((Long) value, zone));
+        (value, style) -> DateTimes.convertToUtc((Long) value, style.timeZone()));
     add(TIMESTAMP, DATE, ASSIGNMENT, (value, _) -> DateTimes.convertTimestampToDate((Long) value));
     add(
         TIMESTAMPTZ,
         TIMESTAMP,
         ASSIGNMENT,
-        (value, zone) -> DateTimes.convertToLocal((Long) value, zone));
+        (value, style) -> DateTimes.convertToLocal((Long) value, style.timeZone()));
     add(
         TIMESTAMPTZ,
         DATE,
         ASSIGNMENT,
-        (value, zone) ->
-            DateTimes.convertTimestampToDate(DateTimes.convertToLocal((Long) value, zone)));
+        (value, style) ->
+            DateTimes.convertTimestampToDate(
+                DateTimes.convertToLocal((Long) value, style.timeZone())));
   }
 
   private static void addJsonCast(SqlType nodeType, SqlType target, String expectedTypeName) {
@@ -265,7 +275,7 @@ public final class Casts {
         JSONB,
         target,
         EXPLICIT,
-        (value, zone) -> {
+        (value, style) -> {
           Object node = Json.parse((String) value);
           if (!Json.getTypeName(node).equals(expectedTypeName)) {
             throw new SqlException(
@@ -275,7 +285,7 @@ public final class Casts {
                     + " to type "
                     + target.getDisplayName());
           }
-          return nodeCast.apply(node, zone);
+          return nodeCast.apply(node, style);
         });
   }
 

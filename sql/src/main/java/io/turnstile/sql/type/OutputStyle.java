@@ -1,17 +1,10 @@
 package io.turnstile.sql.type;
 
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 
-/** The settings that affect the text of the values that a session returns. */
+/** The settings that affect the text of the values in a session. */
 public record OutputStyle(ZoneId timeZone, boolean hasIsoIntervals) {
-  public String formatText(SqlType type, Object value) {
-    if (!hasIsoIntervals || type.getScalarType() != SqlType.INTERVAL) {
-      return type.formatText(value, timeZone);
-    }
-    return type.isArray()
-        ? SqlType.TEXT_ARRAY.formatText(
-            ArrayValues.mapElements(value, element -> formatText(SqlType.INTERVAL, element)),
-            timeZone)
-        : IntervalFormat.formatIso((Interval) value);
-  }
+  /** For text that is stored or compared, and so must not depend on a session. */
+  public static final OutputStyle CANONICAL = new OutputStyle(ZoneOffset.UTC, false);
 }

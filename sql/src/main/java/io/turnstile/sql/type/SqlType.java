@@ -422,8 +422,8 @@ public final class SqlType {
     return TextFormat.parse(this, text, timeZone);
   }
 
-  public String formatText(Object value, ZoneId timeZone) {
-    return TextFormat.format(this, value, timeZone);
+  public String formatText(Object value, OutputStyle style) {
+    return TextFormat.format(this, value, style);
   }
 
   @Override

@@ -47,7 +47,7 @@ final class TextFormat {
     };
   }
 
-  static String format(SqlType type, Object value, ZoneId timeZone) {
+  static String format(SqlType type, Object value, OutputStyle style) {
     return switch (type.getKind()) {
       case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, UNKNOWN, VOID, ENUM_LABEL, JSON, JSONB ->
           (String) value;
@@ -56,23 +56,28 @@ final class TextFormat {
       case FLOAT4, FLOAT8 -> Numbers.formatFloat(type, (Double) value);
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimes.format(type, (Long) value, timeZone);
-      case INTERVAL -> IntervalFormat.format((Interval) value);
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          DateTimes.format(type, (Long) value, style.timeZone());
+      case INTERVAL ->
+          style.hasIsoIntervals()
+              ? IntervalFormat.formatIso((Interval) value)
+              : IntervalFormat.format((Interval) value);
       case OBJECT_REFERENCE -> ((ObjectReference) value).name();
       case ENUM -> type.getEnumType().formatRank((Long) value);
-      case RECORD -> formatRecord(type.getFields(), (List<?>) value, timeZone);
+      case RECORD -> formatRecord(type.getFields(), (List<?>) value, style);
       case ARRAY ->
           type.isVector()
               ? ArrayValues.formatVector((List<?>) value)
-              : ArrayValues.format(type.getElementType(), (List<?>) value, timeZone);
+              : ArrayValues.format(type.getElementType(), (List<?>) value, style);
     };
   }
 
-  private static String formatRecord(List<SqlType.Field> fields, List<?> values, ZoneId timeZone) {
+  private static String formatRecord(
+      List<SqlType.Field> fields, List<?> values, OutputStyle style) {
     var result = new StringJoiner(",", "(", ")");
     for (int i = 0; i < fields.size(); i++) {
       Object value = values.get(i);
-      String text = value == null ? "" : fields.get(i).type().formatText(value, timeZone);
+      String text = value == null ? "" : fields.get(i).type().formatText(value, style);
       result.add(
           value != null && RECORD_QUOTING.matcher(text).find()
               ? '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"'

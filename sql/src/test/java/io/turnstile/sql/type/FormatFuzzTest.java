@@ -93,7 +93,7 @@ final class FormatFuzzTest {
     } catch (SqlException exception) {
       return 0;
     }
-    String text = type.formatText(value, TIME_ZONE);
+    String text = type.formatText(value, new OutputStyle(TIME_ZONE, false));
     assertThat(type.compare(type.parseText(text, TIME_ZONE), value)).as(text).isZero();
     assertThat(BinaryFormat.decode(type, ByteBuffer.wrap(BinaryFormat.encode(type, value))))
         .as(text)
