@@ -105,6 +105,9 @@ final class Connection implements Runnable {
         current.close();
       }
     } finally {
+      if (current != null) {
+        current.getSession().releaseExecutionPermit();
+      }
       cancellationKey.ifPresent(server::unregisterSession);
       closeDeadlineNanos = computeDeadline(CLOSE_TIMEOUT);
       if (fatalError != null) {

@@ -192,7 +192,10 @@ public final class OnlineSchemaChange {
   private void backfillTable(Declaration declaration) {
     KeyRange remaining = declaration.primaryIndex.getKeyRange();
     Queue<CompletableFuture<Void>> batches = new ArrayDeque<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    // Virtual threads would occupy the carriers that sequences and advisory locks need.
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(
+            CONCURRENT_BATCH_COUNT, Thread.ofPlatform().name("sql-backfill").daemon().factory())) {
       while (!Arrays.equals(remaining.start(), remaining.end())) {
         context.checkCancellation();
         KeyRange searchedRange = remaining;

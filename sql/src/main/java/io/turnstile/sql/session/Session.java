@@ -320,7 +320,6 @@ public final class Session implements AutoCloseable {
     block.getCursors().closeAll();
     namedStatements.clear();
     block.rollback();
-    releaseExecutionPermit();
   }
 
   private void enterTransaction(Command command) {

@@ -34,6 +34,10 @@ final class TimeSlices {
   private static final AtomicLong nextSliceNanos = new AtomicLong(System.nanoTime());
 
   private final AtomicBoolean hasPermit = new AtomicBoolean();
+
+  /** Only this thread is limited. The few threads of an index build also check for cancellation. */
+  private final Thread sessionThread = Thread.currentThread();
+
   private boolean isFirstSlice;
   private long sliceStartNanos;
   private long sliceStartRunnableNanos;
@@ -59,6 +63,9 @@ final class TimeSlices {
 
   /** Returns for how long the statement must pause before it continues; usually zero. */
   long chargeSliceIfExpired() {
+    if (!Thread.currentThread().equals(sessionThread)) {
+      return 0;
+    }
     long nowNanos = System.nanoTime();
     if (nowNanos - sliceStartNanos < SLICE_NANOS) {
       if (isFirstSlice) {
