@@ -137,3 +137,11 @@ node with `--memory 4GiB`.
 | **Each drain closes the inputs of all open scans, which reopen after their last key** | Frees all three, and the read-ahead budget. It costs an uncontended lock for each row, and one seek for each drain. |
 
 The test for it found a second case without any scan: a snapshot taken between a drain and the next write shared the base to which the next two buffers were then added.
+
+## The log is synced first
+
+A replica syncs its log twice a second, and a shard could be flushed in between. That looked harmless, since a shard ahead of its log waits for a peer. The simulator then killed a replica whose
+shard was at position 265 and whose log was on disk through 259, and made it the only survivor. `recover` kept 259, the shard no longer matched, and nothing could replace it.
+
+Each write to RocksDB now first makes the log durable through its position. A background drain is usually seconds behind, so only the periodic flushes, checkpoints and writes that bypass the buffer pay for a sync.
+Syncing only in `flush` would have missed the memtables that RocksDB flushes by itself. A copied shard can still be ahead of its joiner's log, until half a second after the joiner serves.

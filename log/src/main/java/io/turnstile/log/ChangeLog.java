@@ -48,6 +48,9 @@ public interface ChangeLog {
   /** Returns the committed watermark that survives power loss. It advances in the background. */
   LogPosition getDurablePosition();
 
+  /** Makes the committed batches through {@code position} durable. Blocks unless they are. */
+  void syncThrough(LogPosition position);
+
   /** Returns the position through which consensus, rather than {@link #append}, last committed. */
   LogPosition getConsensusPosition();
 

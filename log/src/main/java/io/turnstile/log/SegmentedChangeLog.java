@@ -123,6 +123,13 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
+  public void syncThrough(LogPosition position) {
+    if (position.isAfter(durablePosition)) {
+      sync();
+    }
+  }
+
+  @Override
   public LogPosition getConsensusPosition() {
     return consensusPosition;
   }

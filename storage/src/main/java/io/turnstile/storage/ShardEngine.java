@@ -1,5 +1,6 @@
 package io.turnstile.storage;
 
+import java.util.function.Consumer;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import java.nio.file.Path;
@@ -56,6 +57,14 @@ public interface ShardEngine extends AutoCloseable {
 
   /** Applies {@code mutations} in order and replaces the state: all of it, or on failure none. */
   void write(List<Mutation> mutations, byte[] state);
+
+  /**
+   * Sets the action that receives a write's state before that write can become durable. If it
+   * throws, the write stays in memory or fails. An engine without write buffers does not support it.
+   */
+  default void setWriteAheadAction(Consumer<byte[]> action) {
+    throw new UnsupportedOperationException("the engine has no write buffers");
+  }
 
   Snapshot createSnapshot();
 

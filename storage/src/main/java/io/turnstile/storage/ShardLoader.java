@@ -118,12 +118,23 @@ final class ShardLoader {
       UUID clusterId = changeLog.getBounds().orElseThrow().end().clusterId();
       state.checkIdentity(shardIndex, shardCount, clusterId);
       checkFiles.accept(engine);
+      engine.setWriteAheadAction(encoded -> syncLog(ShardState.decode(encoded, directory)));
       directories.deleteSpareFiles(shardIndex);
       ChangeLog.Pin pin = changeLog.createPin(state.cursor().position());
       return new Shard(inventory, engine, state, pin, context.clock().getMonotonicNanos());
     } catch (RuntimeException e) {
       engine.close();
       throw e;
+    }
+  }
+
+  /** A shard that is durable ahead of the log is unusable if no other node has the difference. */
+  private void syncLog(ShardState state) {
+    try {
+      changeLog.syncThrough(state.cursor().position());
+    } catch (UncheckedIOException e) {
+      throw new ShardException(
+          ShardException.Kind.TRANSIENT, "cannot sync the change log: " + e.getMessage(), e);
     }
   }
 

@@ -53,6 +53,16 @@ final class StoreFaultTest {
   }
 
   @Test
+  void syncsTheLogBeforeAShardBecomesDurable() {
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      history.addCommit(List.of());
+      source.appendBatches(history);
+      LogPosition shardPosition = createCheckpoint(shardIndex).cursor().position();
+      assertThat(source.changeLog.getDurablePosition()).isEqualTo(shardPosition);
+    }
+  }
+
+  @Test
   void losesShardWhenLogStartsAfterItsCursor() {
     Store.Checkpoint checkpoint = createCheckpoint(1);
     history.addRandomBatches(1);

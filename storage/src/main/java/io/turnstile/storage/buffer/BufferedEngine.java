@@ -1,5 +1,6 @@
 package io.turnstile.storage.buffer;
 
+import java.util.function.Consumer;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
@@ -62,6 +63,7 @@ final class BufferedEngine implements ShardEngine {
   /** The end of the linked list of open snapshots, which is in the order of their writes. */
   private @Nullable LayeredSnapshot newestSnapshot;
 
+  private volatile Consumer<byte[]> writeAheadAction = _ -> {};
   private Layers current;
   private long writeNumber;
   private boolean isDrainPending;
@@ -90,6 +92,11 @@ final class BufferedEngine implements ShardEngine {
     while (!tryAppend(encoded, bufferBytes, state)) {
       drainFrozenBuffer();
     }
+  }
+
+  @Override
+  public void setWriteAheadAction(Consumer<byte[]> action) {
+    writeAheadAction = action;
   }
 
   @Override
@@ -207,6 +214,7 @@ final class BufferedEngine implements ShardEngine {
   private void writeUnbuffered(EncodedMutations mutations, byte[] state) {
     synchronized (drainLock) {
       drainBothBuffers();
+      writeAheadAction.accept(state);
       database.write(mutations, state);
       BaseSnapshot base = createBase(new KeyGaps());
       synchronized (this) {
@@ -241,6 +249,7 @@ final class BufferedEngine implements ShardEngine {
       if (frozen.isEmpty()) {
         return;
       }
+      writeAheadAction.accept(frozen.state());
       // A snapshot from before the buffer's first write shares the base that retains the buffer.
       moveSnapshots(createBase(new KeyGaps()), drainedWriteNumber, /* isBufferDrained= */ false);
       while (drainedWriteNumber < frozen.writeNumber()) {

@@ -1,5 +1,6 @@
 package io.turnstile.storage.rocksdb;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,7 +98,9 @@ final class RocksDbEngineTest {
   void recoversContentsThatMatchTheDurableState(long seed) {
     var random = new Random(seed);
     List<NavigableMap<String, String>> history = new ArrayList<>(List.of(new TreeMap<>()));
+    var syncedIndex = new AtomicInteger();
     for (int crash = 0; crash < 8; crash++) {
+      engine.setWriteAheadAction(state -> syncedIndex.set(ByteBuffer.wrap(state).getInt()));
       List<Version> openVersions = new ArrayList<>();
       for (int i = random.nextInt(200); i > 0; i--) {
         var contents = new TreeMap<>(history.getLast());
@@ -112,7 +115,7 @@ final class RocksDbEngineTest {
       engine.close();
       engine = factory.openEngine(directory.resolve("shard"));
       int recoveredIndex = ByteBuffer.wrap(engine.getDurableState()).getInt();
-      assertThat(recoveredIndex).isGreaterThanOrEqualTo(durableIndex);
+      assertThat(recoveredIndex).isBetween(durableIndex, syncedIndex.get());
       history.subList(recoveredIndex + 1, history.size()).clear();
       checkAndClose(new Version(engine.createSnapshot(), history.getLast()), random);
     }
