@@ -10,7 +10,10 @@ import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,14 +74,21 @@ final class ChunkDistributionTest {
   @Test
   void joinersFinishNearTheFloorAlthoughASourceAndTwoRelaysFail() {
     double copyCountBefore = countUploadedCopies();
+    Map<SimulatedNode, Long> sentBytesBefore =
+        cluster.getNodes().stream()
+            .collect(Collectors.toMap(node -> node, node -> getStatus(node).snapshotBytesSent()));
     long startNanos = simulation.getNowNanos();
     startJoiners();
     JoinStatus status = waitUntilHalfIsCopied(joiners.getLast());
     assertThat(countUploadedCopies() - copyCountBefore).isLessThan(0.7);
 
+    // This source has chunks that no relay holds.
     cluster.getNodes().stream()
-        .filter(node -> node.getHeldNodeId() == status.sourceNodeIds().getFirst())
-        .findAny()
+        .filter(node -> status.sourceNodeIds().contains(node.getHeldNodeId()))
+        .min(
+            Comparator.comparingLong(
+                node ->
+                    getStatus(node).snapshotBytesSent() - sentBytesBefore.getOrDefault(node, 0L)))
         .ifPresent(cluster::retireNode);
     joiners.subList(0, 2).forEach(cluster::retireNode);
     operator.waitForAll(SimulatedNode::isServing, "serve");

@@ -1,10 +1,10 @@
 package io.turnstile.storage;
 
-import java.util.function.Consumer;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,8 @@ public interface ShardEngine extends AutoCloseable {
 
   /**
    * Sets the action that receives a write's state before that write can become durable. If it
-   * throws, the write stays in memory or fails. An engine without write buffers does not support it.
+   * throws, the write stays in memory or fails. An engine without write buffers does not support
+   * it.
    */
   default void setWriteAheadAction(Consumer<byte[]> action) {
     throw new UnsupportedOperationException("the engine has no write buffers");

@@ -1,6 +1,5 @@
 package io.turnstile.storage.buffer;
 
-import java.util.function.Consumer;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
