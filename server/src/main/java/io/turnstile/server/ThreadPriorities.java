@@ -55,15 +55,15 @@ final class ThreadPriorities {
     if (hasPrefix(threadName, "peer-bulk", "copy-")) {
       return isCopying ? 0 : 5;
     }
-    // RocksDB's own nice 19 would starve compaction on a node that is saturated with reads.
-    if (hasPrefix(threadName, "rocksdb:low", "rocksdb:bottom", "shard-reclaim", "store-scrub")
+    if (hasPrefix(threadName, "shard-reclaim", "store-scrub")
         || hasPrefix(threadName, CodeWarmer.THREAD_NAME, CodeWarmer.SCRATCH_THREAD_NAME)
         || hasPrefix(threadName, HeapPrefaulter.THREAD_NAME)) {
       return 12;
     }
+    // Below the priority of statements, compaction falls behind on a saturated node.
     boolean isWorker =
         hasPrefix(threadName, "sql-", "ForkJoinPool-", "C1 Compiler", "C2 Compiler")
-            || hasPrefix(threadName, "store-f", "store-delete", "shard-", "rocksdb:high");
+            || hasPrefix(threadName, "store-f", "store-delete", "shard-", "rocksdb:");
     return isWorker ? 5 : 0;
   }
 

@@ -36,6 +36,11 @@ public interface ShardEngine extends AutoCloseable {
 
     /** Verifies the checksums of all blocks of these table files. */
     void verifyTableFiles(List<Path> paths);
+
+    /** See {@link Store#getPendingCompactionBytes}. */
+    default long getPendingCompactionBytes() {
+      return 0;
+    }
   }
 
   /** The contents at one point between writes. It is closed once, after its iterators. */

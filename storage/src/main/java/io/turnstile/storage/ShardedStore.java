@@ -53,6 +53,7 @@ public final class ShardedStore implements Store, AutoCloseable {
 
   private final Environment environment;
   private final ChangeLog changeLog;
+  private final ShardEngine.Factory engineFactory;
   private final EventLoop eventLoop;
   private final Executor workers;
   private final ShardDirectories directories;
@@ -88,6 +89,7 @@ public final class ShardedStore implements Store, AutoCloseable {
       StoreTuning tuning) {
     this.environment = environment;
     this.changeLog = changeLog;
+    this.engineFactory = engineFactory;
     eventLoop = environment.createEventLoop("store");
     workers = environment.createWorkerPool("store-files", WORKER_THREAD_COUNT);
     var context = new FileContext(environment, engineFactory, tuning);
@@ -289,6 +291,11 @@ public final class ShardedStore implements Store, AutoCloseable {
   @Override
   public long getDiskBytes() {
     return maintenance.getDiskBytes();
+  }
+
+  @Override
+  public long getPendingCompactionBytes() {
+    return engineFactory.getPendingCompactionBytes();
   }
 
   /** Returns how often a shard was found damaged or unusable. */

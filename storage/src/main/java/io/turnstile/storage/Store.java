@@ -138,4 +138,7 @@ public interface Store {
 
   /** Returns the size of the shards' live files. */
   long getDiskBytes();
+
+  /** Returns the estimated input of the compactions that are due. It does not block. */
+  long getPendingCompactionBytes();
 }

@@ -59,6 +59,10 @@ final class Metrics {
         "archive_lag_seconds",
         "Age of the oldest record that a log archive lacks; 0 without an archive.",
         archiveLagMillis / 1e3);
+    metrics.addGauge(
+        "storage_pending_compaction_bytes",
+        "Estimated input of the compactions that are due.",
+        core.getStore().getPendingCompactionBytes());
     secrets.ifPresent(metrics::addSecurityMetrics);
     var output = new ByteArrayOutputStream();
     try {

@@ -44,6 +44,10 @@ final class CompactionPacer implements AutoCloseable {
     return limiter;
   }
 
+  synchronized long getPendingBytes() {
+    return backlogByDirectory.values().stream().mapToLong(Backlog::pendingBytes).sum();
+  }
+
   synchronized void setBacklog(Path directory, Backlog backlog) {
     backlogByDirectory.put(directory, backlog);
     updateRate();

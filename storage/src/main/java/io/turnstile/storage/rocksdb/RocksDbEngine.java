@@ -34,6 +34,7 @@ final class RocksDbEngine implements BaseEngine {
   private final Consumer<RocksDbEngine> onClosed;
   private final ReadAheadIterator.Resources readAhead;
   private final CompactionPacer pacer;
+  private final CacheAdmission admission;
   private final NativeGuard guard;
   private final SpaceReclaimer reclaimer;
   private final SmallFileMerger merger;
@@ -48,6 +49,7 @@ final class RocksDbEngine implements BaseEngine {
       Executor reclaimExecutor,
       ReadAheadIterator.Resources readAhead,
       CompactionPacer pacer,
+      CacheAdmission admission,
       ShardOptions shardOptions,
       Consumer<RocksDbEngine> onClosed) {
     this.shardOptions = shardOptions;
@@ -55,6 +57,7 @@ final class RocksDbEngine implements BaseEngine {
     this.database = database;
     this.readAhead = readAhead;
     this.pacer = pacer;
+    this.admission = admission;
     this.onClosed = onClosed;
     guard = new NativeGuard(directory);
     reclaimer = new SpaceReclaimer(database, guard, reclaimExecutor);
@@ -147,6 +150,7 @@ final class RocksDbEngine implements BaseEngine {
     guard.run(
         () -> {
           checkBackgroundErrors();
+          admission.measureUsage();
           reclaimer.compactIfAboveThreshold();
           pacer.setBacklog(directory, readBacklog());
           shardOptions.updateOptions(database, database.getLongProperty(LIVE_BYTES_PROPERTY));
@@ -221,15 +225,18 @@ final class RocksDbEngine implements BaseEngine {
 
   private final class RocksDbSnapshot implements Snapshot {
     private final org.rocksdb.Snapshot snapshot;
-    private final ReadOptions options;
+    private final ReadOptions cachingOptions;
+    private final ReadOptions nonCachingOptions;
 
     RocksDbSnapshot(org.rocksdb.Snapshot snapshot) {
       this.snapshot = snapshot;
-      options = new ReadOptions().setSnapshot(snapshot);
+      cachingOptions = new ReadOptions().setSnapshot(snapshot);
+      nonCachingOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+      ReadOptions options = admission.shouldAdmitLookup() ? cachingOptions : nonCachingOptions;
       return guard.<byte @Nullable []>call(
           () -> ValueReader.readValue(target -> database.get(options, key, target)));
     }
@@ -253,7 +260,8 @@ final class RocksDbEngine implements BaseEngine {
 
     @Override
     public void close() {
-      options.close();
+      cachingOptions.close();
+      nonCachingOptions.close();
       guard.release(() -> database.releaseSnapshot(snapshot));
     }
   }

@@ -110,6 +110,11 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
     paths.parallelStream().forEach(this::verifyTableFile);
   }
 
+  @Override
+  public long getPendingCompactionBytes() {
+    return settings.thenApply(loaded -> loaded.getPacer().getPendingBytes()).getNow(0L);
+  }
+
   /** Closes the engines that are still open, without flushing them. */
   @Override
   public void close() {
@@ -143,6 +148,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
                     reclaimExecutor,
                     readAhead,
                     settings.join().getPacer(),
+                    settings.join().getCacheAdmission(),
                     new ShardOptions(directory, openFiles, openFileLimit),
                     openEngines::remove);
             openEngines.add(engine);

@@ -20,7 +20,8 @@ import org.rocksdb.WriteBufferManager;
 
 /**
  * The options of every shard of a node, and the memory budget that the shards share. The
- * measurements behind the values are in journal/rocksdb-settings.md and journal/compaction.md.
+ * measurements behind the values are in journal/rocksdb-settings.md, journal/compaction.md and
+ * journal/cold-reads.md.
  */
 final class RocksDbSettings implements AutoCloseable {
 
@@ -45,6 +46,7 @@ final class RocksDbSettings implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final CompressionOptions compression = new CompressionOptions().setLevel(1);
 
+  private final CacheAdmission admission;
   private final CompactionPacer pacer;
   private final OpenFileBudget openFiles;
   private final Options options;
@@ -53,6 +55,7 @@ final class RocksDbSettings implements AutoCloseable {
     configureThreadPools();
     openFiles = OpenFileBudget.createForProcess(memoryBytes);
     cache = new LRUCache(memoryBytes, 4, false, 0.5);
+    admission = new CacheAdmission(cache, memoryBytes);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, cache);
     long memtableBytes = Math.clamp(memoryBytes / 48, 1 << 20, 64 << 20);
     // Each compaction of level 0 rewrites the base level, so that level holds only a few flushes.
@@ -103,7 +106,8 @@ final class RocksDbSettings implements AutoCloseable {
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
                     .setBlockCache(cache)
-                    .setBlockSize(16 << 10)
+                    .setBlockSize(8 << 10)
+                    .setEnableIndexCompression(false)
                     .setFilterPolicy(filter)
                     .setIndexType(IndexType.kTwoLevelIndexSearch)
                     .setPartitionFilters(true)
@@ -117,6 +121,10 @@ final class RocksDbSettings implements AutoCloseable {
 
   Options getOptions() {
     return options;
+  }
+
+  CacheAdmission getCacheAdmission() {
+    return admission;
   }
 
   CompactionPacer getPacer() {
@@ -151,6 +159,6 @@ final class RocksDbSettings implements AutoCloseable {
     Env.getDefault()
         .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 4, 2, 4), Priority.HIGH)
         .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 2, 2, 8), Priority.LOW)
-        .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 4, 1, 4), Priority.BOTTOM);
+        .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 2, 1, 8), Priority.BOTTOM);
   }
 }

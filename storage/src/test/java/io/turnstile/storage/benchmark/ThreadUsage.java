@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /** CPU time and written bytes of this process's threads by group, from Linux's /proc. */
 final class ThreadUsage {
-  private record Sample(String group, long cpuNanos, long writtenBytes) {}
+  private record Sample(String group, long cpuNanos, long writtenBytes, long readCallCount) {}
 
   private static final Map<String, String> GROUP_BY_NAME_PATTERN =
       Map.of(
@@ -39,10 +39,12 @@ final class ThreadUsage {
         String name = Files.readString(thread.resolve("comm")).strip();
         long cpuNanos = readNumber(thread.resolve("schedstat"), 0);
         long writtenBytes = readNumber(thread.resolve("io"), 3);
+        long readCallCount = readNumber(thread.resolve("io"), 5);
         GROUP_BY_NAME_PATTERN.forEach(
             (pattern, group) -> {
               if (name.matches(pattern)) {
-                sampleByThread.put(thread, new Sample(group, cpuNanos, writtenBytes));
+                sampleByThread.put(
+                    thread, new Sample(group, cpuNanos, writtenBytes, readCallCount));
               }
             });
       } catch (IOException _) {
@@ -60,16 +62,19 @@ final class ThreadUsage {
     sampleThreads();
     Map<String, Double> microsPerRow = new TreeMap<>();
     long writtenBytes = 0;
+    long readCallCount = 0;
     for (Map.Entry<Path, Sample> entry : sampleByThread.entrySet()) {
       Sample end = entry.getValue();
-      Sample start = startSampleByThread.getOrDefault(entry.getKey(), new Sample("", 0, 0));
+      Sample start = startSampleByThread.getOrDefault(entry.getKey(), new Sample("", 0, 0, 0));
       microsPerRow.merge(
           end.group(), (end.cpuNanos() - start.cpuNanos()) / 1e3 / rowCount, Double::sum);
       writtenBytes += end.writtenBytes() - start.writtenBytes();
+      readCallCount +=
+          end.group().equals("reads") ? end.readCallCount() - start.readCallCount() : 0;
     }
     var summary = new StringBuilder("us/row:");
     microsPerRow.forEach((group, micros) -> summary.append(" %s=%.2f".formatted(group, micros)));
-    return summary + " writtenMB=" + writtenBytes / 1_000_000;
+    return summary + " writtenMB=" + writtenBytes / 1_000_000 + " blockReadCount=" + readCallCount;
   }
 
   /** Returns the CPU time of all drains, flushes and compactions so far. */

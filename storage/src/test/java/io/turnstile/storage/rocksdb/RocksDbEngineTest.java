@@ -35,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +44,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /**
  * Tests one engine whose write buffers are so small that they are drained and reused constantly.
@@ -427,6 +430,39 @@ final class RocksDbEngineTest {
       }
       assertThat(snapshot.get(rows.get(5).key())).isEqualTo(rows.get(5).value());
       assertThatThrownBy(() -> snapshot.get(rows.get(10).key())).isInstanceOf(ShardException.class);
+    }
+  }
+
+  @Test
+  void addsOnlyBusyBlocksToAFullCache() throws RocksDBException {
+    factory.close();
+    factory = createFactory(8 << 20);
+    engine = factory.openEngine(directory.resolve("shard"));
+    int rowCount = 4000;
+    int busyRowCount = 100;
+    engine.write(
+        IntStream.range(0, rowCount)
+            .mapToObj(
+                number ->
+                    new Mutation(Mutation.Kind.PUT, createNumberedKey(0, number), new byte[4000]))
+            .toList(),
+        encodeState(1));
+    engine.flush();
+    try (ShardEngine.Snapshot snapshot = engine.createSnapshot();
+        // Any database gives access to the counters of the calling thread.
+        RocksDB other = RocksDB.open(directory.resolve("other").toString())) {
+      IntConsumer readRow =
+          number -> assertThat(snapshot.get(createNumberedKey(0, 2 * number))).isNotNull();
+      IntStream.range(0, rowCount / 2).forEach(readRow);
+      engine.runMaintenance();
+      List<Long> blockReadCounts = new ArrayList<>();
+      for (int round = 0; round < 200; round++) {
+        other.getPerfContext().reset();
+        IntStream.range(0, busyRowCount).forEach(readRow);
+        blockReadCounts.add(other.getPerfContext().getBlockReadCount());
+      }
+      assertThat(blockReadCounts.get(1)).isGreaterThan(busyRowCount / 2);
+      assertThat(blockReadCounts.getLast()).isZero();
     }
   }
 
