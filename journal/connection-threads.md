@@ -117,6 +117,7 @@ The permits were first a fair `Semaphore`. It wakes a waiter only after the prev
 7,800 rows a second where 64 inserted 18,000. A transfer queue passes each permit directly, and both then gave 10,300 (single runs, the second at a higher load average).
 Beside 1,980 connections that each ran a short computation in a loop, an insert took 14 ms, against 75 ms on the event loops.
 
+The monitor first took the end of input that `shutdownInput` causes for a disconnect, so a terminated session sometimes got no error message.
 An index build's threads share their statement's context, so two of them could each take a permit and return only one. Found by reading; only the session's own thread now takes one.
 
 ## Where a node's time went in the first design

@@ -34,6 +34,8 @@ final class ClientSocket implements ByteStream {
   /** Input that {@link #isClosedByClient} has consumed, before the buffer's position. */
   private @Nullable ByteBuffer readAhead;
 
+  private volatile boolean isInputShutDown;
+
   ClientSocket(SocketChannel channel) throws IOException {
     this.channel = channel;
     try {
@@ -102,6 +104,7 @@ final class ClientSocket implements ByteStream {
 
   /** Makes a blocked read, and each later one that would block, return the end of the stream. */
   void shutDownInput() {
+    isInputShutDown = true;
     try {
       channel.shutdownInput();
     } catch (IOException e) {
@@ -124,7 +127,7 @@ final class ClientSocket implements ByteStream {
         count = channel.read(readAhead);
       } while (count > 0);
       channel.configureBlocking(true);
-      return count < 0;
+      return count < 0 && !isInputShutDown;
     } catch (IOException _) {
       return true;
     } finally {

@@ -2,6 +2,9 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** What the target of {@code pg_terminate_backend} receives. */
@@ -16,6 +19,24 @@ final class TerminationTest extends ServerTestBase {
         .startsWith("C:BEGIN C:INSERT 0 1 C:COMMIT")
         .endsWith("E:57P01 closed");
     assertThat(client.query("SELECT max(id) FROM items")).isEqualTo("T D:2 C:SELECT 1 Z:I");
+  }
+
+  /** The commit outlasts several checks for a disconnected client. */
+  @Test
+  void sessionInsideASlowCommitReportsItsResult() throws Exception {
+    WireClient target = connect();
+    var isCommitting = new AtomicBoolean();
+    var commitEnd = new CompletableFuture<Boolean>();
+    replica.setCommitListener(
+        () -> {
+          isCommitting.set(true);
+          commitEnd.join();
+        });
+    target.addMessage('Q', "DELETE FROM items").send();
+    waitUntil("the commit starts", isCommitting::get);
+    client.query("SELECT pg_terminate_backend(" + (target.getCancellationKey() >>> 32) + ")");
+    var _ = commitEnd.completeOnTimeout(true, 700, TimeUnit.MILLISECONDS);
+    assertThat(target.readUntil('E')).isEqualTo("C:DELETE 1 Z:I E:57P01");
   }
 
   @Test

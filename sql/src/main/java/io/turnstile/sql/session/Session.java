@@ -166,6 +166,7 @@ public final class Session implements AutoCloseable {
   /** Declares that the results of all queries so far are being sent. */
   public void finishQuery() {
     queries.finishQuery(block.getStatus());
+    releaseExecutionPermit();
   }
 
   /** Declares whether the session waits for its client to send or to read. */
