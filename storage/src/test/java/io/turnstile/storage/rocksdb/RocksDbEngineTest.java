@@ -435,9 +435,6 @@ final class RocksDbEngineTest {
 
   @Test
   void addsOnlyBusyBlocksToAFullCache() throws RocksDBException {
-    factory.close();
-    factory = createFactory(8 << 20);
-    engine = factory.openEngine(directory.resolve("shard"));
     int rowCount = 4000;
     int busyRowCount = 100;
     engine.write(
@@ -448,6 +445,9 @@ final class RocksDbEngineTest {
             .toList(),
         encodeState(1));
     engine.flush();
+    factory.close();
+    factory = createFactory(8 << 20);
+    engine = factory.openDatabase(directory.resolve("shard"), /* shouldCreate= */ false);
     try (ShardEngine.Snapshot snapshot = engine.createSnapshot();
         // Any database gives access to the counters of the calling thread.
         RocksDB other = RocksDB.open(directory.resolve("other").toString())) {
