@@ -125,7 +125,7 @@ earlier 200,000 seeds missed it, presumably because they restored no image from 
 
 A committed change is now on a majority of the previous voters, so their poll finds it. Elections still count only the new voters. A change to one voter is exempt, as it is for polls.
 
-Two limits follow. If the leader dies within that one commit of removing a dead voter from four, its successor needs three of the four, and waits although two of the new three run.
+Two limits follow. If the leader dies within that one commit of removing a dead voter from four, its successor needs three of the four, and waits although two of the new three run. [That is fixed](faulty-minority.md#counting-the-dead-leader).
 And an image from a moment with two voters, restored together with its stale partner while the later voters are cut off, can still elect a leader.
 
 13,000 seeds passed with this rule.

@@ -36,6 +36,9 @@ final class TailServer {
   /** A subscription that has had no poll to answer for this many ticks is dropped. */
   private static final int EXPIRY_TICK_COUNT = 100;
 
+  /** After this many ticks without a finished read, the disk counts as hung. */
+  private static final int HUNG_READ_TICK_COUNT = 100;
+
   private static final class Subscriber {
     final Deque<CompletableFuture<Reply>> polls = new ArrayDeque<>();
     final Deque<Batch> unsentBatches = new ArrayDeque<>();
@@ -60,6 +63,8 @@ final class TailServer {
   private final Supplier<LogPosition> knownCommittedPosition;
   private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
   private long sentBytes;
+  private int pendingReadCount;
+  private int readWaitTickCount;
 
   TailServer(
       ChangeLog changeLog, Executor diskReaders, Supplier<LogPosition> knownCommittedPosition) {
@@ -73,11 +78,7 @@ final class TailServer {
     network.register(TailProtocol.POLL, Runnable::run, this::handlePoll);
     network.register(TailProtocol.CANCEL, Runnable::run, this::handleCancel);
     network.register(
-        TailProtocol.PROBE,
-        Runnable::run,
-        _ ->
-            CompletableFuture.completedFuture(
-                new TailProtocol.Status(changeLog.getBounds(), getSubscriberCount())));
+        TailProtocol.PROBE, Runnable::run, _ -> CompletableFuture.completedFuture(getStatus()));
   }
 
   synchronized long getSentBytes() {
@@ -90,6 +91,7 @@ final class TailServer {
 
   /** Sends heartbeats and drops ended subscriptions. */
   synchronized void runTick() {
+    readWaitTickCount += pendingReadCount > 0 ? 1 : 0;
     for (Subscriber subscriber : subscribers.values()) {
       sendBatches(subscriber);
       if (subscriber.polls.isEmpty()) {
@@ -103,6 +105,15 @@ final class TailServer {
         .removeIf(
             subscriber ->
                 subscriber.refusal != null || subscriber.idleTickCount > EXPIRY_TICK_COUNT);
+  }
+
+  /**
+   * A log on a hung disk is not offered, or a node that needs its old batches would wait for it.
+   */
+  private synchronized TailProtocol.Status getStatus() {
+    return new TailProtocol.Status(
+        changeLog.getBounds().filter(_ -> readWaitTickCount < HUNG_READ_TICK_COUNT),
+        subscribers.size());
   }
 
   private synchronized CompletableFuture<Reply> handlePoll(Poll poll) {
@@ -161,12 +172,15 @@ final class TailServer {
 
   private void startDiskRead(Subscriber subscriber) {
     subscriber.isReadingDisk = true;
+    pendingReadCount++;
     Cursor cursor = subscriber.cursor;
     diskReaders.execute(
         () -> {
           ReadResult result = changeLog.read(cursor, DISK_READ_BYTES);
           synchronized (this) {
             subscriber.isReadingDisk = false;
+            pendingReadCount--;
+            readWaitTickCount = 0;
             acceptRead(subscriber, result);
             sendBatches(subscriber);
           }

@@ -38,7 +38,12 @@ final class MinorityFaults {
     OUTBOUND_PACKET_LOSS,
     PARTIAL_PARTITION,
     NO_INBOUND_CONNECTIONS,
-    NO_OUTBOUND_CONNECTIONS
+    NO_OUTBOUND_CONNECTIONS;
+
+    /** Slow clients may delay the others through their locks. */
+    boolean slowsClients() {
+      return this == SLOW_DISK || this == SLOW_MACHINE;
+    }
   }
 
   /** What happens to the healthy nodes. */
@@ -57,6 +62,7 @@ final class MinorityFaults {
   private static final Logger logger = LoggerFactory.getLogger(MinorityFaults.class);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROGRESS_CHECK_COUNT = 2;
+  private static final int MAX_EXTENSION_COUNT = 20;
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -153,8 +159,7 @@ final class MinorityFaults {
     logger.info("persistentFault={} host={}", fault, node);
     simulation.countEvent("persistentFault." + fault);
     node.markFaulted();
-    if (fault == Fault.SLOW_DISK || fault == Fault.SLOW_MACHINE) {
-      // Slow clients may delay the others through their locks, for any length of time.
+    if (fault.slowsClients()) {
       node.stopClients();
     }
     SimulatedProcess process = node.getProcess();
@@ -241,7 +246,8 @@ final class MinorityFaults {
   private void checkProgress(Disruption disruption) {
     long startNanos = simulation.getNowNanos();
     List<SimulatedNode> stalledNodes = new ArrayList<>(listHealthyNodes());
-    if (!simulation.pollUntil(
+    int extensionCount = 0;
+    while (!simulation.pollUntil(
         () -> {
           stalledNodes.removeIf(
               node ->
@@ -250,12 +256,31 @@ final class MinorityFaults {
           return stalledNodes.isEmpty();
         },
         PROGRESS_TIMEOUT)) {
+      if (extensionCount++ < MAX_EXTENSION_COUNT && isBlockedBySlowClient()) {
+        continue;
+      }
       throw new InvariantViolation(
           "progress: with faults=%s and disruption=%s, clients of hosts=%s commit nothing within timeout=%s; %s"
               .formatted(
                   faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()),
           null);
     }
+  }
+
+  private boolean isBlockedBySlowClient() {
+    List<Integer> slowNodeIds =
+        faults.entrySet().stream()
+            .filter(entry -> entry.getValue().slowsClients())
+            .map(entry -> entry.getKey().getLastNodeId())
+            .toList();
+    return cluster.findLeader().stream()
+        .flatMap(
+            leader ->
+                simulation
+                    .await(leader.runCommand(core -> core.getSequencer().listLocks()))
+                    .stream())
+        .flatMap(use -> use.blocker().stream())
+        .anyMatch(blocker -> slowNodeIds.contains(blocker.nodeId()));
   }
 
   /** Either end of a broken link can be the faulty one, so a leader with a majority may stay. */

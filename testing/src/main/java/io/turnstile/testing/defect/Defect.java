@@ -52,6 +52,8 @@ public enum Defect {
   UNBOUNDED_WAIT_FOR_ELECTION,
   /** A leader stays although every commit waits seconds for its disk. */
   NO_TRANSFER_FROM_SLOW_DISK,
+  /** A node offers its log to new subscribers although its disk reads hang. */
+  OFFER_OF_HUNG_LOG,
   /** A dead leader does not count as a holder of its own change of voters. */
   UNCOUNTED_PREDECESSOR,
   /** One member that cannot open connections fails the address check of every starting node. */
@@ -201,6 +203,8 @@ public enum Defect {
                   "|| false && node.hasElapsed(lastLeaderTick,"));
       case NO_TRANSFER_FROM_SLOW_DISK ->
           List.of(replace("Leader", "|| node.hasElapsed(diskWaitStartTick, maxSilence)", ""));
+      case OFFER_OF_HUNG_LOG ->
+          List.of(replace("TailServer", "readWaitTickCount < HUNG_READ_TICK_COUNT", "true"));
       case UNCOUNTED_PREDECESSOR ->
           List.of(replace("Leader", "changeHolderNodeId = predecessorNodeId;", ""));
       case ADDRESS_CHECK_BY_HOLDERS_ONLY ->
