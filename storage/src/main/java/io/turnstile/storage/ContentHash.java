@@ -19,14 +19,22 @@ public record ContentHash(String hex) {
 
   public ContentHash {
     if (hex.length() != 2 * SIZE_BYTES
-        || !hex.chars()
-            .allMatch(digit -> HexFormat.isHexDigit(digit) && !Character.isUpperCase(digit))) {
+        || !isLowercaseHex(hex)) {
       throw new MalformedDataException("hex='" + hex + "' is not a SHA-256 hash");
     }
   }
 
   static ContentHash ofBytes(byte[] bytes) {
     return new ContentHash(HexFormat.of().formatHex(bytes));
+  }
+
+  private static boolean isLowercaseHex(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (!HexFormat.isHexDigit(text.charAt(i)) || Character.isUpperCase(text.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

@@ -28,6 +28,10 @@ final class LocalLimits {
     oldFileBytes.put(shardIndex, sizeBytes);
   }
 
+  boolean hasOldFiles(int shardIndex) {
+    return oldFileBytes.getOrDefault(shardIndex, 0L) > 0;
+  }
+
   /** Returns whether the copy can continue, and updates the reason in the node's status. */
   boolean checkLimits() {
     CopyProgress progress = context.transfer().progress();

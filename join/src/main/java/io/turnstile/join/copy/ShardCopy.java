@@ -42,7 +42,18 @@ final class ShardCopy {
       ChunkRelay relay,
       FileReuse reuse) {}
 
-  private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
+  private enum State {
+    /** Opens a snapshot, and finds the local files. */
+    PREPARING,
+    DOWNLOADING,
+    /** The source does not answer, and a replacement is being sought. */
+    STALLED,
+    INSTALLING,
+    /** The store has lost the shard before its installation was reported. */
+    LOST_WHILE_INSTALLING
+  }
+
+private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration LOCAL_ERROR_DELAY = Duration.ofSeconds(1);
 
   private final Services services;
@@ -64,9 +75,7 @@ final class ShardCopy {
   private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
 
   private int installationFailureCount;
-  private boolean isInstalling;
-  private boolean wasLostWhileInstalling;
-  private boolean isStalled;
+  private State state = State.PREPARING;
 
   ShardCopy(Services services, int shardIndex, Runnable onInstalled) {
     this.services = services;
@@ -104,14 +113,14 @@ final class ShardCopy {
   OptionalLong getMissingBytes() {
     return download == null
         ? OptionalLong.empty()
-        : OptionalLong.of(isStalled ? 0 : download.getMissingBytes());
+        : OptionalLong.of(state == State.STALLED ? 0 : download.getMissingBytes());
   }
 
   /**
    * The store lost this shard, which can be the copy whose installation is about to be reported.
    */
   void handleShardLost() {
-    wasLostWhileInstalling = isInstalling;
+    if (state == State.INSTALLING) { state = State.LOST_WHILE_INSTALLING; }
   }
 
   /** Completes when the copy no longer touches the store. */
@@ -175,6 +184,7 @@ final class ShardCopy {
             .scheduler()
             .startDownload(partial, contents, () -> replaceStalledSnapshot(partial.getManifest()));
     download = started;
+state = State.DOWNLOADING;
     services.relay().addDownload(started);
     steps.runStep(
         "download shardIndex=" + shardIndex,
@@ -189,10 +199,10 @@ final class ShardCopy {
    * answer, so that a joiner that was cut off from everything loses no progress.
    */
   private void replaceStalledSnapshot(SnapshotManifest stalled) {
-    if (isStalled) {
+    if (state == State.STALLED) {
       return;
     }
-    isStalled = true;
+    state = State.STALLED;
 
     steps.runStep(
         "replace the snapshot of shardIndex=" + shardIndex,
@@ -202,7 +212,7 @@ final class ShardCopy {
                 "check the lease",
                 () -> services.sources().hasLease(stalled),
                 hasLease -> {
-                  isStalled = false;
+                  state = State.DOWNLOADING;
                   if (!hasLease) {
                     restart(
                         "sourceNodeId="
@@ -214,8 +224,7 @@ final class ShardCopy {
 
   private void install(Download complete) {
     steps.cancelSteps();
-    isStalled = false;
-    isInstalling = true;
+    state = State.INSTALLING;
     SnapshotManifest manifest = complete.getManifest();
     CompletableFuture<Void> installation =
         CompletableFuture.supplyAsync(
@@ -228,10 +237,10 @@ final class ShardCopy {
         "install shardIndex=" + shardIndex,
         () -> captureFailure(installation),
         failure -> {
-          isInstalling = false;
+          
           if (failure.isPresent()) {
             handleInstallationFailure(complete, failure.get());
-          } else if (wasLostWhileInstalling) {
+          } else if (state == State.LOST_WHILE_INSTALLING) {
             restart("the store lost it during installation");
           } else {
             finish(complete);
@@ -312,9 +321,7 @@ final class ShardCopy {
 
   private void stopDownload() {
     steps.cancelSteps();
-    isInstalling = false;
-    wasLostWhileInstalling = false;
-    isStalled = false;
+    state = State.PREPARING;
     if (download != null) {
       download.cancel();
       services.relay().removeDownload(download);

@@ -1,4 +1,5 @@
 package io.turnstile.snapshot.fetch;
+import java.nio.file.NoSuchFileException;
 
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
@@ -56,7 +57,7 @@ public final class PartialSnapshot {
     private final Path fetchedPath;
     private volatile Path path;
     private int writerCount;
-    private long modifiedNanos;
+    private volatile Disk.FileStatus status = ABSENT;
     private boolean wasChanged;
 
     FileState(String name) {
@@ -68,14 +69,12 @@ public final class PartialSnapshot {
       return !path.equals(fetchedPath);
     }
 
-    synchronized void reset(Path newPath) {
-      path = newPath;
-      modifiedNanos = readModifiedNanos(path);
+    synchronized void reset(Path newPath, boolean mayExist) { path = newPath; status = mayExist ? readStatus(path) : ABSENT;
       wasChanged = false;
     }
 
     synchronized boolean isUnchanged() {
-      wasChanged |= writerCount == 0 && readModifiedNanos(path) != modifiedNanos;
+      wasChanged |= writerCount == 0 && !readStatus(path).equals(status);
       return !wasChanged;
     }
 
@@ -86,12 +85,13 @@ public final class PartialSnapshot {
 
     synchronized void endWrite() {
       if (--writerCount == 0) {
-        modifiedNanos = readModifiedNanos(path);
+        status = readStatus(path);
       }
     }
   }
 
   private static final int FORMAT_VERSION = 2;
+private static final Disk.FileStatus ABSENT = new Disk.FileStatus(0, 0);
 
   private final Disk disk;
   private final Path directory;
@@ -174,16 +174,18 @@ public final class PartialSnapshot {
     var progress =
         ByteBuffer.wrap(Arrays.copyOf(readProgress(), getChecksumOffset(chunks.getChunkCount())));
     var contents = new Contents(chunks.getChunkCount());
-    Set<Path> reusedPaths = new HashSet<>(disk.listDirectory(getReusedDirectory()));
+    Set<Path> paths = new HashSet<>(disk.listDirectory(getReusedDirectory()));
+paths.addAll(disk.listDirectory(getFetchedDirectory()));
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       FileState file = files.get(fileIndex);
       Path reusedPath = getReusedDirectory().resolve(manifest.files().get(fileIndex).name());
-      file.reset(reusedPaths.contains(reusedPath) ? reusedPath : file.fetchedPath);
+      Path path = paths.contains(reusedPath) ? reusedPath : file.fetchedPath;
+file.reset(path, paths.contains(path));
       long syncedModifiedNanos = progress.getLong(fileIndex * Long.BYTES);
       boolean isTrusted =
           !shouldReadAll
               && syncedModifiedNanos != 0
-              && syncedModifiedNanos == readModifiedNanos(file.path);
+              && syncedModifiedNanos == file.status.modifiedNanos();
       boolean isReadable = findIntactChunks(fileIndex, isTrusted, progress, contents);
       if (isComplete(fileIndex, contents)) {
         contents.syncedFiles.set(fileIndex, isTrusted || file.isReused());
@@ -194,7 +196,7 @@ public final class PartialSnapshot {
         if (file.isReused() || !isReadable) {
           // Another directory may share this file, so it is replaced instead of repaired.
           disk.deleteRecursively(file.path);
-          file.reset(file.fetchedPath);
+          file.reset(file.fetchedPath, /* mayExist= */ false);
           contents.storedChunks.clear(
               chunks.getFirstChunkIndex(fileIndex), chunks.getFirstChunkIndex(fileIndex + 1));
         }
@@ -222,22 +224,21 @@ public final class PartialSnapshot {
 
   /** Adds to {@code contents} the synced files {@code names} in {@link #getReusedDirectory}. */
   public void addReusedFiles(Set<String> names, Contents contents) {
+var modifiedTimes = ByteBuffer.wrap(Arrays.copyOf(readProgress(), files.size() * Long.BYTES));
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       String name = manifest.files().get(fileIndex).name();
       if (names.contains(name)) {
         FileState file = files.get(fileIndex);
-        disk.deleteRecursively(file.fetchedPath);
-        file.reset(getReusedDirectory().resolve(name));
-        recordModifiedNanos(fileIndex, readModifiedNanos(file.path));
+        if (!file.status.equals(ABSENT)) { disk.deleteRecursively(file.fetchedPath); }
+file.reset(getReusedDirectory().resolve(name), /* mayExist= */ true);
+modifiedTimes.putLong(fileIndex * Long.BYTES, file.status.modifiedNanos());
         contents.syncedFiles.set(fileIndex);
         for (int i = chunks.getFirstChunkIndex(fileIndex);
             i < chunks.getFirstChunkIndex(fileIndex + 1);
             i++) {
           contents.storedChunks.set(i);
-          contents.checksums[i] = chunks.getChunk(i).expectedChecksum().orElseThrow();
-        }
-      }
-    }
+          contents.checksums[i] = chunks.getChunk(i).expectedChecksum().orElseThrow(); } } }
+disk.writeAt(getProgressFile(), modifiedTimes, 0);
   }
 
   /**
@@ -286,7 +287,7 @@ public final class PartialSnapshot {
       }
     }
     if (files.get(fileIndex).isUnchanged()) {
-      recordModifiedNanos(fileIndex, readModifiedNanos(getPath(fileIndex)));
+      recordModifiedNanos(fileIndex, files.get(fileIndex).status.modifiedNanos());
     }
   }
 
@@ -385,9 +386,16 @@ public final class PartialSnapshot {
     return IntStream.range(0, files.size()).filter(filter).mapToObj(manifest.files()::get).toList();
   }
 
-  /** Returns zero for an absent file. */
-  private long readModifiedNanos(Path path) {
-    return disk.exists(path) ? disk.getStatus(path).modifiedNanos() : 0;
+  /** Returns zeros for an absent file. */
+  private Disk.FileStatus readStatus(Path path) {
+    try {
+      return disk.getStatus(path);
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof NoSuchFileException) {
+        return ABSENT;
+      }
+      throw e;
+    }
   }
 
   private void recordModifiedNanos(int fileIndex, long modifiedNanos) {
