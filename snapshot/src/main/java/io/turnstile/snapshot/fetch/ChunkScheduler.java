@@ -15,7 +15,7 @@ import java.util.Optional;
 /**
  * Runs a receiver's downloads: claims chunks from their sources, and requests each from the holder
  * that its source names. Downloads have priority in the order of their start. The entry point of
- * this package; used on the event loop. See journal/chunk-scheduling.md.
+ * this package; used on the event loop. See journal/chunk-distribution.md.
  */
 public final class ChunkScheduler {
   /** The receiver's identity, and its view of the other joiners. */

@@ -35,6 +35,9 @@ final class ChunkTracker {
   /** Divided among the receivers, so that a slow one holds few chunks that the others lack. */
   private static final int SOURCE_WINDOW_SIZE = 32;
 
+  /** A receiver to which relays offer more chunks than this is behind the other joiners. */
+  private static final int MAX_OFFERED_COUNT = 64;
+
   /** How long a claim describes its receiver. */
   private static final long CLAIM_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -46,7 +49,7 @@ final class ChunkTracker {
   private final RandomGenerator random;
   private final Map<Integer, ReceiverSession> sessions = new LinkedHashMap<>();
   private final @Nullable Seed[] seeds;
-  private final int[] grantCounts;
+  
   private long uploadCount;
 
   /** The mean time from the grant of a seed until its receiver reports it. */
@@ -57,7 +60,7 @@ final class ChunkTracker {
     this.sourceNodeId = sourceNodeId;
     this.random = random;
     seeds = new Seed[chunkCount];
-    grantCounts = new int[chunkCount];
+    
   }
 
   long getUploadCount() {
@@ -84,23 +87,22 @@ final class ChunkTracker {
     List<Integer> excludedNodeIds = claim.demand().excludedNodeIds();
 
     List<ReceiverSession> relays = new ArrayList<>();
-    List<ReceiverSession> laggingRelays = new ArrayList<>();
+    var offeredChunks = new BitSet();
     for (ReceiverSession other : joiners) {
       if (!other.equals(session) && !excludedNodeIds.contains(other.receiverId)) {
-        (other.isLaggingBehind(session) ? laggingRelays : relays).add(other);
+        relays.add(other);
+        offeredChunks.or(other.storedChunks);
       }
     }
+    offeredChunks.and(session.neededChunks);
     var sourceChunks = (BitSet) session.neededChunks.clone();
-    BitSet offeredChunks = removeStoredChunks(sourceChunks, relays);
-    BitSet scarceChunks = removeStoredChunks(sourceChunks, laggingRelays);
+    sourceChunks.andNot(offeredChunks);
 
     var grant = new GrantBuilder(claim.demand(), linkWindowSize, random);
-    grant.addRelayedChunks(scarceChunks, laggingRelays, grantCounts);
-    grant.addRelayedChunks(offeredChunks, relays, grantCounts);
-    int offeredCount =
-        offeredChunks.cardinality() + scarceChunks.cardinality() - grant.getChunks().size();
+    grant.addRelayedChunks(offeredChunks, relays);
+    int offeredCount = offeredChunks.cardinality() - grant.getChunks().size();
     boolean isRateLimited =
-        !session.isBehind()
+        claim.demand().offeredCount() <= MAX_OFFERED_COUNT
             && !excludedNodeIds.contains(sourceNodeId)
             && !isCongested(session, joiners, nowNanos)
             && !addSourceChunks(
@@ -120,7 +122,7 @@ final class ChunkTracker {
   private void applyClaim(ReceiverSession session, Claim claim, int linkWindowSize, long nowNanos) {
     session.nextSequenceNumber++;
     session.lastClaimNanos = nowNanos;
-    session.offeredCount = claim.demand().offeredCount();
+    
     session.congestedNodeIds.clear();
     session.congestedNodeIds.addAll(claim.demand().excludedNodeIds());
     for (SnapshotProtocol.LinkLoad load : claim.demand().linkLoads()) {
@@ -160,14 +162,7 @@ final class ChunkTracker {
     return waitingCount >= Math.max(2, joiners.size() / 4);
   }
 
-  /** Removes from {@code chunks} those that one of {@code holders} has, and returns them. */
-  private static BitSet removeStoredChunks(BitSet chunks, List<ReceiverSession> holders) {
-    var storedChunks = new BitSet();
-    holders.forEach(holder -> storedChunks.or(holder.storedChunks));
-    storedChunks.and(chunks);
-    chunks.andNot(storedChunks);
-    return storedChunks;
-  }
+
 
   /** Returns false if {@code tryReserveUpload} has refused a chunk. */
   private boolean addSourceChunks(
@@ -214,7 +209,7 @@ final class ChunkTracker {
   private void recordGrant(ReceiverSession session, List<GrantedChunk> chunks, long nowNanos) {
     for (GrantedChunk chunk : chunks) {
       session.neededChunks.clear(chunk.chunkIndex());
-      grantCounts[chunk.chunkIndex()]++;
+      
       if (chunk.holderNodeId() == sourceNodeId && session.usesRelays()) {
         Seed previous = seeds[chunk.chunkIndex()];
         seeds[chunk.chunkIndex()] =

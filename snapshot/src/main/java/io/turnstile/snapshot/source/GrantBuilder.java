@@ -3,7 +3,6 @@ package io.turnstile.snapshot.source;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.SnapshotProtocol.GrantedChunk;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the chunks of one grant, within the claim's size and the window of each link. */
 final class GrantBuilder {
-  /** Bounds the work for a receiver that is far behind. */
+  /** Receivers that are behind get different chunks among these, which they then exchange. */
   private static final int MAX_CANDIDATE_COUNT = 512;
 
   private final int maxChunkCount;
@@ -46,21 +45,16 @@ final class GrantBuilder {
     linkLoads.merge(chunk.holderNodeId(), 1, Integer::sum);
   }
 
-  /**
-   * Adds the rarest of {@code candidates}, each from one of {@code holders}. Receivers therefore
-   * take different chunks from a holder that is ahead of them, and then exchange those.
-   */
-  void addRelayedChunks(BitSet candidates, List<ReceiverSession> holders, int[] grantCounts) {
-    long[] keys = new long[isFull() ? 0 : Math.min(MAX_CANDIDATE_COUNT, candidates.cardinality())];
-    for (int i = 0, chunkIndex = -1; i < keys.length; i++) {
-      chunkIndex = candidates.nextSetBit(chunkIndex + 1);
-      keys[i] = ((long) grantCounts[chunkIndex] << Integer.SIZE) | chunkIndex;
-    }
-    Arrays.sort(keys);
-    for (int i = 0; i < keys.length && !isFull(); i++) {
-      ReceiverSession holder = chooseHolder((int) keys[i], holders);
+  /** Adds some of {@code candidates} in random order, each from one of {@code holders}. */
+  void addRelayedChunks(BitSet candidates, List<ReceiverSession> holders) {
+    int[] chunkIndexes = candidates.stream().limit(isFull() ? 0 : MAX_CANDIDATE_COUNT).toArray();
+    for (int count = chunkIndexes.length; count > 0 && !isFull(); count--) {
+      int choice = random.nextInt(count);
+      int chunkIndex = chunkIndexes[choice];
+      chunkIndexes[choice] = chunkIndexes[count - 1];
+      ReceiverSession holder = chooseHolder(chunkIndex, holders);
       if (holder != null) {
-        addChunk(new GrantedChunk((int) keys[i], holder.receiverId));
+        addChunk(new GrantedChunk(chunkIndex, holder.receiverId));
       }
     }
   }

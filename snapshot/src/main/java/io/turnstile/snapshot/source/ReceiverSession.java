@@ -7,8 +7,7 @@ import java.util.Set;
 
 /** What a source knows of one receiver of one snapshot. */
 final class ReceiverSession {
-  /** A receiver to which relays offer more chunks than this is behind the other joiners. */
-  private static final int MAX_OFFERED_COUNT = 64;
+
 
   final int receiverId;
   private final long sessionId;
@@ -22,7 +21,7 @@ final class ReceiverSession {
   /** The nodes for which the last claim had a full link window, or which it excluded. */
   final Set<Integer> congestedNodeIds = new HashSet<>();
 
-  int offeredCount;
+
   long lastClaimNanos;
   long nextSequenceNumber;
 
@@ -35,14 +34,9 @@ final class ReceiverSession {
     return receiverId > 0;
   }
 
-  boolean isBehind() {
-    return offeredCount > MAX_OFFERED_COUNT;
-  }
 
-  /** Joiners that started late together are all behind, but none of them lags behind another. */
-  boolean isLaggingBehind(ReceiverSession other) {
-    return isBehind() && offeredCount > 2L * other.offeredCount;
-  }
+
+
 
   boolean isNextClaim(Claim claim) {
     return sessionId == claim.sessionId() && nextSequenceNumber == claim.sequenceNumber();

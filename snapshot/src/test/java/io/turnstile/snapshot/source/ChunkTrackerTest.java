@@ -165,15 +165,13 @@ class ChunkTrackerTest {
   }
 
   @Test
-  void receiverThatIsBehindUploadsOnlyWhatNobodyElseHolds() {
-    Receiver trailing = createHolder(2, 0, 1);
-    trailing.neededChunks.set(2);
-    trailing.offeredCount = 1000;
-    assertThat(trailing.claimChunks(4).fromSource()).isEmpty();
-    createHolder(3, 0);
-    var receiver = new Receiver(4, 2);
-    receiver.linkLoads = List.of(new LinkLoad(3, FULL_LOAD));
-    assertThat(receiver.claimChunks(4).relayed()).containsExactly(new GrantedChunk(1, 2));
+  void receiverThatIsBehindGetsNoChunksFromTheSource() {
+    var receiver = new Receiver(2, 1);
+    receiver.offeredCount = 1000;
+    assertThat(receiver.claimChunks(4).fromSource()).isEmpty();
+
+    receiver.offeredCount = 0;
+    assertThat(receiver.claimChunks(4).fromSource()).containsExactly(0);
   }
 
   @Test
