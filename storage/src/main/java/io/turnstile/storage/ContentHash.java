@@ -18,8 +18,7 @@ public record ContentHash(String hex) {
           reader -> ofBytes(reader.readBytes()));
 
   public ContentHash {
-    if (hex.length() != 2 * SIZE_BYTES
-        || !isLowercaseHex(hex)) {
+    if (hex.length() != 2 * SIZE_BYTES || !isLowercaseHex(hex)) {
       throw new MalformedDataException("hex='" + hex + "' is not a SHA-256 hash");
     }
   }

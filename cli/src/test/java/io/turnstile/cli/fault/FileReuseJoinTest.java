@@ -148,6 +148,8 @@ final class FileReuseJoinTest {
     long totalBytes = cluster.waitUntilCopyHasBegun(REPLICA).totalBytes();
     join.deliverBytes(totalBytes * 9 / 10);
     cluster.getNode(SOURCE).stop();
+    // The sockets' buffers can hold the rest of the snapshot.
+    var _ = cluster.getNetwork().resetLinks(REPLICA);
     cluster.startNode(SOURCE);
 
     NodeStatus status = join.finish();

@@ -53,7 +53,7 @@ final class ShardCopy {
     LOST_WHILE_INSTALLING
   }
 
-private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
+  private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration LOCAL_ERROR_DELAY = Duration.ofSeconds(1);
 
   private final Services services;
@@ -120,7 +120,9 @@ private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
    * The store lost this shard, which can be the copy whose installation is about to be reported.
    */
   void handleShardLost() {
-    if (state == State.INSTALLING) { state = State.LOST_WHILE_INSTALLING; }
+    if (state == State.INSTALLING) {
+      state = State.LOST_WHILE_INSTALLING;
+    }
   }
 
   /** Completes when the copy no longer touches the store. */
@@ -184,7 +186,7 @@ private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
             .scheduler()
             .startDownload(partial, contents, () -> replaceStalledSnapshot(partial.getManifest()));
     download = started;
-state = State.DOWNLOADING;
+    state = State.DOWNLOADING;
     services.relay().addDownload(started);
     steps.runStep(
         "download shardIndex=" + shardIndex,
@@ -237,7 +239,6 @@ state = State.DOWNLOADING;
         "install shardIndex=" + shardIndex,
         () -> captureFailure(installation),
         failure -> {
-          
           if (failure.isPresent()) {
             handleInstallationFailure(complete, failure.get());
           } else if (state == State.LOST_WHILE_INSTALLING) {

@@ -239,7 +239,10 @@ public final class SnapshotCopier {
   private void startQueuedCopies() {
     while (!queuedShards.isEmpty()
         && copies.size() < MAX_COPY_COUNT
-        && copies.entrySet().stream().filter(entry -> isDownloading(entry.getKey(), entry.getValue())).count() < MAX_DOWNLOAD_COUNT) {
+        && copies.entrySet().stream()
+                .filter(entry -> isDownloading(entry.getKey(), entry.getValue()))
+                .count()
+            < MAX_DOWNLOAD_COUNT) {
       createCopy(queuedShards.remove()).start();
     }
     if (!isTicking && !copies.isEmpty()) {
@@ -250,9 +253,11 @@ public final class SnapshotCopier {
   }
 
   /** A shard with old files counts only once it is known to lack much. */
-private boolean isDownloading(int shardIndex, ShardCopy copy) {
+  private boolean isDownloading(int shardIndex, ShardCopy copy) {
     OptionalLong missingBytes = copy.getMissingBytes();
-    return missingBytes.isEmpty() ? !localLimits.hasOldFiles(shardIndex) : missingBytes.getAsLong()
+    return missingBytes.isEmpty()
+        ? !localLimits.hasOldFiles(shardIndex)
+        : missingBytes.getAsLong()
             > Math.min(
                 NEARLY_DONE_CHUNK_COUNT * transfer.limits().chunkSizeBytes(),
                 transfer.progress().getBytesPerSecond() / 4);

@@ -1,5 +1,4 @@
 package io.turnstile.snapshot.fetch;
-import java.nio.file.NoSuchFileException;
 
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
@@ -15,6 +14,7 @@ import io.turnstile.transport.BulkData;
 import java.io.EOFException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,7 +69,9 @@ public final class PartialSnapshot {
       return !path.equals(fetchedPath);
     }
 
-    synchronized void reset(Path newPath, boolean mayExist) { path = newPath; status = mayExist ? readStatus(path) : ABSENT;
+    synchronized void reset(Path newPath, boolean mayExist) {
+      path = newPath;
+      status = mayExist ? readStatus(path) : ABSENT;
       wasChanged = false;
     }
 
@@ -91,7 +93,7 @@ public final class PartialSnapshot {
   }
 
   private static final int FORMAT_VERSION = 2;
-private static final Disk.FileStatus ABSENT = new Disk.FileStatus(0, 0);
+  private static final Disk.FileStatus ABSENT = new Disk.FileStatus(0, 0);
 
   private final Disk disk;
   private final Path directory;
@@ -175,12 +177,12 @@ private static final Disk.FileStatus ABSENT = new Disk.FileStatus(0, 0);
         ByteBuffer.wrap(Arrays.copyOf(readProgress(), getChecksumOffset(chunks.getChunkCount())));
     var contents = new Contents(chunks.getChunkCount());
     Set<Path> paths = new HashSet<>(disk.listDirectory(getReusedDirectory()));
-paths.addAll(disk.listDirectory(getFetchedDirectory()));
+    paths.addAll(disk.listDirectory(getFetchedDirectory()));
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       FileState file = files.get(fileIndex);
       Path reusedPath = getReusedDirectory().resolve(manifest.files().get(fileIndex).name());
       Path path = paths.contains(reusedPath) ? reusedPath : file.fetchedPath;
-file.reset(path, paths.contains(path));
+      file.reset(path, paths.contains(path));
       long syncedModifiedNanos = progress.getLong(fileIndex * Long.BYTES);
       boolean isTrusted =
           !shouldReadAll
@@ -224,21 +226,26 @@ file.reset(path, paths.contains(path));
 
   /** Adds to {@code contents} the synced files {@code names} in {@link #getReusedDirectory}. */
   public void addReusedFiles(Set<String> names, Contents contents) {
-var modifiedTimes = ByteBuffer.wrap(Arrays.copyOf(readProgress(), files.size() * Long.BYTES));
+    var modifiedTimes = ByteBuffer.wrap(Arrays.copyOf(readProgress(), files.size() * Long.BYTES));
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       String name = manifest.files().get(fileIndex).name();
       if (names.contains(name)) {
         FileState file = files.get(fileIndex);
-        if (!file.status.equals(ABSENT)) { disk.deleteRecursively(file.fetchedPath); }
-file.reset(getReusedDirectory().resolve(name), /* mayExist= */ true);
-modifiedTimes.putLong(fileIndex * Long.BYTES, file.status.modifiedNanos());
+        if (!file.status.equals(ABSENT)) {
+          disk.deleteRecursively(file.fetchedPath);
+        }
+        file.reset(getReusedDirectory().resolve(name), /* mayExist= */ true);
+        modifiedTimes.putLong(fileIndex * Long.BYTES, file.status.modifiedNanos());
         contents.syncedFiles.set(fileIndex);
         for (int i = chunks.getFirstChunkIndex(fileIndex);
             i < chunks.getFirstChunkIndex(fileIndex + 1);
             i++) {
           contents.storedChunks.set(i);
-          contents.checksums[i] = chunks.getChunk(i).expectedChecksum().orElseThrow(); } } }
-disk.writeAt(getProgressFile(), modifiedTimes, 0);
+          contents.checksums[i] = chunks.getChunk(i).expectedChecksum().orElseThrow();
+        }
+      }
+    }
+    disk.writeAt(getProgressFile(), modifiedTimes, 0);
   }
 
   /**

@@ -38,6 +38,9 @@ final class ChunkTracker {
   /** A receiver to which relays offer more chunks than this is behind the other joiners. */
   private static final int MAX_OFFERED_COUNT = 64;
 
+  /** The usual size of a table file. */
+  private static final int FILE_CHUNK_COUNT = 64;
+
   /** How long a claim describes its receiver. */
   private static final long CLAIM_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -49,7 +52,7 @@ final class ChunkTracker {
   private final RandomGenerator random;
   private final Map<Integer, ReceiverSession> sessions = new LinkedHashMap<>();
   private final @Nullable Seed[] seeds;
-  
+
   private long uploadCount;
 
   /** The mean time from the grant of a seed until its receiver reports it. */
@@ -60,7 +63,6 @@ final class ChunkTracker {
     this.sourceNodeId = sourceNodeId;
     this.random = random;
     seeds = new Seed[chunkCount];
-    
   }
 
   long getUploadCount() {
@@ -122,7 +124,7 @@ final class ChunkTracker {
   private void applyClaim(ReceiverSession session, Claim claim, int linkWindowSize, long nowNanos) {
     session.nextSequenceNumber++;
     session.lastClaimNanos = nowNanos;
-    
+
     session.congestedNodeIds.clear();
     session.congestedNodeIds.addAll(claim.demand().excludedNodeIds());
     for (SnapshotProtocol.LinkLoad load : claim.demand().linkLoads()) {
@@ -162,8 +164,6 @@ final class ChunkTracker {
     return waitingCount >= Math.max(2, joiners.size() / 4);
   }
 
-
-
   /** Returns false if {@code tryReserveUpload} has refused a chunk. */
   private boolean addSourceChunks(
       GrantBuilder grant,
@@ -175,8 +175,10 @@ final class ChunkTracker {
     while (!grant.isFull()
         && grant.getLinkLoad(sourceNodeId) < windowSize
         && !candidates.isEmpty()) {
-      // Uploads alternate between the quarters of the snapshot, so receivers write several files.
-      int chunkIndex = candidates.nextSetBit((int) (uploadCount % 4 * chunkCount / 4));
+      // Uploads alternate between four parts of the snapshot, so receivers write several files.
+      int chunkIndex =
+          candidates.nextSetBit(
+              (int) (uploadCount % 4) * Math.max(FILE_CHUNK_COUNT, chunkCount / 4));
       chunkIndex = chunkIndex < 0 ? candidates.nextSetBit(0) : chunkIndex;
       candidates.clear(chunkIndex);
       if (needsSeed.test(chunkIndex)) {
@@ -209,7 +211,7 @@ final class ChunkTracker {
   private void recordGrant(ReceiverSession session, List<GrantedChunk> chunks, long nowNanos) {
     for (GrantedChunk chunk : chunks) {
       session.neededChunks.clear(chunk.chunkIndex());
-      
+
       if (chunk.holderNodeId() == sourceNodeId && session.usesRelays()) {
         Seed previous = seeds[chunk.chunkIndex()];
         seeds[chunk.chunkIndex()] =

@@ -8,7 +8,6 @@ import java.util.Set;
 /** What a source knows of one receiver of one snapshot. */
 final class ReceiverSession {
 
-
   final int receiverId;
   private final long sessionId;
 
@@ -21,7 +20,6 @@ final class ReceiverSession {
   /** The nodes for which the last claim had a full link window, or which it excluded. */
   final Set<Integer> congestedNodeIds = new HashSet<>();
 
-
   long lastClaimNanos;
   long nextSequenceNumber;
 
@@ -33,10 +31,6 @@ final class ReceiverSession {
   boolean usesRelays() {
     return receiverId > 0;
   }
-
-
-
-
 
   boolean isNextClaim(Claim claim) {
     return sessionId == claim.sessionId() && nextSequenceNumber == claim.sequenceNumber();
