@@ -6,6 +6,7 @@ other clients gets an unexpected error. BASE_PORT (default 15432) is the first o
 """
 
 import argparse
+import json
 import random
 import selectors
 import subprocess
@@ -192,6 +193,15 @@ class Client:
         return False
 
 
+def run_sale(command):
+    """Prints the sale's output, and returns its exit code and its number of failed transactions."""
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as sale:
+        for line in sale.stdout:
+            print(line, end="", flush=True)
+    load = json.loads(line)["load"]
+    return sale.returncode, load["refusedWriteCount"] + load["unknownWriteCount"] + load["failedReadCount"]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--launcher", default="bin/turnstile")
@@ -217,7 +227,7 @@ def main():
         with ThreadPoolExecutor(len(clients)) as executor:
             results = executor.map(Client.run_behaviors, clients, range(len(clients)))
             try:
-                sale = subprocess.run(cluster.get_workload_command("run", *sale_options))
+                exit_code, failure_count = run_sale(cluster.get_workload_command("run", *sale_options))
             finally:
                 stop_event.set()
             outcome_counts = sum(results, Counter())
@@ -225,8 +235,9 @@ def main():
     for (behavior_name, outcome), count in sorted(outcome_counts.items()):
         print(f"{behavior_name}: {count} x {outcome}")
     unexpected_outcomes = {outcome for _, outcome in outcome_counts} - EXPECTED_SQLSTATES - {SUCCESS}
-    print(f"sale_exit_code={sale.returncode} exited_node_count={exited_node_count} unexpected_outcomes={sorted(unexpected_outcomes)}")
-    sys.exit(1 if sale.returncode or exited_node_count or unexpected_outcomes else 0)
+    print(f"sale_exit_code={exit_code} sale_failure_count={failure_count}")
+    print(f"exited_node_count={exited_node_count} unexpected_outcomes={sorted(unexpected_outcomes)}")
+    sys.exit(1 if exit_code or failure_count or exited_node_count or unexpected_outcomes else 0)
 
 
 if __name__ == "__main__":

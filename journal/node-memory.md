@@ -110,6 +110,11 @@ My wrong guess was that accurate sizes suffice. In `benchmarks/misbehaving_clien
 regions, and full collections ran back to back. Each such array needs whole, contiguous regions. The reservation now lasts until the statement ends, in addition to the later charge, and comes from a
 quarter of the query memory. Both changes were measured only together.
 
+That script then ran for 30 minutes at a0839176: three nodes with `--memory 2GiB`, 1,000 txn/s, and twelve clients of up to 150 connections each, on a machine shared with other work. No node exited, the history check
+passed, and no purchase got `53200`, while the other clients got it 49,000 times. **It is still a miss: 8,801 of 1.8 million writes timed out** in the generator's queue, all within one minute in which the machine's load average
+was near 280 on 32 cores. That load is the probable cause, as collections took no longer then, but the run has not been repeated on an idle machine. Each node also made 117 to 139 full collections,
+and paused for about 8% of the time. The script had exited with 0, because it trusted the sale's exit code; it now counts failed transactions.
+
 ## What remains
 
 - The sequencer holds the commits that all other nodes have submitted, and only each origin's own budget bounds those.
