@@ -193,3 +193,33 @@ BBR, which these machines use, paces the commit connections at over 1 Gbit/s, so
 | One strict read for four commits switched early replies off, so new replicas' readers decided the writers' latency | Rule deleted | It did not work either: a replica reported its reads four times a second, each report was capped, and 1,024 commits undid it |
 | Voters answered 9,000 `getTerm` calls a second on the thread that acknowledges appends | A traffic class of its own, served by the commit thread | Not measured alone |
 | Five new replicas subscribe to the four followers | None | Tried: a first level of eight instead of twelve. It adds a level at 128 nodes, where one departure then moves 9.2 subscriptions instead of under 8, and saves a follower about one packet for each batch |
+
+## Why the peak stays near 66,000
+
+Twelve 8-core VMs, each with its node and 64 closed-loop writers; TLS; the sale over 54 MB; no history check. The aim was 100,000 txn/s, a mean of 7.7 ms, and **it is missed**.
+A scratch build timed each stage, and switched settings in the running nodes every 2.5 s. With the product's settings:
+
+| Stage | Mean, ms |
+|---|---|
+| Waiting for the origin's next call | 1.24 |
+| Waiting for the next batch | 0.87 |
+| A follower's write and fsync, with their handoffs | 0.84 |
+| Three hops, and queueing on the sequencer's thread (the remainder; a ping to the leader takes 3.2) | 7.0 |
+| Waking the statement's thread | 0.44 |
+| The client, the statement, and the blocks' read indexes and locks (the remainder) | 1.1 |
+| A transaction | 11.5 |
+
+I expected to gain the first two rows by shorter intervals. Fourteen samples each, or thirteen:
+
+| Call and batch interval, ms | Mean, 1,000 txn/s (range) | The two waits | Commit |
+|---|---|---|---|
+| The rule | 67.0 (60 to 78) | 2.11 | 9.94 |
+| 1.4 and 0.7 | 66.1 (59 to 74) | 1.40 | 10.00 |
+| The same, and a sixteenth of the conflict window's buckets, to fit the cache | 65.8 (55 to 75) | 1.43 | 10.07 |
+| That with 0.7 and 0.7 | 66.8 (57 to 77) | 1.08 | 9.87 |
+
+A first series of four or five samples had shown 8 to 11% for every shorter interval. It did not repeat, so nothing was changed. The time saved reappears in the remainder. The
+sequencer's thread ran for 0.75 of a sampled second and waited for a core for 0.21, and it sealed only 540 batches a second when it could have sealed 1,400. Its profile is flat: 19% in
+socket calls, 23% in the conflict window, 8% in TLS, 7% in decoding and 4% in LZ4. The leader's network tunnel takes over a core beside it.
+
+Not tried: moving sockets, TLS and decoding of the origins' connections to other threads, now that the leader has cores to spare. They are about a third of that thread.

@@ -89,3 +89,9 @@ and 5 s), so the medians' 19% overstate it. The first pair's 10% is the safer fi
 
 `SerializabilityTest` passes 3,000 seeds with these paths. A conflict check that ignores too much after an own commit fails 24 of its
 84 default seeds. A `SKIP LOCKED` that guesses without recording its reads fails the simulator's default run.
+
+## `SKIP LOCKED` by commit is deleted
+
+Switched in running nodes on [twelve VMs](commit-path.md#why-the-peak-stays-near-66000), the sale's peak was 66,100 txn/s with it and 65,600 without (14 and 13 samples), and 61,000 against
+62,000 in a shorter series. That is under 5%. Such a statement again takes a read index and a lock request, 13 ms more there at the peak. Its effect on the p99 was not measured. The code
+is in 5a12681f.

@@ -59,14 +59,7 @@ final class CommitProcessor {
       return;
     }
     ConflictChecker.Conflicts conflicts = findConflicts(submission);
-    KeyHashes selectedKeys = submission.commit().selectedKeys();
-    if (selectedKeys.values().length > 0
-        && (!conflicts.isEmpty()
-            || locks.isAnyLockedByOther(selectedKeys, submission.findState()))) {
-      statistics.staleCount.increment();
-      session.sendReply(submission.requestId(), new Outcome.SelectionRefused());
-      return;
-    }
+
     if (!conflicts.isEmpty()) {
       refuseCommit(submission, conflicts);
       return;

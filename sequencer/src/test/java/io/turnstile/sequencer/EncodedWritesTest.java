@@ -108,8 +108,7 @@ final class EncodedWritesTest {
                 mutations,
                 Operation.LockPolicy.CONFLICTING_WRITES,
                 false,
-                List.of(),
-                KeyHashes.NONE)));
+                List.of())));
   }
 
   private static EncodedWrites decodeWrites(byte[] request) {

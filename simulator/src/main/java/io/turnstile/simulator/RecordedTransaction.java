@@ -44,13 +44,6 @@ final class RecordedTransaction {
         new Access.Scan(range, ReferenceModel.hashEntries(transaction.scan(range, isReverse))));
   }
 
-  /** For a {@code SKIP LOCKED} without locks, whose candidates must be current at its commit. */
-  void scanCandidates(KeyRange range) {
-    accesses.add(
-        new Access.Scan(
-            range, ReferenceModel.hashEntries(transaction.scanUntracked(range, false))));
-  }
-
   void put(byte[] key, byte[] value) {
     transaction.put(key, value);
     accesses.add(new Access.Write(new Mutation(Mutation.Kind.PUT, key, value)));

@@ -212,11 +212,7 @@ final class WritePrograms {
 
   private CompletableFuture<Void> lockAvailableSeats(RecordedTransaction transaction) {
     transaction.getDelegate().startStatement("skipLocked".hashCode());
-    if (transaction.getDelegate().trySelectWithoutLocks()) {
-      simulation.countEvent("selectionsWithoutLocks");
-      transaction.scanCandidates(SEAT_RANGE);
-      return lockCandidates(transaction);
-    }
+
     return transaction
         .getDelegate()
         .moveToCurrentSnapshot()

@@ -48,7 +48,6 @@ class SimulatorTest {
             "lockEscalations",
             "contendedReadLocks",
             "prefetchedReadIndexes",
-            "selectionsWithoutLocks",
             "canceledLockWaits",
             "commitsChangingStages");
     for (String name :

@@ -98,8 +98,7 @@ final class DataStatement implements SqlStatement {
   public StatementResult execute(
       Transaction transaction, @Nullable Object[] parameters, ExecutionContext context) {
     transaction.startStatement(getStatementId());
-    if (!properties.effects().contains(Parser.Effect.SKIP_LOCKED)
-        || (!context.isInWritableBlock() && transaction.trySelectWithoutLocks())) {
+    if (!properties.effects().contains(Parser.Effect.SKIP_LOCKED)) {
       return runStatement(transaction, parameters, context, Optional.empty());
     }
     // Others may be waiting for a transaction that has locks, so it does not queue.

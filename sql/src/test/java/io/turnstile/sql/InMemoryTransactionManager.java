@@ -378,11 +378,6 @@ public final class InMemoryTransactionManager implements TransactionManager {
     public void startStatement(long statementId) {}
 
     @Override
-    public boolean trySelectWithoutLocks() {
-      return false;
-    }
-
-    @Override
     public CompletableFuture<Void> lockRelations(Set<Long> relationIds) {
       return CompletableFuture.completedFuture(null);
     }

@@ -101,14 +101,6 @@ public interface Transaction extends AutoCloseable {
   CompletableFuture<Boolean> lockForWrite(List<byte[]> keys);
 
   /**
-   * Lets the statement's {@link #lockAvailable} choose its first candidates without asking the
-   * sequencer, if that is likely to succeed. The candidates are then validated like other reads,
-   * and the commit fails with {@code CONFLICT} if a chosen key is locked. So does any move to a
-   * strict snapshot. If this returns false, the caller invokes {@link #moveToCurrentSnapshot}.
-   */
-  boolean trySelectWithoutLocks();
-
-  /**
    * Locks the first {@code count} candidates that are neither locked by another transaction nor
    * written after the snapshot; fewer if the list ends first.
    */

@@ -5,9 +5,7 @@ import static io.turnstile.transaction.TestKeys.decodeValue;
 import static io.turnstile.transaction.TestKeys.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
-import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -76,46 +74,6 @@ final class RoundTripTest {
   }
 
   @Test
-  void uncontendedSkipLockedNeedsOnlyItsCommit() {
-    insertTwoRows();
-    Transaction buyer = selectFirstRow();
-    buyer.delete(FIRST_KEY);
-    simulation.await(buyer.commit());
-
-    assertThat(statistics.getReadIndexCount() + statistics.getLockRequestCount()).isZero();
-    assertThat(statistics.getCommitRequestCount()).isOne();
-  }
-
-  @Test
-  void selectionOfALockedRowIsRefusedWithoutWaitingAndLaterOnesLock() {
-    insertTwoRows();
-    simulation.await(cluster.beginStrict(2).lock(List.of(FIRST_KEY), true));
-    Transaction writer = selectFirstRow();
-    Transaction reader = selectFirstRow();
-    writer.delete(FIRST_KEY);
-
-    cluster.assertFails(writer.commit(), Reason.CONFLICT);
-    cluster.assertFails(reader.commit(), Reason.CONFLICT);
-    assertThat(cluster.beginValidated(1, history).trySelectWithoutLocks()).isFalse();
-  }
-
-  @Test
-  void selectionFailsIfTheSnapshotLacksAnEarlierRow() {
-    insertTwoRows();
-    node.isTailPaused = true;
-    cluster.commitPut(2, createKey(1, 0), 1);
-    Transaction buyer = selectFirstRow();
-    buyer.delete(FIRST_KEY);
-    cluster.assertFails(buyer.commit(), Reason.CONFLICT);
-  }
-
-  @Test
-  void selectionWithoutLocksIsNeverRevealed() {
-    insertTwoRows();
-    cluster.assertFails(selectFirstRow().ensureStrictSnapshot(), Reason.CONFLICT);
-  }
-
-  @Test
   void prefetchedReadIndexCoversRowsThatTheStatementDidNotLock() {
     node.applyLagMicros = 500_000;
     cluster.commitPut(2, SECOND_KEY, 5);
@@ -130,27 +88,6 @@ final class RoundTripTest {
     assertThat(transaction.isSnapshotStrict()).isTrue();
     assertThat(decodeValue(transaction.get(SECOND_KEY))).isEqualTo(5);
     assertThat(statistics.getReadIndexCount()).isOne();
-  }
-
-  private void insertTwoRows() {
-    cluster.commitPut(0, FIRST_KEY, 1);
-    cluster.commitPut(0, SECOND_KEY, 1);
-    simulation.runFor(Duration.ofMillis(50));
-  }
-
-  private Transaction selectFirstRow() {
-    Transaction transaction = cluster.beginValidated(1, history);
-    assertThat(transaction.trySelectWithoutLocks()).isTrue();
-    try (KeyValueIterator rows =
-        transaction.scanUntracked(KeyRange.ofPrefix(createKey(1)), false)) {
-      assertThat(rows.advance()).isTrue();
-      assertThat(
-              simulation
-                  .await(transaction.lockAvailable(List.of(rows.getKey()), 1))
-                  .lockedIndexes())
-          .containsExactly(0);
-    }
-    return transaction;
   }
 
   private void commitOwnWrite(Consumer<Transaction> body) {

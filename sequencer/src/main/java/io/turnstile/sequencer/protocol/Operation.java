@@ -30,8 +30,6 @@ public sealed interface Operation {
    * @param isResubmission whether the reads equal those of the transaction's previous commit
    * @param assumedValues the values that it read instead of the snapshot's; each must be its key's
    *     last write
-   * @param selectedKeys the rows that {@code SKIP LOCKED} chose without locks. If there are any, a
-   *     lock on one of them and any conflict give {@link Outcome.SelectionRefused}.
    */
   record Commit(
       long transactionId,
@@ -40,8 +38,7 @@ public sealed interface Operation {
       List<Mutation> mutations,
       LockPolicy lockPolicy,
       boolean isResubmission,
-      List<Outcome.ForwardedValue> assumedValues,
-      KeyHashes selectedKeys)
+      List<Outcome.ForwardedValue> assumedValues)
       implements Operation {}
 
   /** Locks all keys, and reports the position of their last write. */

@@ -41,9 +41,6 @@ public sealed interface Outcome {
   /** The transaction was the youngest in a wait cycle, and has lost its locks. */
   record Deadlock() implements Outcome {}
 
-  /** The commit was not logged, and its {@code SKIP LOCKED} must run again with locks. */
-  record SelectionRefused() implements Outcome {}
-
   /**
    * The commit was not logged. The sequencer discarded it while its transaction waited for locks,
    * and the origin sends it again unchanged.

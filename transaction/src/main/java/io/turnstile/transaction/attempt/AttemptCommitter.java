@@ -16,17 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class AttemptCommitter {
   private final Attempt attempt;
   private final SnapshotRefresher refresher;
-  private final AttemptLocks locks;
+
   private final OriginContext context;
   private final RemoteTransaction remote;
   private final ReadSet reads;
   private final WriteSet writes;
   private volatile boolean hasCommittedWrites;
 
-  AttemptCommitter(Attempt attempt, SnapshotRefresher refresher, AttemptLocks locks) {
+  AttemptCommitter(Attempt attempt, SnapshotRefresher refresher) {
     this.attempt = attempt;
     this.refresher = refresher;
-    this.locks = locks;
+
     context = attempt.services().context();
     remote = attempt.remote();
     reads = attempt.reads();
@@ -65,13 +65,13 @@ final class AttemptCommitter {
     CompletableFuture<OptionalLong> validation =
         attempt.getSnapshot().hasForwardedValues()
             ? CompletableFuture.completedFuture(OptionalLong.empty())
-            : remote.commit(createPlan(), LockPolicy.BYPASS, locks.getSelectedKeys());
+            : remote.commit(createPlan(), LockPolicy.BYPASS);
     return validation.thenCompose(
         position -> {
           if (position.isPresent()) {
             return CompletableFuture.completedFuture(position.getAsLong());
           }
-          locks.checkNothingIsSelected();
+
           return refresher.refreshToReadIndex().thenApply(_ -> attempt.getSnapshotPosition());
         });
   }
@@ -97,7 +97,7 @@ final class AttemptCommitter {
   private CompletableFuture<Long> submitWrites(boolean isRetryable) {
     CommitPlan plan = createPlan();
     return remote
-        .commit(plan, attempt.contention().chooseCommitLocks(isRetryable), locks.getSelectedKeys())
+        .commit(plan, attempt.contention().chooseCommitLocks(isRetryable))
         .thenCompose(
             position -> {
               if (position.isEmpty()) {
@@ -153,7 +153,6 @@ final class AttemptCommitter {
     boolean isConflict = attempt.recordIfConflict(failure);
     if (isConflict) {
       context.statistics().conflictCount.increment();
-      locks.recordRefusedSelection();
     }
     attempt.lifecycle().endCommit(isConflict);
   }

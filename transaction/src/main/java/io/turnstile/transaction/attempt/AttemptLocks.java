@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Takes one attempt's locks: those that its statements ask for, and those that {@link
@@ -32,12 +31,9 @@ final class AttemptLocks {
   private final ContentionPolicy contention;
   private final SnapshotRefresher refresher;
 
-  /** The rows that {@code SKIP LOCKED} chose without locks. */
-  private final List<byte[]> selectedKeys = new ArrayList<>(0);
-
   private final List<byte[]> postponedKeys = new ArrayList<>(0);
   private int writeLockRequestCount;
-  private OptionalLong selectingStatementId = OptionalLong.empty();
+
   private boolean hasRequestedLocks;
 
   /** When the locks of an idle client yield, if they do. Read by the origin's event loop. */
@@ -77,7 +73,7 @@ final class AttemptLocks {
 
   /** Precedes a move to a strict snapshot, whose read index shares the round trip. */
   CompletableFuture<Boolean> takePostponedLocks() {
-    checkNothingIsSelected();
+
     if (postponedKeys.isEmpty()) {
       return TRUE;
     }
@@ -93,46 +89,10 @@ final class AttemptLocks {
     return remote.lock(keys, shouldWait, attempt.getSnapshotPosition());
   }
 
-  /** See {@link Transaction#trySelectWithoutLocks}. */
-  boolean trySelectWithoutLocks(long statementId) {
-    if (refresher.isSnapshotStrict() || !contention.canSelectWithoutLocks(statementId)) {
-      return false;
-    }
-    selectingStatementId = OptionalLong.of(statementId);
-    return true;
-  }
-
-  boolean isSelectingWithoutLocks() {
-    return selectingStatementId.isPresent() && !refresher.isSnapshotStrict();
-  }
-
-  List<byte[]> getSelectedKeys() {
-    return selectedKeys;
-  }
-
-  /** Fails if rows were selected that only a commit can confirm. */
-  void checkNothingIsSelected() {
-    if (!selectedKeys.isEmpty()) {
-      recordRefusedSelection();
-      throw new TransactionException(
-          Reason.CONFLICT, "the rows that SKIP LOCKED selected were not locked");
-    }
-  }
-
-  void recordRefusedSelection() {
-    selectingStatementId.ifPresent(contention::recordRefusedSelection);
-  }
-
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
     hasRequestedLocks = true;
     attempt.lifecycle().limitDuration();
-    if (!isSelectingWithoutLocks()) {
-      return remote.lockAvailable(candidateKeys, count, attempt.getSnapshotPosition());
-    }
-    int selectedCount = Math.min(count, candidateKeys.size());
-    selectedKeys.addAll(candidateKeys.subList(0, selectedCount));
-    return CompletableFuture.completedFuture(
-        new Transaction.Selection(IntStream.range(0, selectedCount).boxed().toList(), List.of()));
+    return remote.lockAvailable(candidateKeys, count, attempt.getSnapshotPosition());
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {

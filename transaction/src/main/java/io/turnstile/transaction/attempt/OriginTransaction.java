@@ -71,7 +71,7 @@ public final class OriginTransaction implements Transaction {
         new SnapshotRefresher(
             attempt, origin::requestReadIndex, freshness instanceof Freshness.Strict);
     locks = new AttemptLocks(attempt, refresher);
-    committer = new AttemptCommitter(attempt, refresher, locks);
+    committer = new AttemptCommitter(attempt, refresher);
     if (freshness instanceof Freshness.Validated) {
       snapshot.setForwardedValues(remote.getForwardedValues());
     }
@@ -97,7 +97,8 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public byte @Nullable [] getUntracked(byte[] key) {
-    return areCandidatesTracked() ? get(key) : read(key, false);
+    requireStrictSnapshot();
+    return read(key, false);
   }
 
   @Override
@@ -108,9 +109,8 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public KeyValueIterator scanUntracked(KeyRange range, boolean isReverse) {
-    return areCandidatesTracked()
-        ? scan(range, isReverse)
-        : openIterator(range, isReverse, true, null);
+    requireStrictSnapshot();
+    return openIterator(range, isReverse, true, null);
   }
 
   @Override
@@ -190,11 +190,6 @@ public final class OriginTransaction implements Transaction {
   @Override
   public CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
     return runWhileActive(() -> locks.lockForWrite(keys));
-  }
-
-  @Override
-  public boolean trySelectWithoutLocks() {
-    return freshness instanceof Freshness.Validated && locks.trySelectWithoutLocks(statementId);
   }
 
   @Override
@@ -410,11 +405,9 @@ public final class OriginTransaction implements Transaction {
         });
   }
 
-  private boolean areCandidatesTracked() {
-    if (!isSnapshotStrict() && !locks.isSelectingWithoutLocks()) {
-      throw new IllegalStateException(
-          "an untracked read must follow moveToCurrentSnapshot() or trySelectWithoutLocks()");
+  private void requireStrictSnapshot() {
+    if (!isSnapshotStrict()) {
+      throw new IllegalStateException("an untracked read must follow moveToCurrentSnapshot()");
     }
-    return !isSnapshotStrict();
   }
 }

@@ -50,7 +50,7 @@ public final class RemoteTransaction {
   private @Nullable ReadFootprint lastSubmittedReads;
   private volatile boolean hasSequencerState;
   private volatile boolean hasYielded;
-  private volatile boolean mayHoldLocks;
+
   private volatile @Nullable CompletableFuture<Outcome> lastOutcome;
 
   public RemoteTransaction(
@@ -92,7 +92,7 @@ public final class RemoteTransaction {
   }
 
   boolean mayHoldLocks() {
-    return mayHoldLocks;
+    return hasSequencerState;
   }
 
   void setLockTimeout(Optional<Duration> timeout) {
@@ -171,15 +171,14 @@ public final class RemoteTransaction {
 
   /** Like {@link #commit}, for an internal transaction, which neither takes nor awaits locks. */
   public CompletableFuture<OptionalLong> commitWithoutLocks(CommitPlan plan) {
-    return commit(plan, LockPolicy.BYPASS, List.of());
+    return commit(plan, LockPolicy.BYPASS);
   }
 
   /**
    * Submits a commit, and returns its position, or empty if the reads need a refresh at {@link
-   * #getRequiredPosition}. With {@code selectedKeys} it fails instead, and also if one is locked.
+   * #getRequiredPosition}.
    */
-  CompletableFuture<OptionalLong> commit(
-      CommitPlan plan, LockPolicy policy, List<byte[]> selectedKeys) {
+  CompletableFuture<OptionalLong> commit(CommitPlan plan, LockPolicy policy) {
     List<Mutation> mutations = plan.getMutations();
     ReadFootprint reads = plan.buildFootprint();
     var commit =
@@ -190,8 +189,7 @@ public final class RemoteTransaction {
             mutations,
             mutations.isEmpty() || !lockedRelationIds.isEmpty() ? LockPolicy.BYPASS : policy,
             lastSubmittedReads != null && reads.hasSameKeys(lastSubmittedReads),
-            plan.getSnapshot().getAssumedValues(),
-            KeyHashes.ofKeys(selectedKeys));
+            plan.getSnapshot().getAssumedValues());
     lastSubmittedReads = reads;
     return submit(commit)
         .thenApply(
@@ -290,9 +288,7 @@ public final class RemoteTransaction {
   }
 
   private Outcome throwIfLockFailed(Outcome outcome) {
-    if (!(outcome instanceof Outcome.SelectionRefused)) {
-      mayHoldLocks = true;
-    }
+
     if (outcome instanceof Outcome.Deadlock) {
       lockedHashes.clear();
       lockedRelationIds = Set.of();
@@ -302,10 +298,7 @@ public final class RemoteTransaction {
       throw new TransactionException(
           Reason.LOCK_NOT_AVAILABLE, "could not obtain a lock that another transaction holds");
     }
-    if (outcome instanceof Outcome.SelectionRefused) {
-      throw new TransactionException(
-          Reason.CONFLICT, "a row that SKIP LOCKED selected is locked or has changed");
-    }
+
     return outcome;
   }
 }

@@ -25,9 +25,6 @@ public final class ContendedStatements {
 
   private static final int MAX_SCORE = 48;
 
-  /** At most one execution in this many wastes a commit request on rows that others hold. */
-  private static final int LOCKING_RUNS_PER_REFUSAL = 16;
-
   /** A row whose readers usually go on to write it, and have lost conflicts on it. */
   private record HotRow(int score, long lastWriteNanos) {}
 
@@ -37,7 +34,6 @@ public final class ContendedStatements {
   private final Map<Long, NavigableMap<byte[], HotRow>> hotRowsByStatement =
       new ConcurrentHashMap<>();
 
-  private final Map<Long, Integer> lockingRunsByStatement = new ConcurrentHashMap<>();
   private int hotRowCount;
 
   public ContendedStatements(Clock clock) {
@@ -92,24 +88,6 @@ public final class ContendedStatements {
           }
           return rows.isEmpty() ? null : rows;
         });
-  }
-
-  /** Records that the rows which a {@code SKIP LOCKED} chose without locks were not available. */
-  void recordRefusedSelection(long statementId) {
-    if (lockingRunsByStatement.size() >= MAX_ENTRY_COUNT) {
-      lockingRunsByStatement.clear();
-    }
-    lockingRunsByStatement.merge(statementId, LOCKING_RUNS_PER_REFUSAL, Integer::sum);
-  }
-
-  /** Returns whether this execution of a {@code SKIP LOCKED} should lock its rows. */
-  boolean takeLockingRun(long statementId) {
-    if (!lockingRunsByStatement.containsKey(statementId)) {
-      return false;
-    }
-    lockingRunsByStatement.computeIfPresent(
-        statementId, (_, count) -> count > 1 ? count - 1 : null);
-    return true;
   }
 
   private @Nullable HotRow findRow(long statementId, byte[] key) {

@@ -72,11 +72,6 @@ public final class ContentionPolicy {
     return List.copyOf(keys);
   }
 
-  /** Returns whether a {@code SKIP LOCKED} may leave the check of its rows to the commit. */
-  public boolean canSelectWithoutLocks(long statementId) {
-    return earlierLossCount == 0 && !statements.takeLockingRun(statementId);
-  }
-
   /** {@code isRetryable}: the client has seen no result, so a retry can run on forwarded values. */
   public synchronized LockPolicy chooseCommitLocks(boolean isRetryable) {
     if (earlierLossCount + refusalCount >= LOSS_COUNT_TO_LOCK_EVERYTHING) {
@@ -105,10 +100,6 @@ public final class ContentionPolicy {
   /** The sequencer has sent a commit back. A refresh may still show that its reads hold. */
   public synchronized void recordRefusal() {
     refusalCount++;
-  }
-
-  public void recordRefusedSelection(long statementId) {
-    statements.recordRefusedSelection(statementId);
   }
 
   /** Another transaction changed a key that this one read in the statement, and wrote or locked. */
