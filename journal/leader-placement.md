@@ -132,3 +132,7 @@ They needed at least 9 s for a failing leader, and never saw its disk. All four 
 | Only a leader that was never fast in its term waits: 5, 20, 80 and 320 s after successive changes | A fixed budget punishes the third real fault as much as a cycle. In a cycle every leader is slow from its start, and a real fault strikes one that was fast. Each voter counts the terms itself, so elections no longer carry a tenure. |
 
 In simulated time (`LeaderStabilityTest`), five successive leaders each hand over within 5 s of a slow link or disk.
+
+With three processes on different loopback addresses and 400 inserts a second, a preloaded library raised the leader's fsync from 1 to 12 ms, five times.
+It handed over after 3.1, 3.1, 3.4, 3.3 and 3.5 s, and at no other time. 0.2.0, run beside it on the same busy machine, stayed for the 15 to 19 s observed
+each time. The rule has not run on separate machines, so its rate of needless transfers there is unknown. `LeaderSelector` logs each window at `DEBUG`, for tuning.

@@ -85,3 +85,18 @@ The agent check needs no port of its own, as I had assumed above: `agent-send` l
 ## PgBouncer
 
 A drain failed purchases behind PgBouncer 1.18, which passes no startup options. The lifetime is now an ordinary setting, which its `connect_query` sets.
+
+## Runs of the new file
+
+`benchmarks/pools/run.sh`, one run each, on a 32-core machine with other users. Its times decide nothing; the counts are below. A share of 1 is an equal split.
+
+| | 3 nodes and 2 replicas | 6 and 3, load average about 200 | The same with the file of 0.2.0, load average falling from 200 |
+|---|---|---|---|
+| Connections; purchases a second | 128; 600 | 768; 1,500 | 768; 1,500 |
+| Replicas' mean share in successive 10 s, from about 35 s after they served | 1.31, 0.77, 0.97, 0.82 | 0.65, 0.53, 0.58, 0.85, 0.89 | 1.60, 0.86, 0.73, 1.75 |
+| Share of a node that is paused for 30 ms of every 50, after 30 s | 0.16 to 0.32 | 0.50 to 0.63 | 0.38 to 1.90 |
+| Failed purchases, a rolling restart included | 0 of 186,440 | 0 of 819,476 | 0 of 694,145 |
+
+The swing is gone at 768 connections, but that run missed the goal of a full share within 60 s. I presume that the cold replicas really were slower on the
+overloaded machine; the weights were not logged. There the pauses also added little to a median latency of 55 ms. In the small run a paused node still set
+the p99, because it kept 4% of the purchases. Nothing has run on separate machines, so the p99 during a rolling restart is unknown.
