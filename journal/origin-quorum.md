@@ -100,3 +100,7 @@ No process test reached this path, because it is off on loopback. `EarlyReplyFau
 I ran it once with each of two defects on all nodes. `ORIGIN_COUNTS_MINORITY` lost ten acknowledged rows, and the test failed. **It passed with
 `READ_INDEX_WITHOUT_EARLY_REPLIES`.** The likely reason is that all links have the same delay, so the sequencer learns of a commit when the origin does, before a read can ask it. That rule
 still depends on the simulator.
+
+`OriginQuorumTest.followerPublishesWhatItHasCountedAndStrictReadsCoverIt` fails for 4 of 60 seeds, though not for its own. In two, the follower has the batch and never publishes it;
+`commitAcknowledged` is not repeated if the count precedes its own append. In two, the origin never counts the majority; a follower that had no poll when the append arrived notifies nobody. Both causes
+were found by reading. Each only leaves the commit to the sequencer, whose links that test cuts. Neither is fixed.
