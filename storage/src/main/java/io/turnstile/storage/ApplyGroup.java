@@ -1,5 +1,8 @@
 package io.turnstile.storage;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
@@ -10,7 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * A set of shards that apply the change log together, one {@link ApplyPass} at a time. The store's
+ * A set of shards that apply the change log together, one {@link ApplyPass} at a time. In a backlog,
+ * the next pass is read and routed while the shards write. The store's
  * event loop owns all state.
  */
 final class ApplyGroup {
@@ -25,6 +29,9 @@ final class ApplyGroup {
   private final List<Shard> shards = new ArrayList<>();
   private boolean isRunning;
   private boolean isPassRequested;
+
+  /** A worker sets it before the running pass finishes. */
+  private volatile @Nullable ApplyPass preparedPass;
 
   /**
    * Creates an empty group.
@@ -67,28 +74,41 @@ final class ApplyGroup {
     }
     isRunning = true;
     List<Shard> passShards = List.copyOf(shards);
-    if (runsOnEventLoop) {
-      runPass(passShards);
+    ApplyPass prepared = preparedPass;
+    preparedPass = null;
+    if (prepared != null && prepared.continuesFrom(passShards)) {
+      // The log may have grown since it was read.
+      isPassRequested = true;
+      runPass(prepared, passShards);
+    } else if (runsOnEventLoop) {
+      runPass(readPass(passShards, Shard::getCursor), passShards);
     } else {
-      workers.execute(() -> runPass(passShards));
+      workers.execute(() -> runPass(readPass(passShards, Shard::getCursor), passShards));
     }
   }
 
-  private void runPass(List<Shard> passShards) {
-    int shardCount = passShards.getFirst().getState().shardCount();
-    var pass = new ApplyPass(changeLog, passShards, shardCount, tuning.maxPassBytes());
+  private ApplyPass readPass(List<Shard> passShards, Function<Shard, Cursor> getStart) {
+    return new ApplyPass(changeLog, passShards, getStart, tuning.maxPassBytes());
+  }
+
+  private void runPass(ApplyPass pass, List<Shard> passShards) {
     List<ApplyPass.ShardWrite> writes = pass.getWrites();
     if (runsOnEventLoop && pass.getMutationCount() < tuning.parallelMutationCount()) {
       writes.forEach(ApplyPass.ShardWrite::execute);
       finishPass(pass);
       return;
     }
-    var remainingWriteCount = new AtomicInteger(writes.size());
-    for (ApplyPass.ShardWrite write : writes) {
+    List<Runnable> tasks = new ArrayList<>();
+    if (!pass.hasReachedLogEnd()) {
+      pass.findCommonEnd().ifPresent(end -> tasks.add(() -> preparedPass = readPass(passShards, _ -> end)));
+    }
+    writes.forEach(write -> tasks.add(write::execute));
+    var remainingTaskCount = new AtomicInteger(tasks.size());
+    for (Runnable task : tasks) {
       workers.execute(
           () -> {
-            write.execute();
-            if (remainingWriteCount.decrementAndGet() == 0) {
+            task.run();
+            if (remainingTaskCount.decrementAndGet() == 0) {
               eventLoop.execute(() -> finishPass(pass));
             }
           });

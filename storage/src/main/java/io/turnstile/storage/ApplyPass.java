@@ -1,5 +1,6 @@
 package io.turnstile.storage;
 
+import java.util.function.Function;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
@@ -30,9 +31,9 @@ final class ApplyPass implements Batch.Visitor {
     private long logBytes;
     private @Nullable ShardException failure;
 
-    private ShardWrite(Shard shard) {
+    private ShardWrite(Shard shard, Cursor startCursor) {
       this.shard = shard;
-      startCursor = shard.getCursor();
+      this.startCursor = startCursor;
     }
 
     Shard getShard() {
@@ -92,9 +93,9 @@ final class ApplyPass implements Batch.Visitor {
   private boolean retainsSnapshot;
 
   /** Reads and routes up to {@code maxBytes} for at least one shard. May block on the disk. */
-  ApplyPass(ChangeLog changeLog, List<Shard> shards, int shardCount, int maxBytes) {
-    activeWrites = new ShardWrite[shardCount];
-    shards.forEach(shard -> writes.add(new ShardWrite(shard)));
+  ApplyPass(ChangeLog changeLog, List<Shard> shards, Function<Shard, Cursor> getStart, int maxBytes) {
+    activeWrites = new ShardWrite[shards.getFirst().getState().shardCount()];
+    shards.forEach(shard -> writes.add(new ShardWrite(shard, getStart.apply(shard))));
     writes.sort(Comparator.comparing(write -> write.startCursor.position()));
     Cursor start = writes.getFirst().startCursor;
     Optional<Cursor> logEnd = changeLog.getBounds().map(ChangeLog.Bounds::end);
@@ -151,6 +152,17 @@ final class ApplyPass implements Batch.Visitor {
 
   List<ShardWrite> getWrites() {
     return writes;
+  }
+
+  /** Returns the end of the pass, if every shard is to move there. */
+  Optional<Cursor> findCommonEnd() {
+    return writes.stream().allMatch(ShardWrite::hasAdvanced) ? Optional.ofNullable(writes.getFirst().endCursor) : Optional.empty();
+  }
+
+  /** Returns whether the pass is for exactly {@code shards}, as they are now. */
+  boolean continuesFrom(List<Shard> shards) {
+    return writes.size() == shards.size()
+        && writes.stream().allMatch(write -> shards.contains(write.shard) && write.startCursor.equals(write.shard.getCursor()));
   }
 
   int getMutationCount() {
