@@ -26,9 +26,13 @@ import org.slf4j.LoggerFactory;
 final class Applier {
   private static final Logger logger = LoggerFactory.getLogger(Applier.class);
 
+  /** A shorter backlog fits in the write buffers. */
+  private static final int MIN_REPLAY_PASS_COUNT = 32;
+
   private record Attachment(Shard shard, PositionWaiters waiters) {}
 
   private final EventLoop eventLoop;
+  private final ShardEngine.Factory engineFactory;
   private final BiConsumer<Shard, ShardException> onShardFailed;
   private final ApplyGroup headGroup;
   private final ApplyGroup catchUpGroup;
@@ -37,6 +41,9 @@ final class Applier {
   private final AtomicBoolean isPassScheduled = new AtomicBoolean();
   private final TreeMap<Integer, Attachment> attachments = new TreeMap<>();
   private boolean isStalled;
+
+  /** The consecutive passes of all shards that have not reached the end of the log. */
+  private int backlogPassCount;
 
   /**
    * Of the last view. A reopened shard starts at its durable cursor, and views must not go back.
@@ -52,9 +59,11 @@ final class Applier {
       Environment environment,
       EventLoop eventLoop,
       ChangeLog changeLog,
+      ShardEngine.Factory engineFactory,
       StoreTuning tuning,
       BiConsumer<Shard, ShardException> onShardFailed) {
     this.eventLoop = eventLoop;
+    this.engineFactory = engineFactory;
     this.onShardFailed = onShardFailed;
     headGroup =
         new ApplyGroup(
@@ -205,11 +214,20 @@ final class Applier {
       logger.warn("Apply is stalled and will be retried: {}", transientFailure.getMessage());
     }
     isStalled = transientFailure != null;
+    updateReplayMode(group.getShardCount() == shards.size() && !pass.hasReachedLogEnd());
     // Only the finished group's shards are certain to be between two writes.
     boolean hasNewSnapshot = group.getShardCount() == shards.size() && publishSnapshot();
     updateAppliedPosition();
     if (hasNewSnapshot) {
       viewWaiters.advanceTo(appliedPosition);
+    }
+  }
+
+  private void updateReplayMode(boolean hasBacklog) {
+    boolean wasReplaying = backlogPassCount == MIN_REPLAY_PASS_COUNT;
+    backlogPassCount = hasBacklog ? Math.min(backlogPassCount + 1, MIN_REPLAY_PASS_COUNT) : 0;
+    if (wasReplaying != (backlogPassCount == MIN_REPLAY_PASS_COUNT)) {
+      engineFactory.setReplaying(!wasReplaying);
     }
   }
 

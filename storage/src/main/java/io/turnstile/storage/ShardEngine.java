@@ -25,6 +25,9 @@ public interface ShardEngine extends AutoCloseable {
     /** Opens an engine's or a checkpoint's {@code directory}, not in serving mode. */
     ShardEngine openEngine(Path directory);
 
+    /** While shards replay a backlog, their flushes may take every processor. */
+    default void setReplaying(boolean isReplaying) {}
+
     /** Returns the state in a checkpoint's files, without modifying them. */
     byte[] readCheckpointState(Path directory);
 

@@ -1,5 +1,7 @@
 package io.turnstile.storage.rocksdb;
 
+import org.rocksdb.Priority;
+import org.rocksdb.Env;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardException;
 import io.turnstile.storage.buffer.NodeBuffers;
@@ -23,6 +25,7 @@ import org.rocksdb.SstFileReader;
 /** Opens the RocksDB engines of one node, which share one memory budget. */
 public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoCloseable {
   private static final int DRAIN_THREAD_COUNT = 2;
+  private static final int MAX_REPLAY_THREAD_COUNT = 16;
 
   /** About this many keep up with the one thread that consumes a scan. */
   private static final int MAX_SCAN_THREAD_COUNT = 4;
@@ -36,7 +39,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
   private final CompletableFuture<RocksDbSettings> settings;
   private final Set<RocksDbEngine> openEngines = ConcurrentHashMap.newKeySet();
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
-  private final ExecutorService drainExecutor =
+  private final ThreadPoolExecutor drainExecutor =
       createThreadPool("shard-flush-", DRAIN_THREAD_COUNT, UNBOUNDED);
   private final ExecutorService reclaimExecutor = createThreadPool("shard-reclaim-", 1, UNBOUNDED);
   private final ExecutorService scanExecutor =
@@ -97,6 +100,15 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
             return RocksDbEngine.readState(database, directory);
           }
         });
+  }
+
+  @Override
+  public void setReplaying(boolean isReplaying) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int maxThreadCount = Math.clamp(processorCount, DRAIN_THREAD_COUNT, MAX_REPLAY_THREAD_COUNT);
+    drainExecutor.setMaximumPoolSize(maxThreadCount);
+    drainExecutor.setCorePoolSize(isReplaying ? maxThreadCount : DRAIN_THREAD_COUNT);
+    Env.getDefault().setBackgroundThreads(isReplaying ? maxThreadCount : RocksDbSettings.FLUSH_THREAD_COUNT, Priority.HIGH);
   }
 
   @Override
@@ -171,7 +183,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
   }
 
   /** A task that finds the queue full, or the pool closed, is dropped. */
-  private static ExecutorService createThreadPool(
+  private static ThreadPoolExecutor createThreadPool(
       String namePrefix, int threadCount, int queueCapacity) {
     return new ThreadPoolExecutor(
         threadCount,

@@ -32,6 +32,8 @@ final class RocksDbSettings implements AutoCloseable {
    */
   private static final Duration LAST_LEVEL_REWRITE_DELAY = Duration.ofDays(30 * 365);
 
+  static final int FLUSH_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4);
+
   static final CompressionType COMPRESSION_TYPE = CompressionType.ZSTD_COMPRESSION;
 
   /**
@@ -157,7 +159,7 @@ final class RocksDbSettings implements AutoCloseable {
   private static void configureThreadPools() {
     int processorCount = Runtime.getRuntime().availableProcessors();
     Env.getDefault()
-        .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 4, 2, 4), Priority.HIGH)
+        .incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH)
         .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 2, 2, 8), Priority.LOW)
         .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 2, 1, 8), Priority.BOTTOM);
   }
