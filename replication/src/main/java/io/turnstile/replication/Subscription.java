@@ -43,6 +43,7 @@ final class Subscription {
   private final Network network;
   private final EventLoop eventLoop;
   private final Member upstream;
+  private final boolean isForBacklog;
   private final long subscriptionId;
   private final Listener listener;
   private Cursor cursor;
@@ -57,12 +58,14 @@ final class Subscription {
       Network network,
       EventLoop eventLoop,
       Member upstream,
+      boolean isForBacklog,
       long subscriptionId,
       Cursor cursor,
       Listener listener) {
     this.network = network;
     this.eventLoop = eventLoop;
     this.upstream = upstream;
+this.isForBacklog = isForBacklog;
     this.subscriptionId = subscriptionId;
     this.cursor = cursor;
     this.listener = listener;
@@ -71,6 +74,10 @@ final class Subscription {
   Member getUpstream() {
     return upstream;
   }
+
+  boolean isForBacklog() {
+ return isForBacklog;
+}
 
   /** Trades latency for fewer packets and wake-ups, for a node that no client waits for. */
   void setCoalescing(boolean shouldCoalesce) {
@@ -88,7 +95,7 @@ final class Subscription {
           new TailProtocol.Poll(
               subscriptionId, pollCount, pollCount == 0 ? Optional.of(cursor) : Optional.empty());
       eventLoop.onCompletion(
-          network.call(upstream.getPeerAddress(), TailProtocol.POLL, poll, POLL_TIMEOUT),
+          network.call(upstream.getPeerAddress(), isForBacklog ? TailProtocol.POLL_BACKLOG : TailProtocol.POLL, poll, POLL_TIMEOUT),
           this::handleReply,
           failure -> fail(Refusal.UNAVAILABLE, String.valueOf(failure.getMessage())));
     }

@@ -30,6 +30,7 @@ final class TailFollower implements Subscription.Listener {
   private static final int RETURN_INTERVAL_TICKS = 10;
   private static final int MAX_RETRY_TICKS = 10;
   private static final int DISK_FULL_RETRY_TICKS = 10;
+  private static final long MIN_BACKLOG_RECORD_COUNT = 100_000;
 
   /** How long all searches must be refused before the tail is lost, with and without unanimity. */
   private static final int UNANIMOUS_REFUSAL_TICKS = 5;
@@ -105,7 +106,10 @@ final class TailFollower implements Subscription.Listener {
     silentTickCount = 0;
     upstreamEnd = upstreamEndCursor.position();
     appender.raiseKnownCommittedPosition(knownCommittedPosition);
-    if (!isVoter && upstreamEnd.isBefore(getEnd().position())) {
+    Subscription current = Objects.requireNonNull(subscription);
+    if (current.isForBacklog() != hasBacklog()) {
+      subscribe(current.getUpstream());
+    } else if (!isVoter && upstreamEnd.isBefore(getEnd().position())) {
       checkDivergence(upstreamEndCursor);
     }
   }
@@ -267,6 +271,7 @@ final class TailFollower implements Subscription.Listener {
             context.network(),
             context.eventLoop(),
             upstream,
+            hasBacklog(),
             context.environment().getRandom().nextLong(),
             cursor,
             this);
@@ -323,6 +328,10 @@ final class TailFollower implements Subscription.Listener {
     LogPosition position = context.changeLog().getConsensusPosition();
     return position.isAfter(consensusPositionAtSubscription)
         && !position.isBefore(lagMonitor.getDuePosition());
+  }
+
+  private boolean hasBacklog() {
+    return !isServing && !isVoter && getEnd().position().plus(MIN_BACKLOG_RECORD_COUNT).isBefore(appender.getKnownCommittedPosition());
   }
 
   private boolean isOverdue() {

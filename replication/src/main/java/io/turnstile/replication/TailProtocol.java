@@ -58,6 +58,11 @@ final class TailProtocol {
 
   static final RpcMethod<Poll, Reply> POLL =
       RpcMethod.of("tail.poll", TrafficClass.LOG, Poll.class, Reply.class);
+
+  /** The same for a backlog, which thereby stays off the thread and the connection of commits. */
+  static final RpcMethod<Poll, Reply> POLL_BACKLOG =
+      RpcMethod.of("tail.pollBacklog", TrafficClass.BULK, Poll.class, Reply.class);
+
   static final RpcMethod<Long, RpcMethod.Empty> CANCEL =
       RpcMethod.of("tail.cancel", TrafficClass.LOG, Long.class, RpcMethod.Empty.class);
   static final RpcMethod<RpcMethod.Empty, Status> PROBE =

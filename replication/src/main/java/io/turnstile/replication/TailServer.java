@@ -76,6 +76,7 @@ final class TailServer {
   void register(Network network) {
     var _ = changeLog.addListener(_ -> sendToAll());
     network.register(TailProtocol.POLL, Runnable::run, this::handlePoll);
+    network.register(TailProtocol.POLL_BACKLOG, Runnable::run, this::handlePoll);
     network.register(TailProtocol.CANCEL, Runnable::run, this::handleCancel);
     network.register(
         TailProtocol.PROBE, Runnable::run, _ -> CompletableFuture.completedFuture(getStatus()));
