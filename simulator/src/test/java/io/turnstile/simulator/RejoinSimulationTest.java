@@ -136,8 +136,9 @@ final class RejoinSimulationTest {
     assertThat(simulation.getCounts().get("reusedBytes")).isPositive();
   }
 
-  @Test
-  void directoryThatIsAheadOfARecoveredLogLosesTheDiscardedCommits() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryThatIsAheadOfARecoveredLogLosesTheDiscardedCommits(boolean hasLongBacklog) {
     List<SimulatedNode> voters = startVoters();
     List<SimulatedNode> replicas = addReplicas(2);
     SimulatedNode survivor = replicas.getFirst();
@@ -160,11 +161,19 @@ final class RejoinSimulationTest {
     assertThat(cluster.getModel().hasDiscardedCommits()).isTrue();
     assertThat(cluster.getModel().getCommittedPosition()).isLessThan(aheadPosition);
 
+    if (hasLongBacklog) {
+      ChangeLog log = survivor.getCore().getChangeLog();
+      var _ = log.createPin(LogPosition.ZERO);
+      waitUntil(() -> log.estimateBytesAfter(aheadPosition) > 30_000);
+    }
     cluster.getNodes().add(ahead);
     ahead.startProcess();
     waitUntilAllServe();
 
     assertThat(getStatus(ahead).copyRestartCount()).isPositive();
+    assertThat(getStatus(ahead).lastRestartReason())
+        .as("only a detected divergence checks that the commits may be discarded")
+        .doesNotContain("faster than replay");
   }
 
   @ParameterizedTest

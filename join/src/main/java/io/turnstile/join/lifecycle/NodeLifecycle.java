@@ -126,7 +126,7 @@ public final class NodeLifecycle {
             new IdentityObserver());
     progress = new JoinProgress(environment.getClock());
     logSkipper = new LogSkipper(loop, listener, this::stopLogReaders);
-    rejoinPlanner = new RejoinPlanner(node, limits, loop, progress);
+    rejoinPlanner = new RejoinPlanner(node, limits, progress);
     planningSteps = new StepRunner(loop, _ -> false);
     readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress);
     copier =

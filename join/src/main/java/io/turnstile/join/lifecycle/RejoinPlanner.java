@@ -1,5 +1,7 @@
 package io.turnstile.join.lifecycle;
 
+import io.turnstile.log.Cursor;
+import io.turnstile.log.Batch;
 import io.turnstile.join.JoinProgress;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.LogPosition;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * journal/rejoin-choice.md.
  */
 final class RejoinPlanner {
-  record BacklogRequest(int nodeId, LogPosition position) {}
+  record BacklogRequest(int nodeId, Cursor cursor) {}
 
   /**
    * The answering node's log after the position, its data, whether the asking node votes, and who
@@ -47,13 +49,12 @@ final class RejoinPlanner {
   private final JoinDependencies node;
   private final long minSkippedLogBytes;
 
-  RejoinPlanner(JoinDependencies node, CopyLimits limits, EventLoop loop, JoinProgress progress) {
+  RejoinPlanner(JoinDependencies node, CopyLimits limits,  JoinProgress progress) {
     this.node = node;
     minSkippedLogBytes = limits.minSkippedLogBytes();
     node.network()
         .register(
-            MEASURE_BACKLOG,
-            loop,
+            MEASURE_BACKLOG, node.environment().createWorkerPool("join-backlog", 1),
             request ->
                 CompletableFuture.completedFuture(measureBacklog(request, progress.isServing())));
   }
@@ -66,7 +67,7 @@ final class RejoinPlanner {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     List<Address> peers = listPeers(view, nodeId);
-    var request = new BacklogRequest(nodeId, bounds.end().position());
+    var request = new BacklogRequest(nodeId, bounds.end());
     var firstAnswer = new CompletableFuture<Backlog>();
     var _ =
         Futures.collectAll(
@@ -84,18 +85,13 @@ final class RejoinPlanner {
   }
 
   private Backlog measureBacklog(BacklogRequest request, boolean isServing) {
-    if (!isServing
-        || node.changeLog()
-            .getBounds()
-            .orElseThrow()
-            .start()
-            .position()
-            .isAfter(request.position)) {
-      throw new IllegalStateException("the node serves no log after position=" + request.position);
+    // Another history must reach the tail, which decides whether its commits may be discarded.
+    if (!isServing || !(node.changeLog().read(request.cursor, 0) instanceof ChangeLog.ReadResult.Batches(List<Batch> next))) {
+      throw new IllegalStateException("the node serves no log after cursor=" + request.cursor);
     }
     Membership view = node.membershipView().getMembership().orElseThrow();
     return new Backlog(
-        node.changeLog().estimateBytesAfter(request.position),
+        next.isEmpty() ? 0 : node.changeLog().estimateBytesAfter(request.cursor.position()),
         node.store().getDiskBytes(),
         view.findMember(request.nodeId).filter(Member::isVoter).isPresent(),
         listPeers(view, request.nodeId));
