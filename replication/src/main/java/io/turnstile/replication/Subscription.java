@@ -65,7 +65,7 @@ final class Subscription {
     this.network = network;
     this.eventLoop = eventLoop;
     this.upstream = upstream;
-this.isForBacklog = isForBacklog;
+    this.isForBacklog = isForBacklog;
     this.subscriptionId = subscriptionId;
     this.cursor = cursor;
     this.listener = listener;
@@ -76,8 +76,8 @@ this.isForBacklog = isForBacklog;
   }
 
   boolean isForBacklog() {
- return isForBacklog;
-}
+    return isForBacklog;
+  }
 
   /** Trades latency for fewer packets and wake-ups, for a node that no client waits for. */
   void setCoalescing(boolean shouldCoalesce) {
@@ -95,7 +95,11 @@ this.isForBacklog = isForBacklog;
           new TailProtocol.Poll(
               subscriptionId, pollCount, pollCount == 0 ? Optional.of(cursor) : Optional.empty());
       eventLoop.onCompletion(
-          network.call(upstream.getPeerAddress(), isForBacklog ? TailProtocol.POLL_BACKLOG : TailProtocol.POLL, poll, POLL_TIMEOUT),
+          network.call(
+              upstream.getPeerAddress(),
+              isForBacklog ? TailProtocol.POLL_BACKLOG : TailProtocol.POLL,
+              poll,
+              POLL_TIMEOUT),
           this::handleReply,
           failure -> fail(Refusal.UNAVAILABLE, String.valueOf(failure.getMessage())));
     }

@@ -331,7 +331,12 @@ final class TailFollower implements Subscription.Listener {
   }
 
   private boolean hasBacklog() {
-    return !isServing && !isVoter && getEnd().position().plus(MIN_BACKLOG_RECORD_COUNT).isBefore(appender.getKnownCommittedPosition());
+    return !isServing
+        && !isVoter
+        && getEnd()
+            .position()
+            .plus(MIN_BACKLOG_RECORD_COUNT)
+            .isBefore(appender.getKnownCommittedPosition());
   }
 
   private boolean isOverdue() {

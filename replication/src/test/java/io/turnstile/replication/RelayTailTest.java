@@ -59,6 +59,20 @@ class RelayTailTest {
   }
 
   @Test
+  void takesABacklogAsBulkTrafficAndThenReturnsToTheLogConnection() {
+    cluster.start(1, 0, 1);
+    Node joiner = cluster.getNode(2);
+    joiner.tail.stop().join();
+    for (int i = 0; i < 30; i++) {
+      cluster.commitEmptyRecords(10_000);
+      cluster.commitBatches(1, 200_000);
+    }
+    joiner.startTail();
+    cluster.waitUntilCurrent(List.of(joiner));
+    assertThat(joiner.tail.getStatistics().subscriptionCount()).isGreaterThan(1);
+  }
+
+  @Test
   void movesWhenUpstreamIsKilledAndThenPaused() {
     cluster.start(3, 1, 0);
     Node replica = cluster.getNode(4);

@@ -25,6 +25,7 @@ import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -233,6 +234,11 @@ final class TestCluster implements AutoCloseable {
     for (int i = 0; i < batchCount; i++) {
       offer(createBatch(end, valueBytes));
     }
+  }
+
+  void commitEmptyRecords(int recordCount) {
+    var record = new LogRecord.Commit(new LogKey(0, 1, LogPosition.ZERO), List.of());
+    offer(Batch.create(1, end, Collections.nCopies(recordCount, record)));
   }
 
   void waitUntilCurrent(List<Node> followers) {

@@ -164,6 +164,7 @@ final class RejoinSimulationTest {
     if (hasLongBacklog) {
       ChangeLog log = survivor.getCore().getChangeLog();
       var _ = log.createPin(LogPosition.ZERO);
+      cluster.addNodes(4, 4);
       waitUntil(() -> log.estimateBytesAfter(aheadPosition) > 30_000);
     }
     cluster.getNodes().add(ahead);

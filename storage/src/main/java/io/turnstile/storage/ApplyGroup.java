@@ -1,9 +1,7 @@
 package io.turnstile.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import io.turnstile.log.Cursor;
 import io.turnstile.log.ChangeLog;
+import io.turnstile.log.Cursor;
 import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,11 +9,13 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A set of shards that apply the change log together, one {@link ApplyPass} at a time. In a backlog,
- * the next pass is read and routed while the shards write. The store's
- * event loop owns all state.
+ * A set of shards that apply the change log together, one {@link ApplyPass} at a time. In a
+ * backlog, the next pass is read and routed while the shards write. The store's event loop owns all
+ * state.
  */
 final class ApplyGroup {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -100,7 +100,8 @@ final class ApplyGroup {
     }
     List<Runnable> tasks = new ArrayList<>();
     if (!pass.hasReachedLogEnd()) {
-      pass.findCommonEnd().ifPresent(end -> tasks.add(() -> preparedPass = readPass(passShards, _ -> end)));
+      pass.findCommonEnd()
+          .ifPresent(end -> tasks.add(() -> preparedPass = readPass(passShards, _ -> end)));
     }
     writes.forEach(write -> tasks.add(write::execute));
     var remainingTaskCount = new AtomicInteger(tasks.size());

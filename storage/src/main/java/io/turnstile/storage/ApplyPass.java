@@ -1,6 +1,5 @@
 package io.turnstile.storage;
 
-import java.util.function.Function;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,8 @@ final class ApplyPass implements Batch.Visitor {
   private boolean retainsSnapshot;
 
   /** Reads and routes up to {@code maxBytes} for at least one shard. May block on the disk. */
-  ApplyPass(ChangeLog changeLog, List<Shard> shards, Function<Shard, Cursor> getStart, int maxBytes) {
+  ApplyPass(
+      ChangeLog changeLog, List<Shard> shards, Function<Shard, Cursor> getStart, int maxBytes) {
     activeWrites = new ShardWrite[shards.getFirst().getState().shardCount()];
     shards.forEach(shard -> writes.add(new ShardWrite(shard, getStart.apply(shard))));
     writes.sort(Comparator.comparing(write -> write.startCursor.position()));
@@ -156,13 +157,19 @@ final class ApplyPass implements Batch.Visitor {
 
   /** Returns the end of the pass, if every shard is to move there. */
   Optional<Cursor> findCommonEnd() {
-    return writes.stream().allMatch(ShardWrite::hasAdvanced) ? Optional.ofNullable(writes.getFirst().endCursor) : Optional.empty();
+    return writes.stream().allMatch(ShardWrite::hasAdvanced)
+        ? Optional.ofNullable(writes.getFirst().endCursor)
+        : Optional.empty();
   }
 
   /** Returns whether the pass is for exactly {@code shards}, as they are now. */
   boolean continuesFrom(List<Shard> shards) {
     return writes.size() == shards.size()
-        && writes.stream().allMatch(write -> shards.contains(write.shard) && write.startCursor.equals(write.shard.getCursor()));
+        && writes.stream()
+            .allMatch(
+                write ->
+                    shards.contains(write.shard)
+                        && write.startCursor.equals(write.shard.getCursor()));
   }
 
   int getMutationCount() {

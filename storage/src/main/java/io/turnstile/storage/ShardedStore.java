@@ -97,7 +97,9 @@ public final class ShardedStore implements Store, AutoCloseable {
     spareFiles = new SpareFiles(context, directories);
     loader = new ShardLoader(context, changeLog, directories, spareFiles);
     checkpoints = new Checkpoints(context);
-    applier = new Applier(environment, eventLoop, changeLog, engineFactory, tuning, this::closeFailedShard);
+    applier =
+        new Applier(
+            environment, eventLoop, changeLog, engineFactory, tuning, this::closeFailedShard);
     maintenance = new ShardMaintenance(context, eventLoop, applier, changeLog, this::reportDamage);
   }
 

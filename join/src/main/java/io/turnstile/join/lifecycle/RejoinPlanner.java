@@ -1,14 +1,12 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.log.Cursor;
-import io.turnstile.log.Batch;
 import io.turnstile.join.JoinProgress;
+import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
-import io.turnstile.log.LogPosition;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.membership.JoinDependencies;
-import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.snapshot.SnapshotProtocol;
@@ -49,12 +47,13 @@ final class RejoinPlanner {
   private final JoinDependencies node;
   private final long minSkippedLogBytes;
 
-  RejoinPlanner(JoinDependencies node, CopyLimits limits,  JoinProgress progress) {
+  RejoinPlanner(JoinDependencies node, CopyLimits limits, JoinProgress progress) {
     this.node = node;
     minSkippedLogBytes = limits.minSkippedLogBytes();
     node.network()
         .register(
-            MEASURE_BACKLOG, node.environment().createWorkerPool("join-backlog", 1),
+            MEASURE_BACKLOG,
+            node.environment().createWorkerPool("join-backlog", 1),
             request ->
                 CompletableFuture.completedFuture(measureBacklog(request, progress.isServing())));
   }
@@ -86,7 +85,9 @@ final class RejoinPlanner {
 
   private Backlog measureBacklog(BacklogRequest request, boolean isServing) {
     // Another history must reach the tail, which decides whether its commits may be discarded.
-    if (!isServing || !(node.changeLog().read(request.cursor, 0) instanceof ChangeLog.ReadResult.Batches(List<Batch> next))) {
+    if (!isServing
+        || !(node.changeLog().read(request.cursor, 0)
+            instanceof ChangeLog.ReadResult.Batches(List<Batch> next))) {
       throw new IllegalStateException("the node serves no log after cursor=" + request.cursor);
     }
     Membership view = node.membershipView().getMembership().orElseThrow();

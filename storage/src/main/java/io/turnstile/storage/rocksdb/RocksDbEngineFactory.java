@@ -1,7 +1,5 @@
 package io.turnstile.storage.rocksdb;
 
-import org.rocksdb.Priority;
-import org.rocksdb.Env;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardException;
 import io.turnstile.storage.buffer.NodeBuffers;
@@ -17,7 +15,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.rocksdb.Env;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -108,7 +108,9 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
     int maxThreadCount = Math.clamp(processorCount, DRAIN_THREAD_COUNT, MAX_REPLAY_THREAD_COUNT);
     drainExecutor.setMaximumPoolSize(maxThreadCount);
     drainExecutor.setCorePoolSize(isReplaying ? maxThreadCount : DRAIN_THREAD_COUNT);
-    Env.getDefault().setBackgroundThreads(isReplaying ? maxThreadCount : RocksDbSettings.FLUSH_THREAD_COUNT, Priority.HIGH);
+    Env.getDefault()
+        .setBackgroundThreads(
+            isReplaying ? maxThreadCount : RocksDbSettings.FLUSH_THREAD_COUNT, Priority.HIGH);
   }
 
   @Override

@@ -32,7 +32,8 @@ final class RocksDbSettings implements AutoCloseable {
    */
   private static final Duration LAST_LEVEL_REWRITE_DELAY = Duration.ofDays(30 * 365);
 
-  static final int FLUSH_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4);
+  static final int FLUSH_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4);
 
   static final CompressionType COMPRESSION_TYPE = CompressionType.ZSTD_COMPRESSION;
 
