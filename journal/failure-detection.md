@@ -54,3 +54,62 @@ exercised. It is now part of the one rule in [leader-placement.md](leader-placem
 
 Measured near `17c9b66`. With six nodes on one overloaded 32-core machine and 1,500 txn/s, writes on a surviving node paused for 0.37 to 0.84 s
 after SIGKILL of the leader, 1.6 to 1.7 s after SIGSTOP, and 0.2 s after SIGTERM.
+
+## A timeout that follows the gaps
+
+At 40,000 txn/s on separate machines, 0.2.0 stopped all writers for 1.2 s when the sequencer froze, and for 0.7 to 0.8 s when it was killed, because its sockets closed late. The target is 300 ms, with at most two leader changes in 30 minutes without a fault.
+
+The commit "Try five rules for the leader's timeout" has these rules, each with a lower bound of 100 ms. In the simulator, the leader of five idle voters paused once or twice a second for 30 minutes, for Pareto-distributed times
+of at most 850 ms. The figures are the leader changes of four seeds.
+
+| Rule | Pauses from 15 ms, exponent 3 | From 20 ms, 2 | From 30 ms, 1.5 |
+|---|---|---|---|
+| A fixed 100 ms | 25 to 44 | 190 to 211 | 991 to 1,069 |
+| Phi accrual: the mean and 5.6 standard deviations | 21 to 30 | 97 to 122 | 387 to 438 |
+| Twice the longest gap of the last 10 to 20 s | 1 to 5 | 17 to 19 | 35 to 40 |
+| The same; after a false election twice that gap, and after a second one 1 s, for 30 minutes | 1 to 2 | 1 to 2 | 1 to 3 |
+| **The same; after a false election 1 s for 30 minutes** | 1 to 2 | 1 to 2 | 1 |
+
+In phi accrual, thousands of regular gaps outweigh the rare long one, which is the only one that matters. No rule that sees only the gaps kept false elections rare under a heavy tail, so the bound comes from backing off.
+A follower recognizes a false election when the old leader answers a probe after its timeout, but within 1 s. The cost: a real failure in the next 30 minutes takes 1 s to detect, as before.
+
+Two details changed after the tables of this section. A late answer now also counts if it precedes the new term. And the lower bound is four times the last gap, because idle followers on separate machines often saw gaps of 75 ms against a timeout of 100.
+
+Ticks stay at 25 ms. Shorter ones would gain at most one tick, and multiply the simulator's events.
+
+### Speed in the simulator
+
+The slowest write on another node, in ms: median and maximum of 100 seeds of `FailoverTest`, with hops of 1 to 3 ms.
+
+| Fault of the sequencer | Fixed 1 s | Adaptive |
+|---|---|---|
+| Killed | 123, 170 | 123, 170 |
+| Frozen | 1,048, 1,106 | 152, 209 |
+| Cut off | 1,049, 1,104 | 148, 204 |
+| Receives nothing; sends nothing | 1,049, 1,105; 1,048, 1,100 | 152, 227; 148, 202 |
+| Accepts no connections; opens none | 1,041, 1,104; 1,049, 1,084 | 148, 232; 149, 211 |
+
+| Other change | Effect |
+|---|---|
+| A candidate whose first vote is refused stands again after 50 ms, not 200 to 300 | 9 of 700 runs had taken over 300 ms, up to 382; none is left over 232 |
+| A pre-vote is repeated at every tick in the first second | Not measured alone |
+| The election timer is extended while the node's own vote is being written | Not measured alone. Before it, disks with a 500 ms fsync needed 21 candidacies |
+| A relay sends a heartbeat at every tick, so its subscribers move after three silent ticks, not four | A frozen relay costs 273 ms, at most 319. Moving is cheap, so this timeout only backs off after moves |
+
+### On separate machines
+
+Twelve 8-core virtual machines whose traffic goes through tunnels, TLS, the sale at 40,000 txn/s with 64 writers on each node's machine, 0.2 GB of data; one run. Each fault lasted about 3 s. It had the third rule, without the backoff, so that false elections would show.
+There was none in 5.5 minutes, and one transfer for speed. Under load, only restarted followers saw a gap of 100 ms; the longest collector pause of the first 3 minutes was 54 ms. No write was refused, and each node passed the check of its own writers' history.
+
+| Fault | Signal to new leader, ms | Slowest write of the median other node, ms | Of the worst |
+|---|---|---|---|
+| Sequencer frozen | 72, 127, 127 | 264, 197, 183 | 313, 215, 225* |
+| Sequencer killed | 105, 65 | 255, 188 | 281, 270 |
+| Sequencer cut off | | 179 | 201* |
+| Sequencer receives nothing | | 276 | 578 |
+| A follower frozen | | 46 | 55 |
+| The 3 s before each | | 28 to 52 | |
+
+\* Without the node that had been killed 30 s earlier, whose writers were still 2.3 and 2.9 s behind.
+
+A fourth freeze hit the first second of the load, and cost up to 371 ms. The vote takes 6 to 8 ms, and the term's first commit 5 to 11. The rest passes after that, presumably in reopening sessions and draining the backlog on cold code; it was not profiled.

@@ -14,11 +14,11 @@ A fifth of the seeds now give one or two nodes a fault that persists, restart ot
 | Any write is acknowledged | Too weak. A leader that accepts no connections still commits its own clients' writes. |
 | **Every client of every healthy node commits within 60 s, twice** | Chosen. 49 of the first 400 such seeds failed on 0.2.0's consensus. |
 
-The check has two exemptions, both of which hid some of those 49:
+The check has two exemptions, added after that count:
 
 - A node whose only broken link leads to a leader that still commits. Either end may be the faulty one, and moving the leader would let a faulty
   node steer elections. That node's clients get no commits until the link or the leader changes.
-- The clients of a node with a slow disk or machine begin no new transaction. They otherwise held locks while they slowly progressed, or so it appeared: I did not trace that seed's locks.
+- The clients of a node with a slow disk or machine begin no new transaction. The 60 s begin again while one of them blocks another transaction, for up to 20 minutes: a slow client may delay others through its locks.
 
 ## What stalled, and the fixes
 
@@ -34,6 +34,9 @@ The check has two exemptions, both of which hid some of those 49:
 | A slow voter answers the first poll, and never the second | The second required all responders of the first | It gets the grace period, and then a quorum suffices |
 | The open voters seem able to elect a leader, but one cannot send | The gates deferred without end | They defer for the grace period |
 | One running node cannot open connections, and the rest restart | Its failed callback failed everyone's check of `--advertise` | For an address that is already a member's, another starting node's callback counts |
+| The leader's fsync takes seconds | Presumably its log's cache was full, so that each commit waited for its disk, at too low a rate for leader placement to measure | It hands over after one such wait of 2 s |
+| A joiner needs batches that only a node with a hung disk retains | That node kept offering them | It offers no log after 10 s without a finished read |
+| A slow node owns published stages | It kept renewing them, and each later load waited 20 s for it | A load that has waited that long takes them over |
 | The leader dies while it removes a dead voter from four | Its successor needed three of the four | [The dead leader counts](#counting-the-dead-leader) |
 
 The first sketch for the full disk made `isStalled` count across terms. That would have ended the outage after 15 s. But such a vote is never useful: if it is
@@ -75,7 +78,19 @@ This also covers the step from two voters to three. It does not cover six voters
 
 ## Each fix removed
 
-DEFECT_TABLE
+| Defect | Failing seeds of 2,500, of which 500 have persistent faults |
+|---|---|
+| `REPEATED_TERM_RAISE` | 27 |
+| `UNCOUNTED_PREDECESSOR` | 20 |
+| `NO_SUFFIX_FETCH` | 16 |
+| `VOTE_WITH_FAULTY_DISK` | 13 |
+| `NO_LEADER_PROBES` | 11 |
+| `VOTE_IN_NEW_FILE`, `ADDRESS_CHECK_BY_HOLDERS_ONLY` | 6 each |
+| `VOTE_FOR_UNREACHABLE_CANDIDATE`, `UNBOUNDED_WAIT_FOR_ELECTION` | 1 each |
+| `OFFER_OF_HUNG_LOG` | 0. It was found by one seed of 5,000, which passed with the fix |
+| `NO_TAKEOVER_FROM_SLOW_MOVER` | 0. Before that fix, 2 of 50,000 seeds failed; the second also needed the exemption for a slow client to apply throughout the wait |
+| `NO_TRANSFER_FROM_SLOW_DISK` | 0. The one seed that prompted it may really have had the slow mover; the wait itself has a test |
+| `SHORT_FENCE_TIMEOUT` | 0. It was found by reading. A simulated fsync also covers writes after its start, so a later fence succeeds by chance |
 
 `FaultyMinorityTest` has a deterministic case for each of the outages that were seen with real processes. With real processes on one loaded machine, writes now resumed 1 s after the sequencer's port closed and 4 s after the restarts
 beside a full disk, and a leader was elected 12 s after the first gate opened on disks with a 500 ms fsync.

@@ -62,7 +62,8 @@ final class MinorityFaults {
   private static final Logger logger = LoggerFactory.getLogger(MinorityFaults.class);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROGRESS_CHECK_COUNT = 2;
-  private static final int MAX_EXTENSION_COUNT = 20;
+  private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(5);
+private static final Duration SLOW_CLIENT_TIMEOUT = Duration.ofMinutes(20);
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -246,24 +247,18 @@ final class MinorityFaults {
   private void checkProgress(Disruption disruption) {
     long startNanos = simulation.getNowNanos();
     List<SimulatedNode> stalledNodes = new ArrayList<>(listHealthyNodes());
-    int extensionCount = 0;
-    while (!simulation.pollUntil(
-        () -> {
-          stalledNodes.removeIf(
-              node ->
-                  node.haveAllClientsCommittedSince(startNanos)
-                      || isCutOffFromWorkingLeader(node, startNanos));
-          return stalledNodes.isEmpty();
-        },
-        PROGRESS_TIMEOUT)) {
-      if (extensionCount++ < MAX_EXTENSION_COUNT && isBlockedBySlowClient()) {
-        continue;
-      }
-      throw new InvariantViolation(
+    long waitStartNanos = startNanos;
+while (!simulation.pollUntil(() -> {
+ stalledNodes.removeIf(node -> node.haveAllClientsCommittedSince(startNanos) || isCutOffFromWorkingLeader(node, startNanos));
+ return stalledNodes.isEmpty(); }, LOCK_CHECK_INTERVAL)) {
+ long nowNanos = simulation.getNowNanos();
+ if (nowNanos - startNanos < SLOW_CLIENT_TIMEOUT.toNanos() && isBlockedBySlowClient()) {
+   waitStartNanos = nowNanos;
+ } else if (nowNanos - waitStartNanos >= PROGRESS_TIMEOUT.toNanos()) {
+throw new InvariantViolation(
           "progress: with faults=%s and disruption=%s, clients of hosts=%s commit nothing within timeout=%s; %s"
               .formatted(
-                  faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()),
-          null);
+                  faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()), null);}
     }
   }
 
@@ -273,13 +268,10 @@ final class MinorityFaults {
             .filter(entry -> entry.getValue().slowsClients())
             .map(entry -> entry.getKey().getLastNodeId())
             .toList();
-    return cluster.findLeader().stream()
-        .flatMap(
-            leader ->
-                simulation
-                    .await(leader.runCommand(core -> core.getSequencer().listLocks()))
-                    .stream())
-        .flatMap(use -> use.blocker().stream())
+    SimulatedNode leader = cluster.findLeader().orElse(null);
+if (leader == null || slowNodeIds.isEmpty()) { return false; }
+var locks = leader.runCommand(core -> core.getSequencer().listLocks());
+return simulation.pollUntil(locks::isDone, LOCK_CHECK_INTERVAL) && locks.resultNow().stream().flatMap(use -> use.blocker().stream())
         .anyMatch(blocker -> slowNodeIds.contains(blocker.nodeId()));
   }
 
