@@ -85,6 +85,7 @@ final class FaultyMinorityTest {
     cluster.stopNode(followerIds.getFirst());
     cluster.startNode(followerIds.getFirst());
     cluster.simulation.runFor(Duration.ofSeconds(10));
+ assertThat(cluster.getNode(followerIds.getFirst()).getWaitReason()).isEmpty();
     assertThat(cluster.tryCommitValue(cluster.waitForLeader(), 100, Duration.ofSeconds(1)))
         .isPresent();
   }
