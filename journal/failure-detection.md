@@ -113,3 +113,9 @@ There was none in 5.5 minutes, and one transfer for speed. Under load, only rest
 \* Without the node that had been killed 30 s earlier, whose writers were still 2.3 and 2.9 s behind.
 
 A fourth freeze hit the first second of the load, and cost up to 371 ms. The vote takes 6 to 8 ms, and the term's first commit 5 to 11. The rest passes after that, presumably in reopening sessions and draining the backlog on cold code; it was not profiled.
+
+### On an overloaded machine
+
+Five nodes ran the sale at 500 txn/s for 30 minutes, with the final rule, on 32 cores whose load average from other work was 47 to 507. The leader changed once, after ten minutes, and all four followers recognized that election as false. No voter changed, and the history passed.
+
+Not measured: 32 nodes, five faults of each kind, a frozen relay that is no voter, and 0.2.0 on the same machines.

@@ -90,7 +90,7 @@ This also covers the step from two voters to three. It does not cover six voters
 | `OFFER_OF_HUNG_LOG` | 0. It was found by one seed of 5,000, which passed with the fix |
 | `NO_TAKEOVER_FROM_SLOW_MOVER` | 0. Before that fix, 2 of 50,000 seeds failed; the second also needed the exemption for a slow client to apply throughout the wait |
 | `NO_TRANSFER_FROM_SLOW_DISK` | 0. The one seed that prompted it may really have had the slow mover; the wait itself has a test |
-| `SHORT_FENCE_TIMEOUT` | 0. It was found by reading. A simulated fsync also covers writes after its start, so a later fence succeeds by chance |
+| `SHORT_FENCE_TIMEOUT` | 0. It was found by reading. A slow simulated disk did not reproduce it, so its test delays the commit instead |
 
 `FaultyMinorityTest` has a deterministic case for each of the outages that were seen with real processes. With real processes on one loaded machine, writes now resumed 1 s after the sequencer's port closed and 4 s after the restarts
 beside a full disk, and a leader was elected 12 s after the first gate opened on disks with a 500 ms fsync.

@@ -74,20 +74,20 @@ final class FaultyMinorityTest {
   }
 
   @Test
-  void opensAGateWhoseFenceWaitsForASlowDisk() {
+  void opensAGateWhoseFenceTakesSecondsToCommit() {
     var cluster = new TestCluster(1, 3);
     List<Integer> followerIds = cluster.getFollowerIds();
-    cluster.getNode(followerIds.getLast()).process.setWorkerDelay(() -> Duration.ofSeconds(3));
-    // A simulated fsync also covers later writes, so a later request could succeed by chance.
+    // The fence then waits for the next commit. Only its first request may succeed.
+    cluster.waitForLeader().remainingRecordCount = 0;
     var fenceCount = new AtomicInteger();
     cluster.requestFilter =
         (_, _, request) -> request instanceof FenceRequest && fenceCount.incrementAndGet() > 1;
     cluster.stopNode(followerIds.getFirst());
     cluster.startNode(followerIds.getFirst());
-    cluster.simulation.runFor(Duration.ofSeconds(10));
- assertThat(cluster.getNode(followerIds.getFirst()).getWaitReason()).isEmpty();
-    assertThat(cluster.tryCommitValue(cluster.waitForLeader(), 100, Duration.ofSeconds(1)))
-        .isPresent();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.commitValue(100);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getNode(followerIds.getFirst()).getWaitReason()).isEmpty();
   }
 
   @ParameterizedTest

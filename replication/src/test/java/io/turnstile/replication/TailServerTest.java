@@ -28,16 +28,24 @@ final class TailServerTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedProcess process = new SimulatedProcess(simulation, ADDRESS.host(), new SimulatedDisk(simulation));
-  private final SimulatedNetwork network = new SimulatedNetwork(simulation, new NetworkLinks(simulation), ADDRESS.host(), process);
+  private final SimulatedProcess process =
+      new SimulatedProcess(simulation, ADDRESS.host(), new SimulatedDisk(simulation));
+  private final SimulatedNetwork network =
+      new SimulatedNetwork(simulation, new NetworkLinks(simulation), ADDRESS.host(), process);
 
   @Test
   void offersNoLogWhileADiskReadHangs() {
-    var log = SegmentedChangeLog.open(process, Path.of("/log"), new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 4 << 10, 4 << 10, 0));
+    var log =
+        SegmentedChangeLog.open(
+            process,
+            Path.of("/log"),
+            new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 4 << 10, 4 << 10, 0));
     Cursor start = Cursor.createInitial(new UUID(1, 1));
     log.reset(start);
     for (int i = 0; i < 200; i++) {
-      var _ = log.append(Batch.create(1, log.getState().last(), List.of(new LogRecord.Barrier(1, false))));
+      var _ =
+          log.append(
+              Batch.create(1, log.getState().last(), List.of(new LogRecord.Barrier(1, false))));
       log.sync();
     }
     Queue<Runnable> pendingReads = new ArrayDeque<>();
@@ -45,7 +53,9 @@ final class TailServerTest {
     server.register(network);
     process.createEventLoop("tail").scheduleRepeatedly(TailProtocol.TICK, server::runTick);
 
-    var _ = network.call(ADDRESS, TailProtocol.POLL, new TailProtocol.Poll(1, 0, Optional.of(start)), TIMEOUT);
+    var _ =
+        network.call(
+            ADDRESS, TailProtocol.POLL, new TailProtocol.Poll(1, 0, Optional.of(start)), TIMEOUT);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(probeServer().bounds()).isPresent();
     simulation.runFor(Duration.ofSeconds(6));
@@ -55,6 +65,7 @@ final class TailServerTest {
   }
 
   private TailProtocol.Status probeServer() {
-    return simulation.await(network.call(ADDRESS, TailProtocol.PROBE, new RpcMethod.Empty(), TIMEOUT));
+    return simulation.await(
+        network.call(ADDRESS, TailProtocol.PROBE, new RpcMethod.Empty(), TIMEOUT));
   }
 }

@@ -63,7 +63,7 @@ final class MinorityFaults {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROGRESS_CHECK_COUNT = 2;
   private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(5);
-private static final Duration SLOW_CLIENT_TIMEOUT = Duration.ofMinutes(20);
+  private static final Duration SLOW_CLIENT_TIMEOUT = Duration.ofMinutes(20);
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -248,17 +248,25 @@ private static final Duration SLOW_CLIENT_TIMEOUT = Duration.ofMinutes(20);
     long startNanos = simulation.getNowNanos();
     List<SimulatedNode> stalledNodes = new ArrayList<>(listHealthyNodes());
     long waitStartNanos = startNanos;
-while (!simulation.pollUntil(() -> {
- stalledNodes.removeIf(node -> node.haveAllClientsCommittedSince(startNanos) || isCutOffFromWorkingLeader(node, startNanos));
- return stalledNodes.isEmpty(); }, LOCK_CHECK_INTERVAL)) {
- long nowNanos = simulation.getNowNanos();
- if (nowNanos - startNanos < SLOW_CLIENT_TIMEOUT.toNanos() && isBlockedBySlowClient()) {
-   waitStartNanos = nowNanos;
- } else if (nowNanos - waitStartNanos >= PROGRESS_TIMEOUT.toNanos()) {
-throw new InvariantViolation(
-          "progress: with faults=%s and disruption=%s, clients of hosts=%s commit nothing within timeout=%s; %s"
-              .formatted(
-                  faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()), null);}
+    while (!simulation.pollUntil(
+        () -> {
+          stalledNodes.removeIf(
+              node ->
+                  node.haveAllClientsCommittedSince(startNanos)
+                      || isCutOffFromWorkingLeader(node, startNanos));
+          return stalledNodes.isEmpty();
+        },
+        LOCK_CHECK_INTERVAL)) {
+      long nowNanos = simulation.getNowNanos();
+      if (nowNanos - startNanos < SLOW_CLIENT_TIMEOUT.toNanos() && isBlockedBySlowClient()) {
+        waitStartNanos = nowNanos;
+      } else if (nowNanos - waitStartNanos >= PROGRESS_TIMEOUT.toNanos()) {
+        throw new InvariantViolation(
+            "progress: with faults=%s and disruption=%s, clients of hosts=%s commit nothing within timeout=%s; %s"
+                .formatted(
+                    faults, disruption, stalledNodes, PROGRESS_TIMEOUT, cluster.describeNodes()),
+            null);
+      }
     }
   }
 
@@ -269,10 +277,14 @@ throw new InvariantViolation(
             .map(entry -> entry.getKey().getLastNodeId())
             .toList();
     SimulatedNode leader = cluster.findLeader().orElse(null);
-if (leader == null || slowNodeIds.isEmpty()) { return false; }
-var locks = leader.runCommand(core -> core.getSequencer().listLocks());
-return simulation.pollUntil(locks::isDone, LOCK_CHECK_INTERVAL) && locks.resultNow().stream().flatMap(use -> use.blocker().stream())
-        .anyMatch(blocker -> slowNodeIds.contains(blocker.nodeId()));
+    if (leader == null || slowNodeIds.isEmpty()) {
+      return false;
+    }
+    var locks = leader.runCommand(core -> core.getSequencer().listLocks());
+    return simulation.pollUntil(locks::isDone, LOCK_CHECK_INTERVAL)
+        && locks.resultNow().stream()
+            .flatMap(use -> use.blocker().stream())
+            .anyMatch(blocker -> slowNodeIds.contains(blocker.nodeId()));
   }
 
   /** Either end of a broken link can be the faulty one, so a leader with a majority may stay. */

@@ -164,18 +164,18 @@ final class StagingTest {
   }
 
   @Test
-void loadThatHasWaitedForASlowOwnerFinishesItsStages() {
- int rowCount = 5000;
- simulation.await(loadRows(1, 0, rowCount).commit());
- cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofSeconds(3));
- for (int i = 1; i <= 3; i++) {
-   simulation.await(loadRows(2, 2 * i * rowCount, ROW_COUNT).commit());
- }
- waitUntilStagesAreGone(rowCount + 3 * ROW_COUNT);
-}
+  void loadThatHasWaitedForASlowOwnerFinishesItsStages() {
+    int rowCount = 5000;
+    simulation.await(loadRows(1, 0, rowCount).commit());
+    cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofSeconds(3));
+    for (int i = 1; i <= 3; i++) {
+      simulation.await(loadRows(2, 2 * i * rowCount, ROW_COUNT).commit());
+    }
+    waitUntilStagesAreGone(rowCount + 3 * ROW_COUNT);
+  }
 
-@Test
-void closedShardFailsAFlushAsNotServing() {
+  @Test
+  void closedShardFailsAFlushAsNotServing() {
     Transaction load = cluster.beginStrict(1);
     IntStream.range(0, 100).forEach(i -> load.put(createKey(1, i), encodeValue(1)));
     CompletableFuture<?> commit = load.commit();

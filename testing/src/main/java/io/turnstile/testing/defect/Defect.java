@@ -55,8 +55,8 @@ public enum Defect {
   /** A node offers its log to new subscribers although its disk reads hang. */
   OFFER_OF_HUNG_LOG,
   /** A node that moves its published stages very slowly keeps them. */
-NO_TAKEOVER_FROM_SLOW_MOVER,
-/** A dead leader does not count as a holder of its own change of voters. */
+  NO_TAKEOVER_FROM_SLOW_MOVER,
+  /** A dead leader does not count as a holder of its own change of voters. */
   UNCOUNTED_PREDECESSOR,
   /** One member that cannot open connections fails the address check of every starting node. */
   ADDRESS_CHECK_BY_HOLDERS_ONLY,
@@ -207,8 +207,9 @@ NO_TAKEOVER_FROM_SLOW_MOVER,
           List.of(replace("Leader", "|| node.hasElapsed(diskWaitStartTick, maxSilence)", ""));
       case OFFER_OF_HUNG_LOG ->
           List.of(replace("TailServer", "readWaitTickCount < HUNG_READ_TICK_COUNT", "true"));
-      case NO_TAKEOVER_FROM_SLOW_MOVER -> List.of(replace("StageService", "waitCount == MAX_WAIT_COUNT", "false"));
-case UNCOUNTED_PREDECESSOR ->
+      case NO_TAKEOVER_FROM_SLOW_MOVER ->
+          List.of(replace("StageService", "waitCount == MAX_WAIT_COUNT", "false"));
+      case UNCOUNTED_PREDECESSOR ->
           List.of(replace("Leader", "changeHolderNodeId = predecessorNodeId;", ""));
       case ADDRESS_CHECK_BY_HOLDERS_ONLY ->
           List.of(replace("AddressCheck", "listsMemberAt(holder, address)", "false"));

@@ -106,7 +106,9 @@ public final class StageService {
               waitsForMover.set(
                   waitCount < MAX_WAIT_COUNT && isMoverBehind(plan.readDirectory(), stages));
               for (Stage stage : waitsForMover.get() ? List.<Stage>of() : stages) {
- if (waitCount == MAX_WAIT_COUNT) { takeOverPublishedStages(plan, stage.relationId()); }
+                if (waitCount == MAX_WAIT_COUNT) {
+                  takeOverPublishedStages(plan, stage.relationId());
+                }
                 plan.updateDirectory(current -> current.withLast(stage));
                 plan.invalidateRelation(stage.relationId());
               }
@@ -119,13 +121,13 @@ public final class StageService {
   }
 
   /** A slow mover keeps renewing its stages, and would otherwise make every later load wait. */
-private void takeOverPublishedStages(CommitPlan plan, long relationId) {
- for (Stage stage : plan.readDirectory().findPublishedStages(relationId)) {
-   plan.updateDirectory(current -> current.withReplaced(stage.renewFor(owner)));
- }
-}
+  private void takeOverPublishedStages(CommitPlan plan, long relationId) {
+    for (Stage stage : plan.readDirectory().findPublishedStages(relationId)) {
+      plan.updateDirectory(current -> current.withReplaced(stage.renewFor(owner)));
+    }
+  }
 
-private static boolean isMoverBehind(StageDirectory directory, List<Stage> stages) {
+  private static boolean isMoverBehind(StageDirectory directory, List<Stage> stages) {
     return stages.stream()
         .anyMatch(
             stage ->
