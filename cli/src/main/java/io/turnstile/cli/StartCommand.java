@@ -197,6 +197,7 @@ final class StartCommand implements Callable<Integer> {
             signalName,
             () -> {
               logger.warn("Stopping at once; the next start recovers as after a crash");
+              LoggingConfigurator.flushAndStop();
               Runtime.getRuntime().halt(ExitCode.FAILURE);
             });
       }
