@@ -37,6 +37,7 @@ The check has two exemptions, added after that count:
 | The leader's fsync takes seconds | Presumably its log's cache was full, so that each commit waited for its disk, at too low a rate for leader placement to measure | It hands over after one such wait of 2 s |
 | A joiner needs batches that only a node with a hung disk retains | That node kept offering them | It offers no log after 10 s without a finished read |
 | A slow node owns published stages | It kept renewing them, and each later load waited 20 s for it | A load that has waited that long takes them over |
+| The leader's machine is starved, and the others restart | Its ticks were so slow that it did not step down within a minute, and the gates deferred to it | A leader that hears no majority does not count in a poll |
 | The leader dies while it removes a dead voter from four | Its successor needed three of the four | [The dead leader counts](#counting-the-dead-leader) |
 
 The first sketch for the full disk made `isStalled` count across terms. That would have ended the outage after 15 s. But such a vote is never useful: if it is
@@ -87,6 +88,7 @@ This also covers the step from two voters to three. It does not cover six voters
 | `NO_LEADER_PROBES` | 11 |
 | `VOTE_IN_NEW_FILE`, `ADDRESS_CHECK_BY_HOLDERS_ONLY` | 6 each |
 | `VOTE_FOR_UNREACHABLE_CANDIDATE`, `UNBOUNDED_WAIT_FOR_ELECTION` | 1 each |
+| `WAIT_FOR_STARVED_LEADER` | Not run. Before that fix, 1 of 3,000 seeds with persistent faults failed |
 | `OFFER_OF_HUNG_LOG` | 0. It was found by one seed of 5,000, which passed with the fix |
 | `NO_TAKEOVER_FROM_SLOW_MOVER` | 0. Before that fix, 2 of 50,000 seeds failed; the second also needed the exemption for a slow client to apply throughout the wait |
 | `NO_TRANSFER_FROM_SLOW_DISK` | 0. The one seed that prompted it may really have had the slow mover; the wait itself has a test |

@@ -138,6 +138,19 @@ final class FaultyMinorityTest {
         .isPresent();
   }
 
+  @Test
+  void opensTheGatesBeforeAStarvedLeaderStepsDown() {
+    var cluster = new TestCluster(1, 5);
+    List<Integer> followerIds = cluster.getFollowerIds();
+    cluster.waitForLeader().process.setMaxStall(Duration.ofMillis(1900));
+    followerIds.forEach(cluster::stopNode);
+    followerIds.forEach(cluster::startNode);
+    assertThat(
+            cluster.simulation.pollUntil(
+                () -> cluster.findLeader(followerIds).isPresent(), Duration.ofSeconds(15)))
+        .isTrue();
+  }
+
   /** Returns the end of the log of node 1, whose last batch no other node has. */
   private static Cursor stopWithLeaderAhead(TestCluster cluster) {
     TestNode leader = cluster.getNode(1);

@@ -167,6 +167,8 @@ public final class ConsensusProtocol {
    * @param voters none if its log has not seen a voter change
    * @param previousVoters those before its last change of voters, or none if it knows that change
    *     to be committed
+   * @param isLeader whether it leads, and hears a majority or is stalled. On a starved machine, the
+   *     ticks until it steps down can take minutes
    * @param isLeaderStalled whether it leads, but has long been unable to commit
    * @param canCampaign whether neither the recovery gate nor its disk restricts it
    */

@@ -296,6 +296,10 @@ public final class Leader {
     return commitPosition;
   }
 
+  boolean isMajoritySilent() {
+    return silencePosition != null;
+  }
+
   long getQuorumSilenceTicks() {
     return quorumSilenceTicks;
   }
@@ -336,7 +340,7 @@ public final class Leader {
     long responseTick =
         getMajorityValue(voters, node.getTick(), FollowerReplicator::getLastResponseTick);
     IntPredicate hasProgressed = nodeId -> hasProgressedWithin(nodeId, maxSilence);
-    if (silencePosition == null
+    if (!isMajoritySilent()
         && Quorums.hasMajority(voters, hasProgressed)
         && (previousVoters.isEmpty() || Quorums.hasMajority(previousVoters, hasProgressed))) {
       lastProgressTick = node.getTick();

@@ -230,7 +230,7 @@ public final class RaftNode {
                 state.committed().position(),
                 state.voters(),
                 findPreviousVoters(state),
-                leader != null,
+                leader != null && (leader.isStalled() || !leader.isMajoritySilent()),
                 leader != null && leader.isStalled(),
                 gate.allowsCandidate(lastEntry) && findDiskProblem().isEmpty()))
         : Optional.empty();

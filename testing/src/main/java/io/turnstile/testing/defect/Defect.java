@@ -56,6 +56,8 @@ public enum Defect {
   OFFER_OF_HUNG_LOG,
   /** A node that moves its published stages very slowly keeps them. */
   NO_TAKEOVER_FROM_SLOW_MOVER,
+  /** Gates wait for a leader that hears no majority, until it steps down. */
+  WAIT_FOR_STARVED_LEADER,
   /** A dead leader does not count as a holder of its own change of voters. */
   UNCOUNTED_PREDECESSOR,
   /** One member that cannot open connections fails the address check of every starting node. */
@@ -209,6 +211,8 @@ public enum Defect {
           List.of(replace("TailServer", "readWaitTickCount < HUNG_READ_TICK_COUNT", "true"));
       case NO_TAKEOVER_FROM_SLOW_MOVER ->
           List.of(replace("StageService", "waitCount == MAX_WAIT_COUNT", "false"));
+      case WAIT_FOR_STARVED_LEADER ->
+          List.of(replace("RaftNode", "!leader.isMajoritySilent()", "true"));
       case UNCOUNTED_PREDECESSOR ->
           List.of(replace("Leader", "changeHolderNodeId = predecessorNodeId;", ""));
       case ADDRESS_CHECK_BY_HOLDERS_ONLY ->
