@@ -45,6 +45,12 @@ public final class SystemEnvironment implements Environment, Clock, AutoCloseabl
   }
 
   @Override
+  public long getThreadBlockedNanos() {
+    long runnableNanos = KernelCounters.readThreadRunnableNanos();
+    return System.nanoTime() - runnableNanos;
+  }
+
+  @Override
   public long getEpochMicros() {
     return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, Instant.now()));
   }

@@ -31,6 +31,11 @@ public final class ChunkScheduler {
     default boolean isBlocked() {
       return false;
     }
+
+    /** Returns how many joiners probably share this node's disk with a serving node. */
+    default long countJoinersOnSharedDisk() {
+      return 0;
+    }
   }
 
   private record Entry(SourceSession session, Runnable onStalled) {}
@@ -40,7 +45,8 @@ public final class ChunkScheduler {
   private final TransferContext context;
   private final Receiver receiver;
 
-  private final RequestWindow window;
+  private final DiskPacer diskPacer;
+private final RequestWindow window;
   private final RateLimiter limiter;
   private final Links links;
   private final List<Entry> entries = new ArrayList<>();
@@ -51,6 +57,7 @@ public final class ChunkScheduler {
     this.context = context;
     this.receiver = receiver;
     links = new Links(context);
+diskPacer = new DiskPacer(context);
     window = new RequestWindow(context.limits());
 
     limiter = context.downloadLimiter();
@@ -63,7 +70,7 @@ public final class ChunkScheduler {
    */
   public Download startDownload(
       PartialSnapshot snapshot, PartialSnapshot.Contents contents, Runnable onStalled) {
-    var download = new Download(context, snapshot, contents);
+    var download = new Download(context, diskPacer, snapshot, contents);
     var session =
         new SourceSession(
             context,
@@ -98,6 +105,7 @@ public final class ChunkScheduler {
     }
     context.loop().schedule(TICK_PERIOD, this::tick);
     isBlocked = receiver.isBlocked();
+diskPacer.setJoinerCount(receiver.countJoinersOnSharedDisk());
     sendClaims();
     context.progress().recordLimit(findLimit());
     for (Entry entry : List.copyOf(entries)) {

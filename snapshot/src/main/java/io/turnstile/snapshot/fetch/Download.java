@@ -31,7 +31,8 @@ public final class Download {
 
   private final TransferContext context;
 
-  private final PartialSnapshot snapshot;
+  private final DiskPacer diskPacer;
+private final PartialSnapshot snapshot;
   private final SnapshotChunks chunks;
   private final PartialSnapshot.Contents contents;
   private final long sizeBytes;
@@ -56,7 +57,8 @@ public final class Download {
   private boolean isPaused;
 
   /** Creates a download that takes over {@code contents}. */
-  Download(TransferContext context, PartialSnapshot snapshot, PartialSnapshot.Contents contents) {
+  Download(TransferContext context, DiskPacer diskPacer, PartialSnapshot snapshot, PartialSnapshot.Contents contents) {
+this.diskPacer = diskPacer;
 
     this.context = context;
 
@@ -176,17 +178,16 @@ public final class Download {
     int checksum = chunks.maskChecksum(chunkIndex, data.getChecksum());
     writingChunks.set(chunkIndex);
     int fileIndex = chunks.getChunk(chunkIndex).fileIndex();
-    CompletableFuture<Boolean> write =
-        lastWrites
-            .getOrDefault(fileIndex, CompletableFuture.allOf())
+    // Other joiners wait for a cached chunk, so it does not queue behind paced writes.
+CompletableFuture<?> previous = shouldCache && diskPacer.isPacing() ? CompletableFuture.allOf() : lastWrites.getOrDefault(fileIndex, CompletableFuture.allOf());
+CompletableFuture<Boolean> write = previous
             .handleAsync(
                 (_, _) -> {
                   try (data) {
                     return completion.isDone()
                         || snapshot.writeChunk(chunkIndex, data, shouldCache);
                   }
-                },
-                context.workers());
+                }, shouldCache ? context.workers() : diskPacer);
     lastWrites.put(fileIndex, write);
     context
         .loop()
