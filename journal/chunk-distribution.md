@@ -73,3 +73,4 @@ The last rule gains nothing here or on the machines. But if one joiner can send 
 - **Blaming the choice of chunks.** In some seeds one joiner ran far ahead and became the only holder of whole shards. I built the rarest-first order for that, and the outliers stayed. The joiner had
   seen only some of the first four snapshots open, and so began its cycle at another shard. They ended when I fixed that, and gave a sole holder a full window although it reads its disk.
 - With eight shards instead of sixteen, the failures gave 1.51: a lost shard is then an eighth of the copy.
+- **Numbering only the live sources.** When one was declared down, the sources of all later shards shifted. Two joiners that opened them a moment later got other snapshots than the rest, and took 1.38. A failed source now keeps its index.

@@ -306,8 +306,13 @@ public final class SnapshotCopier {
 
     @Override
     public long countJoinersOnSharedDisk() {
-      List<Member> localMembers = context.getMembership().members().stream().filter(member -> member.getPeerAddress().host().equals(context.ownAddress().host())).toList();
-      return localMembers.stream().anyMatch(Member::isServing) ? localMembers.stream().filter(Member::isJoining).count() : 0;
+      List<Member> localMembers =
+          context.getMembership().members().stream()
+              .filter(member -> member.getPeerAddress().host().equals(context.ownAddress().host()))
+              .toList();
+      return localMembers.stream().anyMatch(Member::isServing)
+          ? localMembers.stream().filter(Member::isJoining).count()
+          : 0;
     }
 
     @Override

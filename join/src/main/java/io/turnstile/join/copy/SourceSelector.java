@@ -15,6 +15,7 @@ import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,9 @@ final class SourceSelector {
 
   /** The nodes that have been asked to keep this node's log, whose pins must keep moving. */
   private final Set<Integer> logHolderNodeIds = new TreeSet<>();
+
+  /** A source that fails keeps its index, so that the sources of other shards do not change. */
+  private final Set<Integer> rankedNodeIds = new HashSet<>();
 
   /** Nodes that began to serve after this position were joining together with this one. */
   private LogPosition cohortPosition = new LogPosition(Long.MAX_VALUE);
@@ -104,6 +108,7 @@ final class SourceSelector {
   /** Finds the snapshots that other joiners are copying, so that this one can share them. */
   CompletableFuture<StartingPoint> findStartingPoint(Cursor barrier) {
     cohortPosition = barrier.position();
+    rankedNodeIds.clear();
     return Futures.collectAll(
             rankSources(false).stream()
                 .limit(context.getMembership().shardCount())
@@ -269,6 +274,7 @@ final class SourceSelector {
   private Stream<Member> rotateAvailable(List<Member> members, int shardIndex) {
     return IntStream.range(0, members.size())
         .mapToObj(i -> members.get((shardIndex + i) % members.size()))
+        .filter(Member::isServing)
         .filter(
             member -> {
               Long failureNanos = lastFailureNanos.get(member.nodeId());
@@ -279,9 +285,12 @@ final class SourceSelector {
   /** Returns the serving nodes inside or outside the cohort, without voters where possible. */
   private List<Member> rankSources(boolean isInCohort) {
     int sequencerNodeId = context.getMembership().sequencerNodeId();
+    context.listOtherServingMembers().forEach(member -> rankedNodeIds.add(member.nodeId()));
     List<Member> serving =
-        context
-            .listOtherServingMembers()
+        context.getMembership().members().stream()
+            .filter(
+                member ->
+                    rankedNodeIds.contains(member.nodeId()) && member.servingSince().isPresent())
             .filter(
                 member -> member.servingSince().orElseThrow().isAfter(cohortPosition) == isInCohort)
             .toList();

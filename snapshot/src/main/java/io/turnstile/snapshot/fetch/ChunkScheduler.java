@@ -46,7 +46,7 @@ public final class ChunkScheduler {
   private final Receiver receiver;
 
   private final DiskPacer diskPacer;
-private final RequestWindow window;
+  private final RequestWindow window;
   private final RateLimiter limiter;
   private final Links links;
   private final List<Entry> entries = new ArrayList<>();
@@ -57,7 +57,7 @@ private final RequestWindow window;
     this.context = context;
     this.receiver = receiver;
     links = new Links(context);
-diskPacer = new DiskPacer(context);
+    diskPacer = new DiskPacer(context);
     window = new RequestWindow(context.limits());
 
     limiter = context.downloadLimiter();
@@ -105,7 +105,7 @@ diskPacer = new DiskPacer(context);
     }
     context.loop().schedule(TICK_PERIOD, this::tick);
     isBlocked = receiver.isBlocked();
-diskPacer.setJoinerCount(receiver.countJoinersOnSharedDisk());
+    diskPacer.setJoinerCount(receiver.countJoinersOnSharedDisk());
     sendClaims();
     context.progress().recordLimit(findLimit());
     for (Entry entry : List.copyOf(entries)) {

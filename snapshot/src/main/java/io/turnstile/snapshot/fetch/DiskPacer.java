@@ -1,12 +1,12 @@
 package io.turnstile.snapshot.fetch;
-import java.util.concurrent.Executor;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import io.turnstile.runtime.Clock;
-import java.util.Deque;
-import io.turnstile.snapshot.TransferContext;
-import java.util.ArrayDeque;
 
+import io.turnstile.runtime.Clock;
+import io.turnstile.snapshot.TransferContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Runs a joiner's direct writes, and spaces them while many joiners share a serving node's disk. By
@@ -41,12 +41,15 @@ final class DiskPacer implements Executor {
       context.workers().execute(write);
       return;
     }
-    context.loop().execute(() -> {
-      writes.add(write);
-      if (writes.size() == 1) {
-        context.workers().execute(() -> runWrite(write));
-      }
-    });
+    context
+        .loop()
+        .execute(
+            () -> {
+              writes.add(write);
+              if (writes.size() == 1) {
+                context.workers().execute(() -> runWrite(write));
+              }
+            });
   }
 
   private void runWrite(Runnable write) {
@@ -55,7 +58,12 @@ final class DiskPacer implements Executor {
     // On a busy machine, most of the elapsed time would be the wait for a processor.
     long startBlockedNanos = clock.getThreadBlockedNanos();
     write.run();
-    long periodNanos = Math.min(MAX_PERIOD_NANOS, (clock.getThreadBlockedNanos() - startBlockedNanos) * joinerCount / TARGET_QUEUE_LENGTH);
+    long periodNanos =
+        Math.min(
+            MAX_PERIOD_NANOS,
+            (clock.getThreadBlockedNanos() - startBlockedNanos)
+                * joinerCount
+                / TARGET_QUEUE_LENGTH);
     long pauseNanos = Math.max(0, startNanos + periodNanos - clock.getMonotonicNanos());
     context.loop().schedule(Duration.ofNanos(pauseNanos), this::startNextWrite);
   }

@@ -32,7 +32,7 @@ public final class Download {
   private final TransferContext context;
 
   private final DiskPacer diskPacer;
-private final PartialSnapshot snapshot;
+  private final PartialSnapshot snapshot;
   private final SnapshotChunks chunks;
   private final PartialSnapshot.Contents contents;
   private final long sizeBytes;
@@ -57,8 +57,12 @@ private final PartialSnapshot snapshot;
   private boolean isPaused;
 
   /** Creates a download that takes over {@code contents}. */
-  Download(TransferContext context, DiskPacer diskPacer, PartialSnapshot snapshot, PartialSnapshot.Contents contents) {
-this.diskPacer = diskPacer;
+  Download(
+      TransferContext context,
+      DiskPacer diskPacer,
+      PartialSnapshot snapshot,
+      PartialSnapshot.Contents contents) {
+    this.diskPacer = diskPacer;
 
     this.context = context;
 
@@ -179,15 +183,18 @@ this.diskPacer = diskPacer;
     writingChunks.set(chunkIndex);
     int fileIndex = chunks.getChunk(chunkIndex).fileIndex();
     // Other joiners wait for a cached chunk, so it does not queue behind paced writes.
-CompletableFuture<?> previous = shouldCache && diskPacer.isPacing() ? CompletableFuture.allOf() : lastWrites.getOrDefault(fileIndex, CompletableFuture.allOf());
-CompletableFuture<Boolean> write = previous
-            .handleAsync(
-                (_, _) -> {
-                  try (data) {
-                    return completion.isDone()
-                        || snapshot.writeChunk(chunkIndex, data, shouldCache);
-                  }
-                }, shouldCache ? context.workers() : diskPacer);
+    CompletableFuture<?> previous =
+        shouldCache && diskPacer.isPacing()
+            ? CompletableFuture.allOf()
+            : lastWrites.getOrDefault(fileIndex, CompletableFuture.allOf());
+    CompletableFuture<Boolean> write =
+        previous.handleAsync(
+            (_, _) -> {
+              try (data) {
+                return completion.isDone() || snapshot.writeChunk(chunkIndex, data, shouldCache);
+              }
+            },
+            shouldCache ? context.workers() : diskPacer);
     lastWrites.put(fileIndex, write);
     context
         .loop()
