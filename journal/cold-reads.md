@@ -3,7 +3,8 @@
 ## Problem
 
 A transaction that reads its customer's ten orders through an index, and inserts one with two UUID keys, reached 17,000 txn/s on twelve 8-core VMs: 51 million rows in 7.5 GB,
-`--memory 4GiB`, and 2 GB of page cache. The target was 50,000. **It was missed: the same set-up now reaches 29,000 to 31,000.**
+`--memory 4GiB`, and 2 GB of page cache. The target was 50,000. **It was missed: the same set-up, on other VMs, reached 29,000 to 31,000.** That includes the
+[thread for each connection](connection-threads.md). The figures are windows of 10 s without a history check, and the final thread priorities were not run there.
 
 Unless a VM is named, figures are CPU time on a shared machine at a load average of 20 to 70. Variants ran side by side, once. `IndexedOrdersBenchmark` ran one shard of 3.2 million orders with a sixteenth of the cache.
 
@@ -66,6 +67,19 @@ Every miss entered both caches, so the block cache mostly repeated the page cach
 | A larger thread cache for `malloc` | None |
 | Whole filters and indexes, with `HyperClockCache` | An absent key takes 7 us instead of 12, but a miss then reads a whole filter. |
 | `multiGet` | 0.3 of 2.2 us for each absent key and sorted run, with 62 keys a shard: under 5% of a bulk insert. A customer's ten rows are in about eight shards, and the library is built without `io_uring`. |
+
+## Two sizes
+
+The same cache of 40 MiB, without the page cache's help in the counts. Each cell is the block reads and the CPU time of one transaction's reads.
+
+| Orders | Release 0.2.0 | Now |
+|---|---|---|
+| 1 million | 10.8; 0.54 ms | 10.2; 0.44 ms |
+| 10 million, with `OpenFileBudget` raised sixteenfold | 17.1; 0.88 ms | 16.3; 0.70 ms |
+| 10 million, with the budget of that small cache | 54; 2.4 ms | **71; 2.9 ms** |
+
+In the last row the shard has more files than it may keep open, and each opening reads the file's filters and indexes, which are larger now. A node gets there only with fewer descriptors
+than twice its files, or under 128 KiB of RocksDB's memory for each file.
 
 ## Compaction
 
