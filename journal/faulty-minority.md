@@ -96,3 +96,7 @@ This also covers the step from two voters to three. It does not cover six voters
 
 `FaultyMinorityTest` has a deterministic case for each of the outages that were seen with real processes. With real processes on one loaded machine, writes now resumed 1 s after the sequencer's port closed and 4 s after the restarts
 beside a full disk, and a leader was elected 12 s after the first gate opened on disks with a 500 ms fsync.
+
+## A stall that remains
+
+At `0e563fd7`, 1 of 4,000 seeds with persistent faults fails: `bin/simulate 74460 1`. A transaction on a node whose every disk write fails keeps a lock for over 80 s, and writers on healthy nodes wait for it. The cause is not diagnosed.
