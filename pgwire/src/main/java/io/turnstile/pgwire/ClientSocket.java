@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -19,12 +20,16 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientSocket implements ByteStream {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientSocket.class);
-  private static final int READ_AHEAD_BYTES = 4 << 10;
+  private static final int UNBUDGETED_READ_AHEAD_BYTES = 4 << 10;
+
+  /** The end of the input follows the rest of a pipeline, such as a JDBC batch. */
+  private static final int MAX_READ_AHEAD_BYTES = 128 << 10;
 
   /** The JDK keeps a native buffer of the largest write for each thread. */
   private static final int MAX_WRITE_BYTES = 40 << 10;
 
   private final SocketChannel channel;
+  private final MemoryBudget budget;
   private final InputStream input;
   private final InetSocketAddress address;
 
@@ -36,8 +41,9 @@ final class ClientSocket implements ByteStream {
 
   private volatile boolean isInputShutDown;
 
-  ClientSocket(SocketChannel channel) throws IOException {
+  ClientSocket(SocketChannel channel, MemoryBudget budget) throws IOException {
     this.channel = channel;
+    this.budget = budget;
     try {
       input = channel.socket().getInputStream();
       address = (InetSocketAddress) channel.getRemoteAddress();
@@ -66,7 +72,7 @@ final class ClientSocket implements ByteStream {
         readAhead.compact();
         return count;
       }
-      readAhead = null;
+      discardReadAhead();
       if (timeoutMillis == NO_TIMEOUT) {
         return channel.read(target);
       }
@@ -118,18 +124,39 @@ final class ClientSocket implements ByteStream {
       return false;
     }
     try {
-      if (readAhead == null) {
-        readAhead = ByteBuffer.allocate(READ_AHEAD_BYTES);
-      }
       channel.configureBlocking(false);
       int count;
       do {
-        count = channel.read(readAhead);
+        count = channel.read(prepareReadAhead());
       } while (count > 0);
       channel.configureBlocking(true);
       return count < 0 && !isInputShutDown;
     } catch (IOException _) {
       return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private ByteBuffer prepareReadAhead() {
+    if (readAhead == null) {
+      readAhead = ByteBuffer.allocate(UNBUDGETED_READ_AHEAD_BYTES);
+    } else if (!readAhead.hasRemaining()
+        && readAhead.capacity() < MAX_READ_AHEAD_BYTES
+        && budget.tryReserve(MAX_READ_AHEAD_BYTES)) {
+      readAhead = ByteBuffer.allocate(MAX_READ_AHEAD_BYTES).put(readAhead.flip());
+    }
+    return readAhead;
+  }
+
+  /** Releases the buffer's reservation. The connection's thread calls it after {@link #close}. */
+  void discardReadAhead() {
+    lock.lock();
+    try {
+      if (readAhead != null && readAhead.capacity() == MAX_READ_AHEAD_BYTES) {
+        budget.release(MAX_READ_AHEAD_BYTES);
+      }
+      readAhead = null;
     } finally {
       lock.unlock();
     }

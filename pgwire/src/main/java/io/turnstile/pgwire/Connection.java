@@ -115,6 +115,7 @@ final class Connection implements Runnable {
         writer.flush();
       }
       channel.close();
+      socket.discardReadAhead();
     }
   }
 

@@ -146,7 +146,8 @@ public final class PgServer implements AutoCloseable {
   private void acceptConnections() {
     while (listener.isOpen()) {
       try {
-        startConnection(new Connection(context, new ClientSocket(listener.accept())));
+        startConnection(
+            new Connection(context, new ClientSocket(listener.accept(), context.getBudget())));
       } catch (IOException e) {
         if (listener.isOpen()) {
           // Without a free file descriptor, the same client would fail again at once.

@@ -9,6 +9,8 @@ import java.lang.invoke.MethodHandle;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that does not finish delays no other connection, and ends with its own. */
 final class BlockedStatementTest extends ServerTestBase {
@@ -58,11 +60,12 @@ final class BlockedStatementTest extends ServerTestBase {
     }
   }
 
-  @Test
-  void disconnectStopsAStatementThatSendsNothing() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void disconnectStopsAStatementThatSendsNothing(int pipelinedBytes) throws Exception {
     client.addMessage('Q', "SELECT pg_sleep(1000) FROM items").send();
     waitUntil("the statement starts", () -> replica.openTransactionCount.get() == 1);
-    client.addMessage('X').send().close();
+    client.addMessage('Q', " ".repeat(pipelinedBytes)).addMessage('X').send().close();
     waitUntil("the statement ends", () -> replica.openTransactionCount.get() == 0);
   }
 
