@@ -89,8 +89,14 @@ final class LeaderStabilityTest {
         transferSeconds.add(second);
       }
     }
-    assertThat(transferSeconds).hasSizeBetween(3, 7);
+    assertThat(transferSeconds).hasSizeBetween(4, 7);
     assertThat(transferSeconds.get(1)).isLessThan(40);
+    List<Integer> minTenureSeconds = List.of(20, 80, 320);
+    for (int i = 0; i < minTenureSeconds.size(); i++) {
+      assertThat(transferSeconds.get(i + 1) - transferSeconds.get(i))
+          .as("transferSeconds=%s", transferSeconds)
+          .isGreaterThanOrEqualTo(minTenureSeconds.get(i));
+    }
   }
 
   private void startLoad() {
