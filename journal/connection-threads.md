@@ -75,7 +75,7 @@ for a transaction. The runs alternated.
 The last is the cheapest that tolerates disk reads, and the only one that preempts a long expression. `SELECT 1` beside those lookups now takes 1.0 ms. It has no queue, no handoff and no rule about
 where code may run. A connection costs 93 KiB more resident memory.
 
-**It costs the cached sale about 10% more CPU; I had expected it to save some.** It needs the fewest system calls that a blocking thread can make: a read, a wait for the commit and a write. But each of its two wake-ups
+**It costs the cached sale 10% more CPU here, and 22% below; I had expected it to save some.** It needs the fewest system calls that a blocking thread can make: a read, a wait for the commit and a write. But each of its two wake-ups
 lands on a core that last ran something else, whereas an event loop handles several transactions in a row. The profile is flat, with no Java method above 1.3%, which fits cache and TLB misses.
 So does this, measured in the same runs by changing the running threads:
 
@@ -99,6 +99,21 @@ A node cannot know which cores are its own, so none of these is used. Where a co
 | The rest of the protocol and session | 10% |
 
 A quarter of the TLS share was Netty allocating native buffers to copy heap buffers into, so small records now stay in native buffers of the connection.
+
+That gain was not measured alone, and does not show in the final comparison, which also includes all other changes up to 78b9e2da. It ran `benchmarks/transaction_cpu.py --warmup-seconds 42 --seconds 18`
+alternately on the idle machine. The host withheld processors in the first pair, and in the second run of daa5eab.
+
+| | daa5eab | 78b9e2da |
+|---|---|---|
+| CPU for a transaction, us | 360, 343, 313 | 480, 420, 398 |
+| Of that, connections | 163, 158, 147 | 239, 213, 203 |
+| Of that, `peer-commit`, which wakes them | 36, 35, 32 | 70, 59, 56 |
+| txn/s | 56,300, 60,500, 67,300 | 42,200, 55,300, 57,800 |
+| p99, ms | 38, 31, 28 | 58, 54, 52 |
+| One node with `--memory 4GiB` and 1,950 writers, one unchecked run: us; txn/s | 124; 78,800 | 285; 34,700 |
+
+**The goal of half of daa5eab's CPU is missed, and cached loads have regressed.** Connection threads wait 3.6 to 4.3 ms of each transaction for a core. With 1,950 writers the event loops make 0.15 context
+switches for a transaction and these threads 2.7, and the collector takes 35 us, presumably to scan their stacks. Event loops for statements that hit the cache, with threads for the others, are the next design to try.
 
 Two designs that would save a wake-up were not built:
 
