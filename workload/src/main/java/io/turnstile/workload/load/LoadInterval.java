@@ -49,7 +49,9 @@ public record LoadInterval(
   static final class HistogramDecoder extends StdConverter<byte[], Histogram> {
     @Override
     public Histogram convert(byte[] bytes) {
-      return Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), 0);
+      // After concurrent resizes, a histogram's header can understate the range of its counts.
+      return sumHistograms(
+          Stream.of(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), Long.MAX_VALUE)));
     }
   }
 
