@@ -11,6 +11,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Consensus: Ratis, MicroRaft or an own core](raft-core.md)
 - [Review of the consensus core](consensus-review.md)
 - [The recovery gate](recovery-gate.md)
+- [Old voter sets, and what a node may take from its peers](old-voter-sets.md)
+- [A faulty node must not be worse than a dead one](faulty-minority.md)
 - [Detecting the loss of the leader](failure-detection.md)
 - [Which voter should lead](leader-placement.md)
 - [A majority that needs purged batches](purged-majority.md)
@@ -28,6 +30,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The latency of a strict read](strict-reads.md)
 - [One contention policy](contention.md)
 - [Hot rows](hot-rows.md)
+- [Writers that wait for a faulty node or a long refresh](blocked-writers.md)
+- [Bulk writes](bulk-writes.md)
 - [Large transactions](large-transactions.md)
 - [Outcomes and results that were not true](reported-outcomes.md)
 - [Autocommit writes without a read index, and retries inside the node](session-retry.md)
@@ -55,6 +59,10 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Twenty joins on one machine: where the CPU time goes](one-machine-cpu.md)
 - [Reusing files in the transfer](file-reuse.md)
 - [Reuse without the original source](range-digests.md)
+- [Rejoining by the log or by the files](rejoin-choice.md)
+- [Distributing chunks: claims, chains or trees](chunk-distribution.md)
+- [Mechanisms of the join: verdicts](join-deletions.md)
+- [What a node does when `verify` finds it wrong](verify-repair.md)
 
 ## Storage
 
@@ -66,6 +74,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Scans over deleted rows](deleted-rows.md)
 - [I/O errors, directory syncs and permissions](disk-errors.md)
 - [Dividing a node's memory](node-memory.md)
+- [Reads of a table that exceeds memory](cold-reads.md)
 
 ## SQL and operations
 
@@ -81,6 +90,10 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The dashboard's health line and stale figures](dashboard.md)
 - [Advisory locks](advisory-locks.md)
 - [Seeing and ending sessions](session-activity.md)
+- [Stored expressions](stored-expressions.md)
+- [Case mapping and regular expressions](case-mapping.md)
+- [Operators' files, a stalled log reader, and readiness](operator-input.md)
+- [Restoring to any moment](log-archive.md)
 
 ## Checks
 
@@ -89,6 +102,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Fault tests for real processes](fault-tests.md)
 - [Tests that failed at random](random-test-failures.md)
 - [Checking every transaction on every joiner](workload-checker.md)
+- [The mix `shop`, and one command for separate machines](shop-benchmark.md)
 - [Independent check of the promises](independent-check.md)
 - [Review of the code against the design](design-review.md)
 

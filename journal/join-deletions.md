@@ -17,6 +17,7 @@ A mechanism for speed stays only if it shows 5% on a target. Most of these had b
 
 I deleted it with the overflow. `bench join --nodes 12 --joiners 20 --data-size 1400MiB --rate 14000 --insecure` on an idle machine then served after 31.5 s and refused nothing, but
 commits took up to 16 s and the slowest second had 1% of the offered rate (one run). [shared-machine.md](shared-machine.md) had predicted that. The pacer is back, for direct writes only.
+With it, one run at `cacc0c68` passed in 43.9 s with a write p99 of 447 ms. Earlier runs on other machines took 29 to 38 s for 0.2.0, and 56 s for 0.1.0.
 
 ## Fast hardware
 
