@@ -97,6 +97,11 @@ This also covers the step from two voters to three. It does not cover six voters
 `FaultyMinorityTest` has a deterministic case for each of the outages that were seen with real processes. With real processes on one loaded machine, writes now resumed 1 s after the sequencer's port closed and 4 s after the restarts
 beside a full disk, and a leader was elected 12 s after the first gate opened on disks with a 500 ms fsync.
 
-## A stall that remains
+## A yield before the lock arrives
 
-At `0e563fd7`, 1 of 4,000 seeds with persistent faults fails: `bin/simulate 74460 1`. A transaction on a node whose every disk write fails keeps a lock for over 80 s, and writers on healthy nodes wait for it. The cause is not diagnosed.
+At `0e563fd7`, 1 of 4,000 seeds with persistent faults failed: `bin/simulate 74460 1`. A transaction on a node whose every disk write fails kept a lock for over 80 s, although it had sent `YieldLocks`.
+
+The first suspect was `LockChains`, but the fault was in the sequencer's `LockTable`. It applied a yield when it arrived, and when a new waiter arrived. A successor in a chain is answered while it is still
+queued, so it can yield before it holds the lock. If it then received the lock after every other writer had begun to wait, neither event followed.
+
+The table now also applies the yield when it passes a lock on. With only that change, the seed's log is identical for its first 10.5 s, and the seed passes. `LockTableTest` has the direct case.

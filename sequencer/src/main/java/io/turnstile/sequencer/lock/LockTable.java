@@ -142,11 +142,9 @@ public final class LockTable {
    */
   public void yieldLocks(Owner owner) {
     owner.isYielding = true;
-    owner.hasLostYieldedLocks = owner.heldLocks.stream().anyMatch(lock -> !lock.waiters.isEmpty());
-    if (owner.hasLostYieldedLocks) {
-      releaseLocks(owner);
-      runContinuations();
-    }
+    owner.hasLostYieldedLocks = false;
+    releaseYieldedLocksIfAwaited(owner);
+    runContinuations();
   }
 
   /** Ends {@link #yieldLocks}, and returns false if a waiter has taken the locks since. */
@@ -212,6 +210,13 @@ public final class LockTable {
     }
   }
 
+  private void releaseYieldedLocksIfAwaited(Owner owner) {
+    if (owner.isYielding && owner.heldLocks.stream().anyMatch(lock -> !lock.waiters.isEmpty())) {
+      owner.hasLostYieldedLocks = true;
+      releaseLocks(owner);
+    }
+  }
+
   private void releaseLocks(Owner owner) {
     for (Lock lock : owner.heldLocks) {
       Owner next = lock.waiters.pollFirst();
@@ -221,7 +226,12 @@ public final class LockTable {
         lock.holder = next;
         next.awaitedLock = null;
         next.heldLocks.add(lock);
-        continuations.addLast(() -> continueRequest(next));
+        continuations.addLast(
+            () -> {
+              continueRequest(next);
+              // A promoted waiter has no pending request at its origin, so it may have yielded.
+              releaseYieldedLocksIfAwaited(next);
+            });
       }
     }
     owner.heldLocks.clear();
