@@ -144,4 +144,7 @@ A replica syncs its log twice a second, and a shard could be flushed in between.
 shard was at position 265 and whose log was on disk through 259, and made it the only survivor. `recover` kept 259, the shard no longer matched, and nothing could replace it.
 
 Each write to RocksDB now first makes the log durable through its position. A background drain is usually seconds behind, so only the periodic flushes, checkpoints and writes that bypass the buffer pay for a sync.
-Syncing only in `flush` would have missed the memtables that RocksDB flushes by itself. A copied shard can still be ahead of its joiner's log, until half a second after the joiner serves.
+Syncing only in `flush` would have missed the memtables that RocksDB flushes by itself.
+
+A copied shard is durable without any such write, so it could still be ahead of its joiner's log until half a second after the joiner served. `Store.setServing` now syncs the log first, at the cost of
+at most one sync for each start of service. Syncing at the installation would not do, because the log may not have reached the copy's cursor by then.

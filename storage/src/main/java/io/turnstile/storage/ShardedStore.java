@@ -257,11 +257,17 @@ public final class ShardedStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<Void> setServing(boolean shouldServe) {
     return CompletableFuture.runAsync(
-        () -> {
-          isServing = shouldServe;
-          applier.getShards().forEach(shard -> shard.getEngine().setServing(shouldServe));
-        },
-        eventLoop);
+            () -> {
+              isServing = shouldServe;
+              applier.getShards().forEach(shard -> shard.getEngine().setServing(shouldServe));
+            },
+            eventLoop)
+        .thenCompose(
+            _ ->
+                shouldServe
+                    ? CompletableFuture.runAsync(
+                        () -> changeLog.syncThrough(getAppliedPosition()), workers)
+                    : CompletableFuture.allOf());
   }
 
   @Override

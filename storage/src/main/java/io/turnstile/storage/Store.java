@@ -115,6 +115,9 @@ public interface Store {
   /**
    * While not serving (the initial state), the store favors apply throughput over reads, and does
    * not scrub. Reads are correct in both modes.
+   *
+   * <p>If {@code isServing}, completes once the change log is durable through the applied position:
+   * a copied shard that is ahead of the durable log is unusable if no other node survives.
    */
   CompletableFuture<Void> setServing(boolean isServing);
 

@@ -63,6 +63,17 @@ final class StoreFaultTest {
   }
 
   @Test
+  void syncsTheLogThroughCopiedShardsBeforeServing() {
+    try (StoreFixture joiner = createJoiner(history.getInitialCursor())) {
+      installAllShards(joiner);
+      joiner.checkContents(history);
+      getResult(joiner.store.setServing(true));
+      assertThat(joiner.changeLog.getDurablePosition())
+          .isEqualTo(history.getEndCursor().position());
+    }
+  }
+
+  @Test
   void losesShardWhenLogStartsAfterItsCursor() {
     Store.Checkpoint checkpoint = createCheckpoint(1);
     history.addRandomBatches(1);
