@@ -30,7 +30,12 @@ final class TailFollower implements Subscription.Listener {
   private static final int RETURN_INTERVAL_TICKS = 10;
   private static final int MAX_RETRY_TICKS = 10;
   private static final int DISK_FULL_RETRY_TICKS = 10;
-  private static final long MIN_BACKLOG_RECORD_COUNT = 100_000;
+  private static final long BACKLOG_START_RECORD_COUNT = 100_000;
+
+  /**
+   * Lower, because each switch discards a reply, which would hold the lag at a single threshold.
+   */
+  private static final long BACKLOG_END_RECORD_COUNT = 10_000;
 
   /** How long all searches must be refused before the tail is lost, with and without unanimity. */
   private static final int UNANIMOUS_REFUSAL_TICKS = 5;
@@ -331,11 +336,15 @@ final class TailFollower implements Subscription.Listener {
   }
 
   private boolean hasBacklog() {
+    long thresholdRecordCount =
+        subscription != null && subscription.isForBacklog()
+            ? BACKLOG_END_RECORD_COUNT
+            : BACKLOG_START_RECORD_COUNT;
     return !isServing
         && !isVoter
         && getEnd()
             .position()
-            .plus(MIN_BACKLOG_RECORD_COUNT)
+            .plus(thresholdRecordCount)
             .isBefore(appender.getKnownCommittedPosition());
   }
 
