@@ -104,6 +104,9 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Checking every transaction on every joiner](workload-checker.md)
 - [The mix `shop`, and one command for separate machines](shop-benchmark.md)
 - [Independent check of the promises](independent-check.md)
+- [Independent check of 0.3.0](independent-check-0.3.0.md)
+- [The figures of release 0.2.0](figures-0.2.0.md)
+- [The main job beside 0.2.0](main-job-0.3.0.md)
 - [Review of the code against the design](design-review.md)
 
 ## Replaced by an own Raft core

@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit `aff74a2`, the first on which replicas join a cluster under the ticket sale and pass every
 check. Each joiner copies directly from one source, with no relay and no rate control. Later work is compared with it in
-[docs/benchmarks-one-machine.md](../docs/benchmarks-one-machine.md), which has further runs of this commit.
+[figures-0.2.0.md](figures-0.2.0.md), which has further runs of this commit.
 
 ## Twenty joins on one machine
 

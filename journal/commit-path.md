@@ -131,7 +131,7 @@ long as the sequencer: 2 of 130 rounds a second.
 
 The same twelve machines, after these changes, with 792 writers from six generators and single runs: 46,800 txn/s for 0.1.0, 51,500 for this path, and 56,900 with no
 clients on the sequencer. They then held 40,000 open-loop for 20 s, with a purchase p99 of 28 to 40 ms. Fifty minutes later they barely held 40,000, with another
-leader and a second benchmark on neighbouring VMs. [The published figures](../docs/write-performance.md) are from that second set, whose hosts were slower. I did not
+leader and a second benchmark on neighbouring VMs. [The published figures](figures-0.2.0.md) are from that second set, whose hosts were slower. I did not
 separate the hosts' part from that of the code that landed in between, which includes a large change to SQL.
 
 So the gain at the peak is 10 to 40%, not the 50% that I aimed for, and 20 to 30% in p99. The model is no longer a useful roofline: beating it needs fewer hops

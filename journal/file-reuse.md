@@ -95,7 +95,7 @@ a shard falls idle would shorten the first row, but would also end the reuse of 
 
 ## Measured
 
-[docs/benchmarks-rejoin.md](../docs/benchmarks-rejoin.md) has the figures. In one run at 50 GB, a rejoin took 0.1 s to register, 0.15 s to open its shards, 0.45 s until its peers' refusals
+[figures-0.2.0.md](figures-0.2.0.md) has the figures. In one run at 50 GB, a rejoin took 0.1 s to register, 0.15 s to open its shards, 0.45 s until its peers' refusals
 show that the tail is lost, 0.8 s to copy and 0.1 s on the barriers, after about 0.5 s to start the JVM.
 
 The series on the idle machine hit its time limit, because `verify` took longer than I had planned for, so it has one stale run of each size instead of three.

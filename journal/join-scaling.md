@@ -1,7 +1,7 @@
 # Scaling the join on one machine
 
 The question was whether anything in the join grows faster than the data or the number of joiners. The machine and the
-current figures are in [docs/benchmarks-one-machine.md](../docs/benchmarks-one-machine.md). Each row here is one run.
+current figures are in [figures-0.2.0.md](figures-0.2.0.md). Each row here is one run.
 
 ## The relay lost its first comparison
 

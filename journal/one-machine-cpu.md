@@ -93,7 +93,7 @@ disk's limit is too.
 ## The full benchmark
 
 Three runs of `1cd6ad7` took 43.9, 37.1 and 38.4 s, alternating with 78.9, 79.2 and 68.7 s for `aebbde4`
-([figures](../docs/benchmarks-one-machine.md)). **That ratio of 2.1 is not a gain over `7be4d6e`**, which took 32 to 42 s on machines where `aebbde4` took 48 s; the two were
+([figures](figures-0.2.0.md)). **That ratio of 2.1 is not a gain over `7be4d6e`**, which took 32 to 42 s on machines where `aebbde4` took 48 s; the two were
 never alternated. All three copies slowed abruptly at 72 to 76%, to about 1% a second, as in the runs above with a slow disk.
 
 Write p99 rose 18 to 60 times, and the slowest second had 56 to 65% of the rate. The earlier published runs had 4 to 8 times and 89 to 97%. Part of that is the disk, and part a lower p99

@@ -85,7 +85,7 @@ The 223 to 233 MB/s above did not return. That prototype also began with a windo
 | `93e39b1` | Checked, without the warm-up; 1.06 times the floor, and a new replica's p99 of 469 ms | 40,000 | 41.5 s | 199 |
 | `93e39b1` | Unchecked: the probes started late again | 34,000 | 45.7 s | 189 |
 | `93e39b1` | Checked; I had left the simulator running on one joiner, and the other nineteen took 41 to 44 s | 40,000 | 84.3 s | 178 |
-| `93e39b1` | [The published runs](../docs/benchmarks.md) | 40,000 | 44.1 to 53.7 s | 151 to 189 |
+| `93e39b1` | [The published runs](figures-0.2.0.md) | 40,000 | 44.1 to 53.7 s | 151 to 189 |
 | 0.1.0 | Three unchecked waves in between, which achieved 29,000 to 34,000 | 40,000 | 41.3 to 44.9 s | 165 to 179 |
 
 In the second row all joiners slowed down for a second at some shard boundaries, so I opened the next snapshots earlier. It gained nothing, and was dropped.

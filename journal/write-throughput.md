@@ -6,7 +6,7 @@ At `ad44e99`, 12 nodes held about 20,000 txn/s of the sale with a p50 of 18 ms, 
 sequencer's node compacted. The machines are 4-core AMD EPYC VMs whose traffic passes through user-space tunnels.
 They differ in speed by up to a factor of 2, and **each restart elects another sequencer**, so runs with a restart between them
 are not a clean comparison. Most figures below are single runs on 3.3 GB of data; none is the three alternating runs that
-a firm claim needs. Current results are in [docs/write-performance.md](../docs/write-performance.md).
+a firm claim needs. Current results are in [figures-0.2.0.md](figures-0.2.0.md).
 
 ## Roofline
 
