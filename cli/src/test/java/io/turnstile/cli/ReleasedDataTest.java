@@ -4,6 +4,7 @@ import static io.turnstile.cli.TestCluster.TIMEOUT;
 import static io.turnstile.cli.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.workload.Queries;
@@ -34,13 +35,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens what each release wrote; see {@code src/test/fixtures/generate}. */
 @ParameterizedClass
-@CsvSource({"0.1.0, 32000", "0.2.0, 15390"})
+@CsvSource({"0.1.0, 32000", "0.2.0, 15390", "0.3.0, 16390"})
 @Execution(ExecutionMode.CONCURRENT)
 final class ReleasedDataTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures").toAbsolutePath();
 
   /** The fixtures of a release also have the schemas of all earlier ones. */
-  private static final List<String> RELEASES = List.of("0.1.0", "0.2.0");
+  private static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0");
 
   private static final List<String> START_FLAGS = List.of("--memory", "768MiB");
 
@@ -99,6 +100,20 @@ final class ReleasedDataTest {
     }
   }
 
+  @Test
+  void restoresBackupAndArchiveIntoNewCluster() throws Exception {
+    assumeTrue(listSchemaReleases().contains("0.3.0"), "Earlier releases have no archive");
+    extractArchive("backup");
+    extractArchive("archive");
+    try (LocalCluster cluster = createCluster(LocalCluster.findFreeBasePort(2))) {
+      String archive = directory.resolve("archive").toString();
+      restoreBackup(cluster.planNode(0), "--new-cluster", "--archive", archive);
+      cluster.waitUntilServing(cluster.addNodes(2, NodeOptions.NONE), TIMEOUT);
+      checkRows(cluster, "killed");
+      checkWrites(cluster);
+    }
+  }
+
   private void extractArchive(String name) throws Exception {
     String archive = FIXTURE_DIRECTORY.resolve(release).resolve(name + ".tar.xz").toString();
     TestCluster.runSuccessfully("tar", "-C", directory.toString(), "-xof", archive);
@@ -132,10 +147,13 @@ final class ReleasedDataTest {
     cluster.waitUntilServing(cluster.getNodes(), TIMEOUT);
   }
 
-  private void restoreBackup(LocalNode node, String mode) {
+  private void restoreBackup(LocalNode node, String... options) {
     String backup = directory.resolve("backup").toString();
     String dataDirectory = node.getDataDirectory().toString();
-    runCommand("restore", "--backup", backup, "--data-dir", dataDirectory, mode).assertSuccess();
+    List<String> arguments =
+        new ArrayList<>(List.of("restore", "--backup", backup, "--data-dir", dataDirectory));
+    arguments.addAll(List.of(options));
+    runCommand(arguments.toArray(String[]::new)).assertSuccess();
   }
 
   private void checkRows(LocalCluster cluster, String fixtureName) throws Exception {
@@ -217,6 +235,9 @@ final class ReleasedDataTest {
       if (listSchemaReleases().contains("0.2.0")) {
         checkWritesWithStoredExpressions(connection);
       }
+      if (listSchemaReleases().contains("0.3.0")) {
+        checkWritesWithOnlineConstraints(connection);
+      }
     }
     String endpoint = cluster.getNode(0).getHttpAddress().toString();
     runCommand("verify", "--insecure", "--endpoints", endpoint).assertSuccess();
@@ -267,6 +288,21 @@ final class ReleasedDataTest {
           .as("%s", entry.getKey())
           .isEqualTo(entry.getValue());
     }
+  }
+
+  private static void checkWritesWithOnlineConstraints(Connection connection) throws SQLException {
+    assertRefused(connection, "INSERT INTO venues VALUES (1, 'Halle')", "23505");
+    assertRefused(connection, "INSERT INTO venues VALUES (4, 'óPERAN')", "23505");
+    assertRefused(connection, "INSERT INTO venues VALUES (4, 'Halle', 0)", "23514");
+    assertRefused(connection, "INSERT INTO shows VALUES (9, 8, '1 hour', 'rock')", "23503");
+    assertRefused(connection, "INSERT INTO shows VALUES (9, 1, '1 hour', 'jazz')", "23514");
+    assertRefused(connection, "INSERT INTO shows VALUES (9, 1, '2 hours', 'rock')", "23505");
+    assertRefused(connection, "INSERT INTO shows VALUES (9, 1, NULL, 'rock')", "23502");
+    assertRefused(connection, "ALTER TABLE shows VALIDATE CONSTRAINT shows_venue", "23503");
+
+    // A foreign key that was added as NOT VALID runs its action.
+    Queries.execute(connection, "DELETE FROM venues WHERE venue_id = 3");
+    assertThat(Queries.queryLong(connection, "SELECT sum(show_id) FROM shows")).isEqualTo(4);
   }
 
   private static Connection connect(LocalCluster cluster, LocalNode node) throws Exception {

@@ -20,8 +20,8 @@ import java.util.Optional;
  * node.
  */
 record Preamble(int version, TrafficClass trafficClass, boolean usesTls) {
-  static final int MIN_VERSION = 3;
-  static final int MAX_VERSION = 3;
+  static final int MIN_VERSION = 4;
+  static final int MAX_VERSION = 4;
 
   private static final int MAGIC = 0x54_52_4E_53;
   private static final int SIZE_BYTES = 8;
