@@ -27,6 +27,10 @@ final class ApplyPass implements Batch.Visitor {
     private final Shard shard;
     private final Cursor startCursor;
     private final EncodedMutations mutations = new EncodedMutations(0);
+
+    /** Adds the range deletions to {@link #mutations}, from the first one on. */
+    private @Nullable InterleavedMutations interleavedMutations;
+
     private @Nullable Cursor endCursor;
     private long logBytes;
     private @Nullable ShardException failure;
@@ -52,7 +56,8 @@ final class ApplyPass implements Batch.Visitor {
     void execute() {
       if (endCursor != null) {
         try {
-          shard.apply(mutations, endCursor, logBytes);
+          shard.apply(
+              interleavedMutations == null ? mutations : interleavedMutations, endCursor, logBytes);
         } catch (ShardException e) {
           failure = e;
         }
@@ -79,6 +84,11 @@ final class ApplyPass implements Batch.Visitor {
       return failure == null;
     }
   }
+
+  /** A pass retains its decompressed batches, and LZ4 compresses up to 255 times. */
+  private static final int MAX_EXPANSION_FACTOR = 4;
+
+  private final EncodedMutations rangeDeletions = new EncodedMutations(0);
 
   /** The writes in the order of their start positions. */
   private final List<ShardWrite> writes = new ArrayList<>();
@@ -108,7 +118,9 @@ final class ApplyPass implements Batch.Visitor {
     }
     switch (changeLog.read(start, maxBytes)) {
       case ChangeLog.ReadResult.Batches(List<Batch> batches) ->
-          hasReachedLogEnd = !routeBatches(batches, start).isBefore(logEnd.get().position());
+          hasReachedLogEnd =
+              !routeBatches(batches, start, (long) MAX_EXPANSION_FACTOR * maxBytes)
+                  .isBefore(logEnd.get().position());
       case ChangeLog.ReadResult.Purged _ -> rejectShards(start, "it is purged");
       case ChangeLog.ReadResult.Diverged _ -> rejectShards(start, "the hash differs");
       case ChangeLog.ReadResult.Damaged _ ->
@@ -128,10 +140,7 @@ final class ApplyPass implements Batch.Visitor {
       int valueStart,
       int valueLength) {
     if (kind == Mutation.Kind.DELETE_RANGE) {
-      routeRangeDelete(
-          new KeyRange(
-              Arrays.copyOfRange(bytes, keyStart, keyStart + keyLength),
-              Arrays.copyOfRange(bytes, valueStart, valueStart + valueLength)));
+      routeRangeDelete(bytes, keyStart, keyLength, valueStart, valueLength);
       return;
     }
     ShardWrite write =
@@ -189,10 +198,16 @@ final class ApplyPass implements Batch.Visitor {
     return retainsSnapshot;
   }
 
-  private LogPosition routeBatches(List<Batch> batches, Cursor start) {
+  /** Routes the first batch, and further ones up to {@code maxUncompressedBytes} in total. */
+  private LogPosition routeBatches(List<Batch> batches, Cursor start, long maxUncompressedBytes) {
     Cursor end = start;
+    long uncompressedBytes = 0;
     for (int i = 0; i < batches.size() && !endsAtBarrier; i++) {
       Batch batch = batches.get(i);
+      uncompressedBytes += batch.getUncompressedBytes();
+      if (i > 0 && uncompressedBytes > maxUncompressedBytes) {
+        break;
+      }
       activateWrites(batch.getPreviousCursor());
       batch.visitRecords(this);
       end = batch.getEndCursor();
@@ -219,12 +234,28 @@ final class ApplyPass implements Batch.Visitor {
     }
   }
 
-  private void routeRangeDelete(KeyRange range) {
-    Optional<KeyRange> clipped = SharedKeys.clip(range);
+  private void routeRangeDelete(
+      byte[] bytes, int keyStart, int keyLength, int valueStart, int valueLength) {
+    var range =
+        new KeyRange(
+            Arrays.copyOfRange(bytes, keyStart, keyStart + keyLength),
+            Arrays.copyOfRange(bytes, valueStart, valueStart + valueLength));
+    KeyRange clipped = SharedKeys.clip(range).orElse(null);
+    if (clipped == null) {
+      return;
+    }
+    if (SharedKeys.contains(range.start())) {
+      rangeDeletions.add(
+          Mutation.Kind.DELETE_RANGE, bytes, keyStart, keyLength, valueStart, valueLength);
+    } else {
+      rangeDeletions.add(new Mutation(Mutation.Kind.DELETE_RANGE, clipped.start(), clipped.end()));
+    }
     for (ShardWrite write : activeWrites) {
-      if (write != null && clipped.isPresent()) {
-        write.mutations.add(
-            new Mutation(Mutation.Kind.DELETE_RANGE, clipped.get().start(), clipped.get().end()));
+      if (write != null) {
+        if (write.interleavedMutations == null) {
+          write.interleavedMutations = new InterleavedMutations(write.mutations, rangeDeletions);
+        }
+        write.interleavedMutations.includeNextRangeDeletion();
         mutationCount++;
       }
     }

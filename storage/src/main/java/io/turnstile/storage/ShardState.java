@@ -48,6 +48,15 @@ record ShardState(int shardIndex, int shardCount, Cursor cursor, long digest) {
   /** Chains one mutation at a time, so the digest is independent of how batches are grouped. */
   ShardState advance(List<Mutation> mutations, Cursor endCursor) {
     long nextDigest = digest;
+    if (mutations instanceof InterleavedMutations) {
+      // One at a time, because a copy of the shared range deletions can exceed the heap.
+      for (Mutation mutation : mutations) {
+        byte[] key = mutation.key();
+        nextDigest = Hashes.hashBytes(key, 0, key.length, nextDigest + mutation.kind().ordinal());
+        nextDigest = Hashes.hashBytes(mutation.value(), 0, mutation.value().length, nextDigest);
+      }
+      return new ShardState(shardIndex, shardCount, endCursor, nextDigest);
+    }
     EncodedMutations encoded = EncodedMutations.of(mutations);
     for (int i = 0; i < encoded.size(); i++) {
       byte[] bytes = encoded.getArray(i);

@@ -33,6 +33,22 @@ final class StagingTest {
   private final Simulation simulation = cluster.simulation;
 
   @Test
+  void refusesMoreRangeDeletionsThanOneRecordMayHold() {
+    var largeCluster = new TestCluster(1, 3, 1024, TransactionLimits.DEFAULT, 1 << 30);
+    Transaction transaction = largeCluster.beginStrict(1);
+    KeyRange range = KeyRange.ofPrefix(createKey(1, 1));
+    for (int i = 0; i < 250_000; i++) {
+      transaction.deleteRange(range);
+    }
+    assertThatThrownBy(() -> transaction.deleteRange(range))
+        .isInstanceOfSatisfying(
+            TransactionException.class,
+            failure ->
+                assertThat(failure.getReason())
+                    .isEqualTo(TransactionException.Reason.LIMIT_EXCEEDED));
+  }
+
+  @Test
   void loadIsAtomicAndUsesOnlySmallRecords() {
     Transaction load = loadRows(1, 0, ROW_COUNT);
     assertThat(decodeValue(load.get(createKey(1, 6)))).isEqualTo(1);

@@ -4,6 +4,7 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.storage.EncodedMutations;
+import io.turnstile.storage.InterleavedMutations;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReferenceCount;
 import io.turnstile.storage.ShardEngine;
@@ -83,10 +84,14 @@ final class BufferedEngine implements ShardEngine {
   @Override
   public void write(List<Mutation> mutations, byte[] state) {
     database.checkOpen();
+    if (mutations instanceof InterleavedMutations interleaved) {
+      writeUnbuffered(interleaved, interleaved.getPointMutations(), state);
+      return;
+    }
     EncodedMutations encoded = EncodedMutations.of(mutations);
     int bufferBytes = pool.getBufferBytes();
     if (encoded.hasRangeDelete() || !BufferPool.fitsEmptyBuffer(encoded, bufferBytes)) {
-      writeUnbuffered(encoded, state);
+      writeUnbuffered(encoded, encoded, state);
       return;
     }
     while (!tryAppend(encoded, bufferBytes, state)) {
@@ -211,14 +216,15 @@ final class BufferedEngine implements ShardEngine {
     return canFreeze;
   }
 
-  private void writeUnbuffered(EncodedMutations mutations, byte[] state) {
+  /** {@code puts} includes all puts of {@code mutations}. */
+  private void writeUnbuffered(List<Mutation> mutations, EncodedMutations puts, byte[] state) {
     synchronized (drainLock) {
       drainBothBuffers();
       writeAheadAction.accept(state);
       database.write(mutations, state);
       BaseSnapshot base = createBase(new KeyGaps());
       synchronized (this) {
-        emptyRanges.excludePuts(mutations);
+        emptyRanges.excludePuts(puts);
         drainedWriteNumber = ++writeNumber;
         replaceBase(base);
       }

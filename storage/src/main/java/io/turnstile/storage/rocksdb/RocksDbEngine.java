@@ -2,6 +2,7 @@ package io.turnstile.storage.rocksdb;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.storage.InterleavedMutations;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardException;
 import io.turnstile.storage.buffer.BaseEngine;
@@ -80,8 +81,12 @@ final class RocksDbEngine implements BaseEngine {
   public void write(List<Mutation> mutations, byte[] state) {
     guard.run(
         () -> {
-          try (var writeBatch = new WriteBatch()) {
+          try (var writeBatch = new WriteBatch();
+              RangeDeletionFilter filter = createFilter(mutations)) {
             for (Mutation mutation : mutations) {
+              if (filter != null && !filter.shouldWrite(mutation)) {
+                continue;
+              }
               switch (mutation.kind()) {
                 case PUT -> writeBatch.put(mutation.key(), mutation.value());
                 case DELETE -> writeBatch.delete(mutation.key());
@@ -95,6 +100,17 @@ final class RocksDbEngine implements BaseEngine {
             database.write(writeOptions, writeBatch);
           }
         });
+  }
+
+  /** Returns null unless {@code mutations} has many range deletions. */
+  private @Nullable RangeDeletionFilter createFilter(List<Mutation> mutations) {
+    int rangeCount =
+        mutations instanceof InterleavedMutations interleaved
+            ? interleaved.size() - interleaved.getPointMutations().size()
+            : 0;
+    return rangeCount > RangeDeletionFilter.UNFILTERED_RANGE_COUNT
+        ? new RangeDeletionFilter(database, rangeCount)
+        : null;
   }
 
   @Override

@@ -40,6 +40,10 @@ public final class VersionedWrites {
     return history.size();
   }
 
+  int getRangeDeletionCount() {
+    return rangeDeletions.size();
+  }
+
   /** Returns the bytes of all keys and values. */
   public long getSizeBytes() {
     return sizeBytes;

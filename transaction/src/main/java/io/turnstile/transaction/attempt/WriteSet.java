@@ -55,6 +55,9 @@ final class WriteSet implements AutoCloseable {
     }
   }
 
+  /** Range deletions are never staged, and every node must apply their record in one piece. */
+  private static final int MAX_RANGE_DELETION_COUNT = 250_000;
+
   /** Approximate heap bytes of a buffered write besides its key and value. */
   private static final long WRITE_OVERHEAD_BYTES = 128;
 
@@ -128,6 +131,15 @@ final class WriteSet implements AutoCloseable {
           Reason.LIMIT_EXCEEDED,
           "the transaction's writes, which savepoints keep in memory, exceed maxBytes="
               + limits.maxBufferedBytes());
+    }
+    if (mutation.kind() == Mutation.Kind.DELETE_RANGE
+        && layers.stream().mapToInt(layer -> layer.buffer().getRangeDeletionCount()).sum()
+            >= MAX_RANGE_DELETION_COUNT) {
+      throw new TransactionException(
+          Reason.LIMIT_EXCEEDED,
+          "the transaction drops or truncates more than maxCount="
+              + MAX_RANGE_DELETION_COUNT
+              + " tables and indexes");
     }
     getTopBuffer().add(mutation);
     bufferedBytes += sizeBytes;
