@@ -4,6 +4,8 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.Machine;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.membership.identity.PeerList;
+import io.turnstile.runtime.BinaryReader;
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The machine of a real process. Its state directory has one file for each peer address at which a
- * node with peers has run, and one for each data directory.
+ * node with peers has run, and the {@link CommitMarkFile}s.
  */
 record SystemMachine(
     SystemDisk disk,
@@ -41,14 +43,36 @@ record SystemMachine(
   private record Entry(String dataDirectory, PeerList peerList) {}
 
   private record Version1(
-      String dataDirectory, UUID clusterId, List<Address> addresses, boolean hasVoter) {
-    Entry upgrade() {
-      return new Entry(dataDirectory, new PeerList(clusterId, addresses, LogPosition.ZERO));
+      String dataDirectory, UUID clusterId, List<Address> addresses, boolean hasVoter) {}
+
+  /**
+   * Version 1, followed by the view's position. The state directory outlasts a return to an earlier
+   * release, and all of them ignore those trailing bytes.
+   */
+  private static final class EntryCodec implements Codec<Entry> {
+    @Override
+    public void write(Entry entry, BinaryWriter writer) {
+      PeerList list = entry.peerList();
+      Codec.derive(Version1.class)
+          .write(
+              new Version1(entry.dataDirectory(), list.clusterId(), list.addresses(), true),
+              writer);
+      writer.writeLong(list.viewPosition().value());
+    }
+
+    @Override
+    public Entry read(BinaryReader reader) {
+      Version1 stored = Codec.derive(Version1.class).read(reader);
+      // Only the checksum follows in a file of 0.2.0.
+      var position =
+          new LogPosition(reader.getRemainingBytes() > Integer.BYTES ? reader.readLong() : 0);
+      return new Entry(
+          stored.dataDirectory(), new PeerList(stored.clusterId(), stored.addresses(), position));
     }
   }
 
   private static final Logger logger = LoggerFactory.getLogger(SystemMachine.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 1;
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
   SystemMachine(SystemDisk disk, Path dataDirectory, Path stateDirectory, Address ownAddress) {
@@ -57,7 +81,7 @@ record SystemMachine(
         dataDirectory,
         stateDirectory,
         ownAddress,
-        new CommitMarkFile(stateDirectory, dataDirectory));
+        new CommitMarkFile(stateDirectory, dataDirectory, Path.of("/dev/shm")));
   }
 
   /**
@@ -82,13 +106,13 @@ record SystemMachine(
   }
 
   @Override
-  public LogPosition readCommitMark() {
-    return commitMark.readMark();
+  public LogPosition readCommitMark(UUID diskId) {
+    return commitMark.readMark(diskId);
   }
 
   @Override
-  public void writeCommitMark(LogPosition position) {
-    commitMark.writeMark(position);
+  public void writeCommitMark(UUID diskId, LogPosition position) {
+    commitMark.writeMark(diskId, position);
   }
 
   /** A host name is no proof, because a clone of this machine can resolve it to itself. */
@@ -105,9 +129,12 @@ record SystemMachine(
   }
 
   @Override
-  public Optional<PeerList> readPeerList() {
+  public Optional<PeerList> readPeerList(Optional<UUID> clusterId) {
     return readEntry(ownAddress)
-        .filter(entry -> entry.dataDirectory().equals(dataDirectory.toString()))
+        .filter(
+            entry ->
+                clusterId.equals(Optional.of(entry.peerList().clusterId()))
+                    || entry.dataDirectory().equals(dataDirectory.toString()))
         .map(Entry::peerList)
         .map(
             list -> {
@@ -150,9 +177,7 @@ record SystemMachine(
   private Optional<Entry> readEntry(Address address) {
     StateFile<Entry> file = getFile(address);
     try {
-      return file.readAnyVersion(
-          Function.identity(),
-          Map.of(1, reader -> Codec.derive(Version1.class).read(reader).upgrade()));
+      return file.readAnyVersion(Function.identity(), Map.of(2, Codec.derive(Entry.class)::read));
     } catch (MalformedDataException | UncheckedIOException e) {
       logger.warn("Ignoring path={} in --state-dir: {}", file.path(), e.getMessage());
       return Optional.empty();
@@ -162,6 +187,6 @@ record SystemMachine(
   private StateFile<Entry> getFile(Address address) {
     String name = URLEncoder.encode(address.host(), StandardCharsets.UTF_8) + "-" + address.port();
     return new StateFile<>(
-        disk, stateDirectory.resolve(name + ".peers"), FORMAT_VERSION, Codec.derive(Entry.class));
+        disk, stateDirectory.resolve(name + ".peers"), FORMAT_VERSION, new EntryCodec());
   }
 }

@@ -8,6 +8,7 @@ import io.turnstile.transport.Address;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /** What a {@link SimulatedNode} has outside its disk. */
 final class SimulatedMachine implements Machine {
@@ -58,7 +59,7 @@ final class SimulatedMachine implements Machine {
   }
 
   @Override
-  public Optional<PeerList> readPeerList() {
+  public Optional<PeerList> readPeerList(Optional<UUID> clusterId) {
     return peerList;
   }
 
@@ -73,12 +74,12 @@ final class SimulatedMachine implements Machine {
   }
 
   @Override
-  public LogPosition readCommitMark() {
+  public LogPosition readCommitMark(UUID diskId) {
     return commitMark;
   }
 
   @Override
-  public void writeCommitMark(LogPosition position) {
+  public void writeCommitMark(UUID diskId, LogPosition position) {
     commitMark = position;
   }
 }

@@ -188,7 +188,9 @@ final class SimulatedNode {
 
   void saveImage() {
     if (getHeldNodeId() != 0 && isServing()) {
-      image = new Image(disk.copyDisk(), machine.readPeerList(), simulation.getNowNanos());
+      image =
+          new Image(
+              disk.copyDisk(), machine.readPeerList(Optional.empty()), simulation.getNowNanos());
     }
   }
 

@@ -3,6 +3,7 @@ package io.turnstile.membership.identity;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.LogPosition;
+import java.util.UUID;
 
 /**
  * Keeps the machine's commit mark, by which one or two voters tell a restart of the process from a
@@ -22,8 +23,8 @@ final class CommitMarkWriter {
   }
 
   /** Compares the log with the previous process's mark. Blocks. */
-  void loadMark() {
-    isDirectoryCurrent = !log.getState().last().position().isBefore(machine.readCommitMark());
+  void loadMark(UUID diskId) {
+    isDirectoryCurrent = !log.getState().last().position().isBefore(machine.readCommitMark(diskId));
   }
 
   /** Returns whether the directory is known not to be an old image. */
@@ -36,17 +37,17 @@ final class CommitMarkWriter {
   }
 
   /** Precedes this process's first commit. */
-  void start() {
-    var _ = log.addListener(this::writeMark);
+  void start(UUID diskId) {
+    var _ = log.addListener(batch -> writeMark(diskId, batch));
   }
 
-  private void writeMark(Batch batch) {
+  private void writeMark(UUID diskId, Batch batch) {
     LogPosition mark =
         isDirectoryCurrent && RollbackCheck.hasFewVoters(log.getState().committedVoters().size())
             ? batch.getEndCursor().position()
             : Machine.UNKNOWN_COMMIT_MARK;
     if (!mark.equals(writtenMark)) {
-      machine.writeCommitMark(mark);
+      machine.writeCommitMark(diskId, mark);
       writtenMark = mark;
     }
   }

@@ -119,8 +119,11 @@ public final class IdentityResolver {
     loop.onCompletion(
         store
             .load(loop)
-            .thenRunAsync(commitMark::loadMark, worker)
-            .thenApplyAsync(_ -> configuration.machine().readPeerList(), worker),
+            .thenRunAsync(
+                () -> store.find().map(Identity::diskId).ifPresent(commitMark::loadMark), worker)
+            .thenApplyAsync(
+                _ -> configuration.machine().readPeerList(store.find().map(Identity::clusterId)),
+                worker),
         this::startSurveys,
         failure -> {
           if (failure instanceof StateFile.UnsupportedVersionException) {
@@ -378,7 +381,7 @@ public final class IdentityResolver {
         action,
         _ -> {
           isResolved = true;
-          commitMark.start();
+          commitMark.start(store.get().diskId());
           if (moveConfirmation != null) {
             moveConfirmation.complete(store.get().nodeId());
           }

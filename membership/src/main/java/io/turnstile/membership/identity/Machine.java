@@ -3,6 +3,7 @@ package io.turnstile.membership.identity;
 import io.turnstile.log.LogPosition;
 import io.turnstile.transport.Address;
 import java.util.Optional;
+import java.util.UUID;
 
 /** The evidence about a node's identity that a copy of its data directory does not include. */
 public interface Machine {
@@ -19,10 +20,11 @@ public interface Machine {
   boolean hasAddress(Address address);
 
   /**
-   * Returns the list last written for this data directory and peer address, without the peers whose
-   * data this machine knows to be deleted. Blocks.
+   * Returns the list last written for this peer address, without the peers whose data this machine
+   * knows to be deleted. The list must be from {@code clusterId}, or from a data directory at the
+   * present path. Blocks.
    */
-  Optional<PeerList> readPeerList();
+  Optional<PeerList> readPeerList(Optional<UUID> clusterId);
 
   /** Replaces the list durably. Blocks, and throws {@link java.io.UncheckedIOException}. */
   void writePeerList(PeerList peerList);
@@ -31,14 +33,14 @@ public interface Machine {
   String describePeerListFile();
 
   /**
-   * Returns the last mark written for this data directory, or {@link #UNKNOWN_COMMIT_MARK} if a
-   * later one may have been lost, as at a reboot. Blocks.
+   * Returns the last mark written for {@code diskId}, or {@link #UNKNOWN_COMMIT_MARK} if a later
+   * one may have been lost, as at a reboot. Blocks.
    */
-  LogPosition readCommitMark();
+  LogPosition readCommitMark(UUID diskId);
 
   /**
-   * Records that the directory has committed nothing after {@code position}. The mark survives the
-   * process. Follows {@link #readCommitMark}, and does no I/O.
+   * Records that {@code diskId} has committed nothing after {@code position}. The mark survives the
+   * process, and is not synced. All calls of one process have the same {@code diskId}.
    */
-  void writeCommitMark(LogPosition position);
+  void writeCommitMark(UUID diskId, LogPosition position);
 }

@@ -41,7 +41,7 @@ class StartPolicyTest {
     }
 
     @Override
-    public Optional<PeerList> readPeerList() {
+    public Optional<PeerList> readPeerList(Optional<UUID> clusterId) {
       return Optional.empty();
     }
 
@@ -51,12 +51,12 @@ class StartPolicyTest {
     }
 
     @Override
-    public LogPosition readCommitMark() {
+    public LogPosition readCommitMark(UUID diskId) {
       return UNKNOWN_COMMIT_MARK;
     }
 
     @Override
-    public void writeCommitMark(LogPosition position) {}
+    public void writeCommitMark(UUID diskId, LogPosition position) {}
 
     @Override
     public String describePeerListFile() {

@@ -60,7 +60,7 @@ final class ScratchNode implements AutoCloseable {
     }
 
     @Override
-    public Optional<PeerList> readPeerList() {
+    public Optional<PeerList> readPeerList(Optional<UUID> clusterId) {
       return Optional.empty();
     }
 
@@ -68,12 +68,12 @@ final class ScratchNode implements AutoCloseable {
     public void writePeerList(PeerList peerList) {}
 
     @Override
-    public LogPosition readCommitMark() {
+    public LogPosition readCommitMark(UUID diskId) {
       return UNKNOWN_COMMIT_MARK;
     }
 
     @Override
-    public void writeCommitMark(LogPosition position) {}
+    public void writeCommitMark(UUID diskId, LogPosition position) {}
 
     @Override
     public String describePeerListFile() {
