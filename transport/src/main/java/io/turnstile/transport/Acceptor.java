@@ -25,6 +25,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
 
   private final ChannelResources resources;
   private final Function<Channel, ServerConnection> connectionFactory;
+  private final PendingHandshakes handshakes = new PendingHandshakes();
 
   Acceptor(ChannelResources resources, Function<Channel, ServerConnection> connectionFactory) {
     this.resources = resources;
@@ -52,6 +53,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     ChannelResources.configureChannel(channel);
+    handshakes.addChannel(channel);
     channel.eventLoop().execute(() -> receivePreamble(channel));
   }
 
@@ -108,11 +110,13 @@ final class Acceptor extends ChannelInitializer<Channel> {
     continueAfter(
         channel,
         resources.startTls(channel, /* isClient= */ false),
-        () ->
-            continueAfter(
-                channel,
-                channel.deregister(),
-                () -> continueAfter(channel, group.register(channel), serve)));
+        () -> {
+          handshakes.removeChannel(channel);
+          continueAfter(
+              channel,
+              channel.deregister(),
+              () -> continueAfter(channel, group.register(channel), serve));
+        });
   }
 
   /**

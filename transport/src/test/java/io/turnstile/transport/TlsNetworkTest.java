@@ -12,6 +12,8 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,6 +62,26 @@ class TlsNetworkTest extends NettyNetworkTest {
       assertThat(tlsSocket.getSession().getProtocol()).isEqualTo("TLSv1.3");
     } finally {
       resume.complete(true);
+    }
+  }
+
+  @Test
+  void closesTheOldestUnfinishedHandshakeAtTheLimit() throws Exception {
+    server.register(NUMBER, Runnable::run, CompletableFuture::completedFuture);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= PendingHandshakes.MAX_CONNECTION_COUNT) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), address.port()));
+        assertThat(exchangePreambles(sockets.getLast(), Preamble.MAX_VERSION))
+            .isEqualTo(Preamble.MAX_VERSION);
+      }
+      // The socket's timeout is shorter than the handshake's.
+      assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+      assertThat(client.call(address, NUMBER, 7, TIMEOUT).join()).isEqualTo(7);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
