@@ -24,7 +24,6 @@ final class BasicAuthenticator {
   private record AcceptedLogin(ScramVerifier verifier, byte[] credentials) {}
 
   private final PgSecurity security;
-  private final Executor derivationExecutor;
 
   /** Each user's last login, so that polling does not repeat the key derivation. */
   private final Map<String, AcceptedLogin> acceptedLogins = new ConcurrentHashMap<>();
@@ -33,15 +32,13 @@ final class BasicAuthenticator {
   private final ScramVerifier unknownUserVerifier =
       ScramVerifier.createUnmatchable(new byte[1], "");
 
-  /** Key derivations take milliseconds, and run on {@code derivationExecutor}. */
-  BasicAuthenticator(PgSecurity security, Executor derivationExecutor) {
+  BasicAuthenticator(PgSecurity security) {
     this.security = security;
-    this.derivationExecutor = derivationExecutor;
   }
 
-  /** Throws if the executor rejects the key derivation. */
+  /** Key derivations take milliseconds, and run on {@code derivationExecutor}. */
   CompletableFuture<Optional<Role>> authenticate(
-      @Nullable String authorization, SocketAddress clientAddress) {
+      @Nullable String authorization, SocketAddress clientAddress, Executor derivationExecutor) {
     byte[] credentials = decodeCredentials(authorization);
     String[] nameAndPassword = new String(credentials, StandardCharsets.UTF_8).split(":", 2);
     if (nameAndPassword.length != 2) {

@@ -16,12 +16,12 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.turnstile.pgwire.PgSecurity;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -35,9 +35,6 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 512;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
-  /** Far below the connection limit, so that most connections can always be evicted. */
-  private static final int MAX_QUEUED_LOGIN_COUNT = 64;
-
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
@@ -46,14 +43,17 @@ public final class HttpServer implements AutoCloseable {
   private final Optional<PgSecurity> security;
   private final Optional<BasicAuthenticator> authenticator;
 
-  /** Keeps wrong passwords from delaying the health checks. */
-  private final ExecutorService loginExecutor =
+  /**
+   * Keeps wrong passwords from delaying the health checks. Its queue has at most one login of each
+   * open connection.
+   */
+  private final ThreadPoolExecutor loginExecutor =
       new ThreadPoolExecutor(
           0,
           1,
           1,
           TimeUnit.MINUTES,
-          new ArrayBlockingQueue<>(MAX_QUEUED_LOGIN_COUNT),
+          new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("http-login", true));
 
   /** Ordered by their last request, oldest first. Used by the HTTP thread only. */
@@ -61,26 +61,32 @@ public final class HttpServer implements AutoCloseable {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   public HttpServer(NodeRoutes routes, Optional<PgSecurity> security, IntSupplier weightPercent) {
-    this.weightPercent = weightPercent;
-    this.routes = routes.createRoutes();
-    this.security = security;
-    authenticator = security.map(value -> new BasicAuthenticator(value, loginExecutor));
+    this(routes.createRoutes(), security, weightPercent);
   }
 
-  public void listen(InetSocketAddress address) {
-    var _ =
-        new ServerBootstrap()
-            .group(group)
-            .channel(NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel channel) {
-                    acceptConnection(channel);
-                  }
-                })
-            .bind(address)
-            .syncUninterruptibly();
+  HttpServer(Map<String, Route> routes, Optional<PgSecurity> security, IntSupplier weightPercent) {
+    this.weightPercent = weightPercent;
+    this.routes = routes;
+    this.security = security;
+    authenticator = security.map(BasicAuthenticator::new);
+  }
+
+  /** Returns the bound address. */
+  public SocketAddress listen(InetSocketAddress address) {
+    return new ServerBootstrap()
+        .group(group)
+        .channel(NioServerSocketChannel.class)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                acceptConnection(channel);
+              }
+            })
+        .bind(address)
+        .syncUninterruptibly()
+        .channel()
+        .localAddress();
   }
 
   @Override
@@ -97,6 +103,7 @@ public final class HttpServer implements AutoCloseable {
         new RequestHandler(
             routes,
             authenticator,
+            loginExecutor,
             () -> {
               // An access moves the entry to the end.
               var _ = connections.get(channel);
@@ -111,6 +118,7 @@ public final class HttpServer implements AutoCloseable {
         .addLast(
             new AgentCheckHandler(weightPercent),
             new HttpServerCodec(),
+            new PipeliningGuard(),
             new HttpServerKeepAliveHandler(),
             new HttpObjectAggregator(MAX_BODY_BYTES),
             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
@@ -121,7 +129,7 @@ public final class HttpServer implements AutoCloseable {
   private void evictConnection() {
     Channel oldest =
         connections.entrySet().stream()
-            .filter(entry -> !entry.getValue().isRequestPending())
+            .filter(entry -> entry.getValue().canBeEvicted())
             .findFirst()
             .orElse(connections.firstEntry())
             .getKey();

@@ -25,8 +25,9 @@ import io.turnstile.sql.session.Role;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -38,22 +39,36 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
   private final Map<String, Route> routes;
   private final Optional<BasicAuthenticator> authenticator;
   private final Runnable onRequest;
+  private final ThreadPoolExecutor loginExecutor;
   private boolean isRequestPending;
+  private @Nullable Runnable pendingLogin;
 
   RequestHandler(
-      Map<String, Route> routes, Optional<BasicAuthenticator> authenticator, Runnable onRequest) {
+      Map<String, Route> routes,
+      Optional<BasicAuthenticator> authenticator,
+      ThreadPoolExecutor loginExecutor,
+      Runnable onRequest) {
+    this.loginExecutor = loginExecutor;
     this.onRequest = onRequest;
     this.routes = routes;
     this.authenticator = authenticator;
   }
 
-  boolean isRequestPending() {
-    return isRequestPending;
+  /** Returns whether the connection is idle, or its client is not authenticated yet. */
+  boolean canBeEvicted() {
+    return !isRequestPending || pendingLogin != null;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (pendingLogin != null) {
+      loginExecutor.remove(pendingLogin);
+    }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (isRequestPending || !context.channel().isWritable()) {
+    if (isRequestPending) {
       // Queuing pipelined requests would need unbounded memory; clients repeat them after a close.
       var _ = context.close();
       return;
@@ -103,7 +118,13 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
     return authenticator
         .get()
         .authenticate(
-            request.headers().get(HttpHeaderNames.AUTHORIZATION), context.channel().remoteAddress())
+            request.headers().get(HttpHeaderNames.AUTHORIZATION),
+            context.channel().remoteAddress(),
+            login -> {
+              pendingLogin = login;
+              loginExecutor.execute(login);
+            })
+        .whenCompleteAsync((_, _) -> pendingLogin = null, context.executor())
         .thenComposeAsync(
             role -> {
               if (role.isEmpty()) {
@@ -146,9 +167,6 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
       case JacksonException e ->
           Response.createText(
               HttpResponseStatus.BAD_REQUEST, "invalid JSON body: " + e.getOriginalMessage());
-      case RejectedExecutionException _ ->
-          Response.createText(
-              HttpResponseStatus.SERVICE_UNAVAILABLE, "too many logins are waiting");
       case TimeoutException _ ->
           Response.createText(
               HttpResponseStatus.GATEWAY_TIMEOUT,

@@ -39,13 +39,14 @@ class BasicAuthenticatorTest {
             public void recordFailedLogin(String userName, SocketAddress clientAddress) {
               failedUserNames.add(userName);
             }
-          },
-          Runnable::run);
+          });
 
   Optional<Role> authenticate(String credentials) {
     String encoded =
         Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
-    return authenticator.authenticate("Basic " + encoded, new InetSocketAddress(1)).join();
+    return authenticator
+        .authenticate("Basic " + encoded, new InetSocketAddress(1), Runnable::run)
+        .join();
   }
 
   @Test
