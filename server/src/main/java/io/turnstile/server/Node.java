@@ -29,11 +29,15 @@ import io.turnstile.transport.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.nio.channels.ServerSocketChannel;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -287,24 +291,35 @@ public final class Node {
 
   /** Binds all addresses at once, which also detects two options with the same port. */
   private static void checkAddressesAreFree(NodeConfiguration configuration) {
-    try (var _ = bind("--listen", configuration.listenAddress());
-        var _ = bind("--sql-listen", configuration.sqlListenAddress());
-        var _ = bind("--http-listen", configuration.httpListenAddress())) {
+    List<InetSocketAddress> bound = new ArrayList<>();
+    try (var _ = bind("--listen", configuration.listenAddress(), bound);
+        var _ = bind("--sql-listen", configuration.sqlListenAddress(), bound);
+        var _ = bind("--http-listen", configuration.httpListenAddress(), bound)) {
       logger.debug("All listen addresses are free");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static ServerSocketChannel bind(String optionName, Address address) throws IOException {
+  /**
+   * Binds without listening, because closing a listener resets the clients that have connected.
+   * Sockets that do not listen can share an address, so {@code boundAddresses} collects them.
+   */
+  static SocketChannel bind(
+      String optionName, Address address, List<InetSocketAddress> boundAddresses)
+      throws IOException {
     InetSocketAddress socketAddress = resolve(address);
     if (socketAddress.isUnresolved() || address.port() == 0) {
       throw new StartupException(
           optionName + " " + address + " needs a known host and a port other than 0");
     }
-    var channel = ServerSocketChannel.open();
+    var channel = SocketChannel.open();
     try {
-      return channel.bind(socketAddress);
+      if (boundAddresses.stream().anyMatch(other -> isOverlapping(other, socketAddress))) {
+        throw new BindException("Address already in use");
+      }
+      boundAddresses.add(socketAddress);
+      return channel.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(socketAddress);
     } catch (IOException e) {
       channel.close();
       throw new StartupException(
@@ -315,6 +330,13 @@ public final class Node {
               + "); choose another address with "
               + optionName);
     }
+  }
+
+  private static boolean isOverlapping(InetSocketAddress first, InetSocketAddress second) {
+    return first.getPort() == second.getPort()
+        && (first.equals(second)
+            || first.getAddress().isAnyLocalAddress()
+            || second.getAddress().isAnyLocalAddress());
   }
 
   private static InetSocketAddress resolve(Address address) {
