@@ -70,7 +70,14 @@ def check_copy_and_pipeline(connection):
     assert [cursor.fetchone()[0] for cursor in cursors] == list(range(20))
 
 
+def check_reply_sizes(connection):
+    """libpq polls only its socket, so it hangs if a reply's end stays in its TLS buffer."""
+    for row_count in range(1, 700):
+        assert len(connection.execute(f"SELECT repeat('x', 100) FROM generate_series(1, {row_count})").fetchall()) == row_count
+
+
 with psycopg.connect(autocommit=True) as opened_connection:
+    check_reply_sizes(opened_connection)
     check_types(opened_connection)
     check_transactions(opened_connection)
     check_copy_and_pipeline(opened_connection)

@@ -201,6 +201,7 @@ final class Connection implements Runnable {
     QueryProtocol current = queries;
     Optional<Duration> idleTimeout = Optional.empty();
     if (current != null) {
+      current.getSession().releaseDescriptionSnapshot();
       current.getSession().setIdle(true);
       idleTimeout = current.findIdleTimeout();
     }

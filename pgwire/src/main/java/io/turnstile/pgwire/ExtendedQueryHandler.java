@@ -159,6 +159,16 @@ final class ExtendedQueryHandler {
     }
   }
 
+  /** Returns the command that the Execute {@code message} names, if its portal exists. */
+  @Nullable PreparedCommand findPortalCommand(Message message) {
+    BoundStatement bound = portals.find(message.createReader().readString());
+    return bound == null ? null : bound.command;
+  }
+
+  boolean hasPortals() {
+    return !portals.getNames().isEmpty();
+  }
+
   void handleExecute(Message message, boolean isSyncNext) {
     MessageReader reader = message.createReader();
     BoundStatement bound = portals.get(reader.readString(), SqlState.INVALID_CURSOR_NAME);

@@ -15,6 +15,7 @@ final class MessageChannel {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageChannel.class);
   private static final int SMALL_READ_BYTES = 2 << 10;
   private static final int LARGE_READ_BYTES = 16 << 10;
+  private static final int FLUSH_MESSAGE_BYTES = 5;
 
   private final MessageDecoder decoder;
   private final Runnable onDisconnect;
@@ -55,6 +56,20 @@ final class MessageChannel {
       var _ = receiveInput(1);
     }
     return input.hasRemaining() && MessageType.fromCode(input.get(input.position())) == type;
+  }
+
+  /** Called between two messages. Waits until the next one begins, or the input ends. */
+  void waitForInput() {
+    while (!input.hasRemaining() && receiveInput(ByteStream.NO_TIMEOUT)) {}
+  }
+
+  /** Returns whether the received input begins with Sync, after any number of Flush messages. */
+  boolean isSyncAfterFlushes() {
+    int index = input.position();
+    while (index < input.limit() && MessageType.fromCode(input.get(index)) == MessageType.FLUSH) {
+      index += FLUSH_MESSAGE_BYTES;
+    }
+    return index < input.limit() && MessageType.fromCode(input.get(index)) == MessageType.SYNC;
   }
 
   /** Waits for input, for at most {@code timeoutMillis}. Returns false if none can follow. */

@@ -166,10 +166,10 @@ final class QueryProtocol implements ClientConnection {
       handleQuery(message);
       return;
     }
-    boolean isSyncNext =
-        message.type() == MessageType.EXECUTE && input.isNextMessage(MessageType.SYNC);
+    boolean isSyncNext = message.type() == MessageType.EXECUTE && isLastExecute(message);
     executor.runStep(
         message.estimateHeapBytes(),
+        /* canWriteFollow= */ !isSyncNext,
         () -> {
           switch (message.type()) {
             case PARSE -> extendedQueries.handleParse(message);
@@ -179,6 +179,10 @@ final class QueryProtocol implements ClientConnection {
             case CLOSE -> extendedQueries.handleClose(message);
             case FLUSH -> {
               session.validateReads();
+              if (session.isBeforeFirstStatement() && !extendedQueries.hasPortals()) {
+                // The next message then begins a transaction, which can be retried.
+                session.commitImplicitTransaction();
+              }
               session.finishQuery();
               executor.flush();
             }
@@ -186,6 +190,19 @@ final class QueryProtocol implements ClientConnection {
             default -> throw SqlException.createUnsupported("the message " + message.type());
           }
         });
+  }
+
+  /** Returns whether the transaction is known to end after the Execute {@code message}. */
+  private boolean isLastExecute(Message message) {
+    PreparedCommand command = extendedQueries.findPortalCommand(message);
+    if (command == null || !command.canRunOnline() || !session.isBeforeFirstStatement()) {
+      return input.isNextMessage(MessageType.SYNC);
+    }
+    // The client can expect no reply before it sends Flush or Sync, so the wait delays nothing.
+    session.releaseExecutionPermit();
+    input.waitForInput();
+    return input.isSyncAfterFlushes()
+        || (command.isStandalone() && input.isNextMessage(MessageType.FLUSH));
   }
 
   private void handleQuery(Message message) {
@@ -196,7 +213,8 @@ final class QueryProtocol implements ClientConnection {
     for (int index = 0; index < commands.size(); index++) {
       PreparedCommand command = commands.get(index);
       boolean isLast = index == commands.size() - 1;
-      executor.runStep(0, () -> executeSimpleStatement(command, isLast));
+      executor.runStep(
+          0, /* canWriteFollow= */ !isLast, () -> executeSimpleStatement(command, isLast));
       clearPortalsIfIdle();
     }
   }

@@ -19,7 +19,7 @@ final class RetryingExecutor {
   /** Output is sent in pieces of this size. */
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
 
-  /** A writing transaction retains up to this much input and output, if the budget allows. */
+  /** A transaction that may write retains this much input and output, if the budget allows. */
   private static final int MAX_RETAINED_BYTES = 8 << 20;
 
   private final Session session;
@@ -28,6 +28,7 @@ final class RetryingExecutor {
   private final List<Runnable> steps = new ArrayList<>();
   private final List<Runnable> undoActions = new ArrayList<>();
   private boolean isRetryable;
+  private boolean canWriteFollow;
   private int initialOutputBytes;
   private long retainedInputBytes;
   private long reservedBytes;
@@ -39,11 +40,17 @@ final class RetryingExecutor {
   }
 
   /**
-   * Runs {@code step}. After an exception the caller invokes {@link #reportFailure}.
+   * Runs {@code action} as a step. After an exception the caller invokes {@link #reportFailure}.
    *
-   * @param inputBytes the heap that {@code step} retains
+   * @param inputBytes the heap that {@code action} retains
+   * @param canWriteFollow whether a later step of the transaction may write before the client reads
    */
-  void runStep(long inputBytes, Runnable step) {
+  void runStep(long inputBytes, boolean canWriteFollow, Runnable action) {
+    Runnable step =
+        () -> {
+          this.canWriteFollow = canWriteFollow;
+          action.run();
+        };
     if (session.getTransactionStatus() == TransactionStatus.IDLE) {
       stopRecording();
       isRetryable = true;
@@ -101,7 +108,7 @@ final class RetryingExecutor {
       return;
     }
     if (isRetryable
-        && session.hasWritten()
+        && (session.hasWritten() || canWriteFollow)
         && sizeBytes <= MAX_RETAINED_BYTES
         && budget.tryReserve(sizeBytes)) {
       reservedBytes += sizeBytes;

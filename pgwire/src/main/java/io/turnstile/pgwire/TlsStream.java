@@ -22,6 +22,9 @@ final class TlsStream implements ByteStream {
   /** A record has at most 16 KiB of plaintext, and 2 KiB of overhead after its header. */
   private static final int MAX_RECORD_BYTES = 5 + (18 << 10);
 
+  /** libpq may read only this much of a record, and then wait on its socket for the rest. */
+  private static final int MAX_SENT_PLAINTEXT_BYTES = 8 << 10;
+
   private final ByteStream socket;
   private final SSLEngine engine;
 
@@ -77,7 +80,9 @@ final class TlsStream implements ByteStream {
         source.remaining() <= SMALL_BUFFER_BYTES
             ? smallPlainOutput.clear().put(source).flip()
             : source;
-    while (plaintext.hasRemaining()) {
+    int endIndex = plaintext.limit();
+    while (plaintext.position() < endIndex) {
+      plaintext.limit(Math.min(endIndex, plaintext.position() + MAX_SENT_PLAINTEXT_BYTES));
       SSLEngineResult result = sendRecord(plaintext);
       if (result.bytesConsumed() == 0 && result.bytesProduced() == 0) {
         throw new SSLException("cannot encrypt the output: " + result);

@@ -220,6 +220,37 @@ final class QueryProtocolTest extends ServerTestBase {
     drainer.join();
   }
 
+  @Test
+  void resettingAllSettingsKeepsTheDeclaredLifetime() throws Exception {
+    client.query("SET turnstile.connection_lifetime = '30s'");
+    client.query("RESET ALL");
+    client.query("DISCARD ALL");
+    assertThat(client.query("SHOW turnstile.connection_lifetime")).contains("D:30s ");
+    client.query("RESET turnstile.connection_lifetime");
+    assertThat(client.query("SHOW turnstile.connection_lifetime")).contains("D:0 ");
+  }
+
+  @Test
+  void concurrentIndexBuildAcceptsALateSyncOrAFlush() throws Exception {
+    client.addStatement("CREATE INDEX CONCURRENTLY ON items (total)").send();
+    // The node gives no sign that it waits. A shorter delay could only make the test pass.
+    Thread.sleep(200);
+    assertThat(client.sync()).isEqualTo("1 2 C:CREATE INDEX Z:I");
+
+    client
+        .addParse("s", "SELECT * FROM items")
+        .addStatement("CREATE INDEX CONCURRENTLY ON items (total)");
+    assertThat(client.addMessage('H').readUntil('C')).isEqualTo("1 1 2 C:CREATE INDEX");
+    assertThat(client.sync()).isEqualTo("Z:I");
+  }
+
+  @Test
+  void indexBuildThatAnotherStatementFollowsStaysAtomic() throws Exception {
+    client.addStatement("CREATE INDEX totals ON items (total)").addMessage('H').readUntil('C');
+    assertThat(client.addStatement("SELECT 1 / 0").sync()).endsWith("E:22012 Z:I");
+    assertThat(client.query("DROP INDEX totals")).isEqualTo("E:42704 Z:I");
+  }
+
   private static String logInWithLifetime(WireClient connection, String lifetime) throws Exception {
     String options = "-c turnstile.connection_lifetime=" + lifetime;
     return connection

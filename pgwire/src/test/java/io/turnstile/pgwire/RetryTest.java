@@ -188,6 +188,33 @@ final class RetryTest extends ServerTestBase {
   }
 
   @Test
+  void transactionIsRetriedAfterLargeMessagesAndResultsThatPrecedeItsWrite() throws IOException {
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+    assertThat(client.addStatement(INCREMENT + " -- " + "x".repeat(100_000)).sync())
+        .isEqualTo("1 2 D:11 C:UPDATE 1 Z:I");
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+    assertThat(client.query("BEGIN; SELECT repeat('x', 100000); " + INCREMENT + "; COMMIT"))
+        .endsWith("T D:12 C:UPDATE 1 C:COMMIT Z:I");
+    assertThat(replica.commitFailures).isEmpty();
+  }
+
+  @Test
+  void retryRestoresOnlyTheStatementsThatItsTransactionDeallocated() throws IOException {
+    client.query("PREPARE earlier AS SELECT 1");
+    for (String name : List.of("ALL", "increment")) {
+      client.query("PREPARE increment AS " + INCREMENT);
+      replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+      assertThat(client.query("EXECUTE increment; DEALLOCATE " + name)).doesNotContain("E:");
+      assertThat(client.query("EXECUTE increment")).isEqualTo("E:26000 Z:I");
+    }
+    client.query("PREPARE other AS SELECT 1");
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+    assertThat(client.query("BEGIN; DEALLOCATE other; COMMIT; " + INCREMENT)).contains("D:13 ");
+    assertThat(client.query("EXECUTE other")).isEqualTo("E:26000 Z:I");
+    assertThat(client.query("EXECUTE earlier")).isEqualTo("E:26000 Z:I");
+  }
+
+  @Test
   void conflictIsReportedOnceAResultWasSent() throws IOException {
     client.query("BEGIN; " + INCREMENT);
     connect().query(INCREMENT);

@@ -20,8 +20,10 @@ final class RemoteSessions implements SessionPeers {
   /** The request for a node's sessions. */
   public record ActivityRequest() {}
 
-  private static final RpcMethod<Long, Boolean> CANCEL =
-      RpcMethod.of("sql.cancel", TrafficClass.CONTROL, Long.class, Boolean.class);
+  private static final RpcMethod<Long, Long> GET_QUERY_NUMBER =
+      RpcMethod.of("sql.getQueryNumber", TrafficClass.CONTROL, Long.class, Long.class);
+  private static final RpcMethod<Cancellation, Boolean> CANCEL =
+      RpcMethod.of("sql.cancel", TrafficClass.CONTROL, Cancellation.class, Boolean.class);
   private static final RpcMethod<Signal, Signal.Result> SIGNAL =
       RpcMethod.of("sql.signal", TrafficClass.CONTROL, Signal.class, Signal.Result.class);
   private static final RpcMethod<ActivityRequest, NodeActivity> GET_ACTIVITY =
@@ -41,9 +43,13 @@ final class RemoteSessions implements SessionPeers {
   static SessionRegistry createRegistry(Network network, NodeCore core) {
     var registry = new SessionRegistry(new RemoteSessions(network, core));
     network.register(
+        GET_QUERY_NUMBER,
+        Runnable::run,
+        key -> CompletableFuture.completedFuture(registry.getLocalQueryNumber(key)));
+    network.register(
         CANCEL,
         Runnable::run,
-        key -> CompletableFuture.completedFuture(registry.cancelLocalStatement(key)));
+        request -> CompletableFuture.completedFuture(registry.cancelLocalStatement(request)));
     network.register(
         SIGNAL,
         Thread::startVirtualThread,
@@ -84,8 +90,13 @@ final class RemoteSessions implements SessionPeers {
   }
 
   @Override
-  public CompletableFuture<Boolean> forwardCancellation(int nodeId, long cancellationKey) {
-    return callNode(nodeId, CANCEL, cancellationKey);
+  public CompletableFuture<Long> requestQueryNumber(int nodeId, long cancellationKey) {
+    return callNode(nodeId, GET_QUERY_NUMBER, cancellationKey);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> forwardCancellation(int nodeId, Cancellation cancellation) {
+    return callNode(nodeId, CANCEL, cancellation);
   }
 
   private <RequestT, ResponseT> CompletableFuture<ResponseT> callNode(

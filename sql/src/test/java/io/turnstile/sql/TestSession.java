@@ -18,14 +18,15 @@ import java.util.Optional;
 
 /** A real session on the engine of a {@link TestDatabase}, driven as a simple query drives it. */
 final class TestSession implements ClientConnection, AutoCloseable {
+  private final SessionRegistry registry = new SessionRegistry(new SingleNode());
   private final Session session;
+  private final long cancellationKey;
 
   TestSession(TestDatabase database) {
     this(database, InstantSource.system());
   }
 
   TestSession(TestDatabase database, InstantSource clock) {
-    var registry = new SessionRegistry(new SingleNode());
     session =
         new SessionFactory(
                 database.getEngine(),
@@ -34,7 +35,15 @@ final class TestSession implements ClientConnection, AutoCloseable {
                 Optional.empty(),
                 clock)
             .openSession("turnstile", Role.ADMIN, Map.of(), this);
-    registry.addSession(session, 1);
+    cancellationKey = registry.addSession(session, 1).orElseThrow();
+  }
+
+  SessionRegistry getRegistry() {
+    return registry;
+  }
+
+  long getCancellationKey() {
+    return cancellationKey;
   }
 
   /** Returns the outcome of the first statement in {@code text}, or the error of any. */

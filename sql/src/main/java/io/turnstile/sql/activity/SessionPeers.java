@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * fails within a few seconds.
  */
 public interface SessionPeers {
+  /** A cancel request for one query, which has no effect if it arrives during a later one. */
+  record Cancellation(long cancellationKey, long queryNumber) {}
+
   int getOwnNodeId();
 
   List<Integer> listOtherNodeIds();
@@ -20,6 +23,9 @@ public interface SessionPeers {
 
   CompletableFuture<Signal.Result> forwardSignal(int nodeId, Signal signal);
 
+  /** Returns the number of the session's running query, or 0 if the node did not issue the key. */
+  CompletableFuture<Long> requestQueryNumber(int nodeId, long cancellationKey);
+
   /** Passes on a client's cancel request, and returns whether that node issued the key. */
-  CompletableFuture<Boolean> forwardCancellation(int nodeId, long cancellationKey);
+  CompletableFuture<Boolean> forwardCancellation(int nodeId, Cancellation cancellation);
 }

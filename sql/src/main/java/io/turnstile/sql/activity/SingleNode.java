@@ -32,7 +32,12 @@ public final class SingleNode implements SessionPeers {
   }
 
   @Override
-  public CompletableFuture<Boolean> forwardCancellation(int nodeId, long cancellationKey) {
+  public CompletableFuture<Long> requestQueryNumber(int nodeId, long cancellationKey) {
+    return refuseCall(nodeId);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> forwardCancellation(int nodeId, Cancellation cancellation) {
     return refuseCall(nodeId);
   }
 

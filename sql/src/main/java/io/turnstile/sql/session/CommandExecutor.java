@@ -413,7 +413,6 @@ final class CommandExecutor {
 
   private void deallocateStatements(Optional<String> name) {
     if (name.flatMap(namedStatements::findEntry).isPresent()) {
-      client.preventRetry();
       namedStatements.remove(name.orElseThrow());
       return;
     }

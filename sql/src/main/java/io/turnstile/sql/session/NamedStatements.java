@@ -19,18 +19,24 @@ final class NamedStatements {
   private static final long ENTRY_BYTES = 512;
 
   private final Map<String, Entry> entriesByName = new HashMap<>();
+
+  /** Kept, with their memory, while a retry of the transaction may need them. */
+  private final Map<String, Entry> removedEntriesByName = new HashMap<>();
+
   private final PoolAccount memory;
 
   NamedStatements(MemoryPool pool) {
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
   }
 
+  /** Requires that the transaction is no longer retried. */
   void add(String name, String text, SqlStatement statement, StatementDescription description) {
     if (entriesByName.containsKey(name)) {
       throw new SqlException(
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
+    confirmRemovals();
     long sizeBytes =
         ENTRY_BYTES + MemoryPool.estimateSizeBytes(text) + statement.estimateHeapBytes();
     memory.reserve(sizeBytes);
@@ -51,12 +57,29 @@ final class NamedStatements {
   }
 
   void remove(String name) {
-    memory.release(getEntry(name).sizeBytes);
+    removedEntriesByName.put(name, getEntry(name));
     entriesByName.remove(name);
   }
 
   void clear() {
+    removedEntriesByName.putAll(entriesByName);
     entriesByName.clear();
-    memory.close();
+  }
+
+  /** Restores the statements that were removed since {@link #confirmRemovals}. */
+  void undoRemovals() {
+    entriesByName.putAll(removedEntriesByName);
+    removedEntriesByName.clear();
+  }
+
+  void confirmRemovals() {
+    if (removedEntriesByName.isEmpty()) {
+      return;
+    }
+    removedEntriesByName.values().forEach(entry -> memory.release(entry.sizeBytes));
+    removedEntriesByName.clear();
+    if (entriesByName.isEmpty()) {
+      memory.close();
+    }
   }
 }

@@ -43,6 +43,16 @@ public final class PreparedCommand {
     return command instanceof Command.Empty;
   }
 
+  /** Returns whether the statement blocks no writer if it is alone in an implicit transaction. */
+  public boolean canRunOnline() {
+    return command instanceof Command.Engine engine && engine.statement().canRunOnline();
+  }
+
+  /** Returns whether the statement must be alone in an implicit transaction. */
+  public boolean isStandalone() {
+    return command.findStandaloneCommandName().isPresent();
+  }
+
   public boolean returnsRows() {
     return switch (command) {
       case Command.Engine engine -> engine.statement().returnsRows();

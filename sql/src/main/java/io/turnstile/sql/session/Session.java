@@ -43,6 +43,7 @@ public final class Session implements AutoCloseable {
   private final Role role;
   private final QueryTracker queries;
   private boolean isWaitingForClient;
+  private long queryNumber;
 
   Session(
       SessionFactory factory,
@@ -126,6 +127,10 @@ public final class Session implements AutoCloseable {
   public Portal execute(
       PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
     enterTransaction(prepared);
+    if (prepared.canRunOnline() && block.hasOnlyDescribed()) {
+      validateReads();
+      releaseDescriptionSnapshot();
+    }
     queries.markExecuted();
     block.admitStatement(prepared);
     try {
@@ -163,8 +168,27 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether the next statement to execute would be the first of an implicit transaction.
+   */
+  public boolean isBeforeFirstStatement() {
+    return block.getStatus() == TransactionStatus.IDLE || block.hasOnlyDescribed();
+  }
+
+  /**
+   * Releases a snapshot that has only described statements. Called before more input is received,
+   * which may have been sent after a later commit. An unvalidated snapshot stays, because its
+   * validation follows that input.
+   */
+  public void releaseDescriptionSnapshot() {
+    if (block.hasOnlyDescribed() && !hasUnvalidatedReads()) {
+      block.getStorage().close();
+    }
+  }
+
   /** Declares that the results of all queries so far are being sent. */
   public void finishQuery() {
+    namedStatements.confirmRemovals();
     queries.finishQuery(block.getStatus());
     releaseExecutionPermit();
   }
@@ -204,6 +228,7 @@ public final class Session implements AutoCloseable {
   public void restartTransaction() {
     context.throwIfInterrupted();
     queries.setRetrying(true);
+    namedStatements.undoRemovals();
     block.restart();
   }
 
@@ -265,8 +290,21 @@ public final class Session implements AutoCloseable {
     context.requestCancellation(false);
   }
 
-  public void clearCancellation() {
+  public synchronized void clearCancellation() {
+    queryNumber++;
     context.clearCancellation();
+  }
+
+  /** Identifies the running query until {@link #clearCancellation}. Thread-safe. */
+  synchronized long getQueryNumber() {
+    return queryNumber;
+  }
+
+  /** Cancels the running statement, unless its query is a later one. Thread-safe. */
+  synchronized void cancelQuery(long expectedQueryNumber) {
+    if (queryNumber == expectedQueryNumber) {
+      cancelStatement();
+    }
   }
 
   /** Cancels the running statement and all later ones. */
@@ -320,6 +358,7 @@ public final class Session implements AutoCloseable {
     context.getAdvisoryLocks().unlockAll();
     block.getCursors().closeAll();
     namedStatements.clear();
+    namedStatements.confirmRemovals();
     block.rollback();
   }
 
@@ -337,6 +376,9 @@ public final class Session implements AutoCloseable {
     if (!(command instanceof Command.EndTransaction)) {
       factory.checkServing();
       context.getAdvisoryLocks().requireNoLoss();
+    }
+    if (block.getStatus() == TransactionStatus.IDLE) {
+      namedStatements.confirmRemovals();
     }
     block.beginImplicitIfIdle();
     queries.setTransactionTimestamp(context.getTransactionTimestamp());

@@ -7,6 +7,7 @@ import io.turnstile.sql.activity.Signal;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,22 +60,26 @@ public final class SessionRegistry {
 
   /** Completes once the session's node has received the request, or cannot be reached. */
   public CompletableFuture<?> cancelStatement(long cancellationKey) {
-    return cancelLocalStatement(cancellationKey)
+    Optional<Session> session = findSession(cancellationKey);
+    session.ifPresent(Session::cancelStatement);
+    return session.isPresent()
         ? CompletableFuture.completedFuture(true)
         : CompletableFuture.allOf(
             listPossibleIssuers(getProcessId(cancellationKey)).stream()
-                .map(nodeId -> peers.forwardCancellation(nodeId, cancellationKey))
+                .map(nodeId -> forwardCancellation(nodeId, cancellationKey))
                 .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Cancels the running statement of this node's session, and returns whether the key is valid. */
-  public boolean cancelLocalStatement(long cancellationKey) {
-    Entry entry = entriesByProcessId.get(getProcessId(cancellationKey));
-    if (entry == null || entry.cancellationKey() != cancellationKey) {
-      return false;
-    }
-    entry.session().cancelStatement();
-    return true;
+  /** Answers {@link SessionPeers#requestQueryNumber}. */
+  public long getLocalQueryNumber(long cancellationKey) {
+    return findSession(cancellationKey).map(Session::getQueryNumber).orElse(0L);
+  }
+
+  /** Cancels a query of this node's session, and returns whether the key is valid. */
+  public boolean cancelLocalStatement(SessionPeers.Cancellation cancellation) {
+    Optional<Session> session = findSession(cancellation.cancellationKey());
+    session.ifPresent(found -> found.cancelQuery(cancellation.queryNumber()));
+    return session.isPresent();
   }
 
   public Signal.Result signalLocalSession(Signal signal) {
@@ -105,6 +110,25 @@ public final class SessionRegistry {
     return peers.listOtherNodeIds().stream()
         .filter(nodeId -> processId >>> SESSION_NUMBER_BITS == (nodeId & NODE_ID_MASK))
         .toList();
+  }
+
+  /**
+   * A request that has timed out can still arrive, after the client has begun another query. So it
+   * names the query that was running while the client waited.
+   */
+  private CompletableFuture<Boolean> forwardCancellation(int nodeId, long cancellationKey) {
+    return peers
+        .requestQueryNumber(nodeId, cancellationKey)
+        .thenCompose(
+            queryNumber ->
+                peers.forwardCancellation(
+                    nodeId, new SessionPeers.Cancellation(cancellationKey, queryNumber)));
+  }
+
+  private Optional<Session> findSession(long cancellationKey) {
+    return Optional.ofNullable(entriesByProcessId.get(getProcessId(cancellationKey)))
+        .filter(entry -> entry.cancellationKey() == cancellationKey)
+        .map(Entry::session);
   }
 
   private static int getProcessId(long cancellationKey) {

@@ -34,6 +34,7 @@ final class Settings {
 
   private static final int MAX_SETTING_COUNT = 256;
   private static final int MAX_TEXT_LENGTH = 1024;
+  private static final String CONNECTION_LIFETIME = "turnstile.connection_lifetime";
   private static final String TRANSACTION_PREFIX = "transaction_";
   static final Set<String> TRANSACTION_MODES =
       Set.of("transaction_isolation", "transaction_read_only", "transaction_deferrable");
@@ -119,10 +120,16 @@ final class Settings {
         key, assignment.value().orElse(startupValues.getOrDefault(key, defaultValue)), isLocal);
   }
 
+  /** Keeps the connection's lifetime, which a pooler declares once for all of its clients. */
   void resetAll() {
-    Map<String, String> currentValues = new HashMap<>(startupValues);
+    Map<String, String> sessionValues = new HashMap<>(startupValues);
+    String lifetime = state.sessionValues.get(CONNECTION_LIFETIME);
+    if (lifetime != null) {
+      sessionValues.put(CONNECTION_LIFETIME, lifetime);
+    }
+    Map<String, String> currentValues = new HashMap<>(sessionValues);
     currentValues.put("transaction_read_only", getValue("transaction_read_only"));
-    restoreState(new State(startupValues, currentValues));
+    restoreState(new State(sessionValues, currentValues));
   }
 
   State getState() {
@@ -191,7 +198,7 @@ final class Settings {
 
   /** Any thread may call it. */
   Optional<Duration> findConnectionLifetime() {
-    return findTimeout("turnstile.connection_lifetime");
+    return findTimeout(CONNECTION_LIFETIME);
   }
 
   Optional<Duration> getIdleLockTimeout() {

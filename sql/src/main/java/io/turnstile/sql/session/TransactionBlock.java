@@ -114,6 +114,11 @@ final class TransactionBlock {
     }
   }
 
+  /** Returns whether the transaction is implicit, and has only parsed and bound statements. */
+  boolean hasOnlyDescribed() {
+    return status == TransactionStatus.IMPLICIT && !hasExecutedStatement;
+  }
+
   /** Fails if {@code prepared} needs a transaction of its own and would share this one. */
   void admitStatement(PreparedCommand prepared) {
     Optional<String> commandName = prepared.getCommand().findStandaloneCommandName();
