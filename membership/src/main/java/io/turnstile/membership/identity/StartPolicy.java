@@ -153,13 +153,18 @@ record StartPolicy(
   }
 
   private Optional<String> findReasonNotToCreate(Survey survey) {
-    // A directory that has a cluster ID already does not wait for seeds that are down.
+    // A directory that has a cluster ID can be a copy of one that has created the cluster. Only
+    // --bootstrap says that this start is the first, so that seeds which are down are empty.
     boolean isEmpty = identity.isEmpty();
     if (!survey.isComplete()
-        || (isEmpty
+        || ((isEmpty || !shouldBootstrap)
             && !survey.listSeedResults().stream().allMatch(Result.Answered.class::isInstance))) {
       return Optional.of(
-          "--bootstrap waits until every --join address answers: " + survey.describeSeeds());
+          (isEmpty
+                  ? "--bootstrap"
+                  : "without --bootstrap, a directory that is to create its cluster")
+              + " waits until every --join address answers: "
+              + survey.describeSeeds());
     }
     for (Peer seed : survey.listSeedPeers()) {
       if (mustDeferTo(survey, seed.description())) {

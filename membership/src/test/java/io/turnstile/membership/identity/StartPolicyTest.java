@@ -214,6 +214,45 @@ class StartPolicyTest {
     }
   }
 
+  @Test
+  void restoredDirectoryCreatesItsClusterBesideASilentSeedOnlyWithBootstrap() {
+    Result emptySeed =
+        createAnswer(describeProcess(102, Optional.empty()), new CallbackResult.Answered(1));
+    assertThat(decideRestoredStart(false, NO_ANSWER)).isInstanceOf(Decision.Wait.class);
+    assertThat(decideRestoredStart(false, emptySeed)).isInstanceOf(Decision.CreateCluster.class);
+    assertThat(decideRestoredStart(true, NO_ANSWER)).isInstanceOf(Decision.CreateCluster.class);
+  }
+
+  private static Decision decideRestoredStart(boolean shouldBootstrap, Result seedResult) {
+    var policy =
+        new StartPolicy(
+            getAddress(1),
+            new TestMachine("copy"),
+            Optional.empty(),
+            shouldBootstrap,
+            Optional.of(Identity.createForNewCluster(new UUID(0, 1), CLUSTER_ID, 4)),
+            Optional.empty(),
+            createLog(false),
+            false,
+            Optional.empty(),
+            true);
+    var survey = new Survey(1, List.of(getAddress(2)), List.of(getAddress(1), getAddress(2)));
+    var self = new Response(describeProcess(1, Optional.of(CLUSTER_ID)), Optional.empty());
+    survey.setResult(getAddress(1), new Result.Answered(self));
+    survey.setResult(getAddress(2), seedResult);
+    return policy.decideStart(survey);
+  }
+
+  private static Description describeProcess(long processId, Optional<UUID> clusterId) {
+    return new Description(
+        processId,
+        clusterId,
+        HistoryPosition.ZERO,
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
+  }
+
   private static Decision decideStart(
       int host,
       String fingerprint,
