@@ -35,6 +35,7 @@ public final class EndpointOptions {
 
   @Option(
       names = "--insecure",
+      fallbackValue = "true",
       description = "Use plain HTTP even if TURNSTILE_SECRETS_DIR is set.")
   private boolean isInsecure;
 

@@ -54,7 +54,10 @@ final class LocalCommand {
               paramLabel = "P",
               description = "Node i has SQL port P+i and HTTP port P+200+i. Default: 15432.")
           Optional<Integer> basePort,
-      @Option(names = "--insecure", description = "Disable TLS and authentication.")
+      @Option(
+              names = "--insecure",
+              fallbackValue = "true",
+              description = "Disable TLS and authentication.")
           boolean isInsecure,
       @Option(
               names = "--timeout",
@@ -124,7 +127,8 @@ final class LocalCommand {
               paramLabel = "K",
               description = "Default: ${DEFAULT-VALUE}.")
           int count,
-      @Option(names = "--wait", description = "Return when they serve.") boolean shouldWait,
+      @Option(names = "--wait", fallbackValue = "true", description = "Return when they serve.")
+          boolean shouldWait,
       @Option(
               names = "--timeout",
               defaultValue = "24h",

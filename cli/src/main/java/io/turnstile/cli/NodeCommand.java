@@ -55,7 +55,10 @@ final class NodeCommand {
               paramLabel = "table|json",
               description = "Default: table.")
           OutputFormat format,
-      @Option(names = "--watch", description = "Repeat every second until interrupted.")
+      @Option(
+              names = "--watch",
+              fallbackValue = "true",
+              description = "Repeat every second until interrupted.")
           boolean shouldWatch)
       throws InterruptedException {
     PrintWriter output = spec.commandLine().getOut();

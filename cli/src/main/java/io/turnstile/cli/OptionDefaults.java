@@ -15,6 +15,9 @@ import picocli.CommandLine.ParameterException;
  * Supplies an option that is not on the command line: {@code --data-dir} from the environment
  * variable {@code TURNSTILE_DATA_DIR}, or else from the key {@code data-dir} of the properties file
  * that {@code --config} names.
+ *
+ * <p>Each flag needs {@code fallbackValue = "true"}, because picocli otherwise sets a flag on the
+ * command line to the opposite of the value that this class supplies.
  */
 public final class OptionDefaults implements IDefaultValueProvider {
   private static final String FILE_OPTION = "--config";

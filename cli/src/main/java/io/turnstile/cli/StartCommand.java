@@ -60,6 +60,7 @@ final class StartCommand implements Callable<Integer> {
 
   @Option(
       names = "--bootstrap",
+      fallbackValue = "true",
       description =
           "Create a cluster if every --join address reports none. Any number of nodes can have it.")
   private boolean shouldBootstrap;
@@ -97,6 +98,7 @@ final class StartCommand implements Callable<Integer> {
 
   @Option(
       names = "--never-vote",
+      fallbackValue = "true",
       description = "Never be a voter, so that stopping this node cannot delay a commit.")
   private boolean shouldNeverVote;
 
@@ -140,7 +142,10 @@ final class StartCommand implements Callable<Integer> {
       description = "The cluster's secrets, from 'turnstile secrets create'.")
   private @Nullable Path secretsDirectory;
 
-  @Option(names = "--insecure", description = "Disable TLS and authentication.")
+  @Option(
+      names = "--insecure",
+      fallbackValue = "true",
+      description = "Disable TLS and authentication.")
   private boolean isInsecure;
 
   @SuppressWarnings("UnusedVariable") // OptionDefaults reads it from picocli's model.

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 @Execution(ExecutionMode.CONCURRENT)
 final class StartOptionsTest {
@@ -52,6 +54,42 @@ final class StartOptionsTest {
   void refusesToStartWithoutASecurityChoice() {
     assertThat(TestCluster.runCommand("start", "--data-dir=" + directory, "--bootstrap").output())
         .contains("--secrets-dir", "--insecure");
+  }
+
+  @Test
+  void flagStaysSetIfTheFileSetsItToo() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.properties"),
+            "never-vote=true\ninsecure=true\nbootstrap=false\n");
+    CommandSpec start =
+        TurnstileCommand.createCommandLine()
+            .parseArgs(
+                "start",
+                "--data-dir=" + directory,
+                "--config=" + file,
+                "--never-vote",
+                "--insecure",
+                "--bootstrap")
+            .subcommand()
+            .commandSpec();
+    for (String name : List.of("--never-vote", "--insecure", "--bootstrap")) {
+      assertThat(start.findOption(name).<Boolean>getValue()).as(name).isTrue();
+    }
+    assertThat(listOptions(start.root()))
+        .filteredOn(
+            option -> option.typeInfo().isBoolean() && !option.usageHelp() && !option.versionHelp())
+        .isNotEmpty()
+        .allMatch(option -> option.fallbackValue().equals("true"));
+  }
+
+  private static List<OptionSpec> listOptions(CommandSpec command) {
+    List<OptionSpec> options = new ArrayList<>(command.options());
+    command
+        .subcommands()
+        .values()
+        .forEach(child -> options.addAll(listOptions(child.getCommandSpec())));
+    return options;
   }
 
   @Test

@@ -54,6 +54,7 @@ public final class LogCommand {
 
     @Option(
         names = "--once",
+        fallbackValue = "true",
         description = "Exit once every transaction acknowledged so far is archived.")
     private boolean shouldExit;
 

@@ -31,11 +31,15 @@ public final class RestoreCommand implements Callable<Integer> {
   static final class Target {
     @Option(
         names = "--replica",
+        fallbackValue = "true",
         description =
             "A new node of the backup's cluster, which then needs only the log since the backup.")
     boolean isReplica;
 
-    @Option(names = "--new-cluster", description = "The first node of a cluster with a new ID.")
+    @Option(
+        names = "--new-cluster",
+        fallbackValue = "true",
+        description = "The first node of a cluster with a new ID.")
     boolean isNewCluster;
   }
 
@@ -136,7 +140,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return summary
         + " as new cluster "
         + cursor.clusterId()
-        + ". Start this node, then join the others to it.";
+        + ". Start this node with --bootstrap, then join the others to it.";
   }
 
   private Cursor replayArchive(LogArchive archive, BackupManifest manifest, OfflineStore offline) {

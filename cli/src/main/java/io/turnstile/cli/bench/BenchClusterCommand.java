@@ -105,7 +105,10 @@ final class BenchClusterCommand implements Callable<Integer> {
         description = "The cluster's secrets, from 'turnstile secrets create'.")
     @Nullable Path secretsDirectory;
 
-    @Option(names = "--insecure", description = "Disable TLS and authentication.")
+    @Option(
+        names = "--insecure",
+        fallbackValue = "true",
+        description = "Disable TLS and authentication.")
     boolean isInsecure;
   }
 

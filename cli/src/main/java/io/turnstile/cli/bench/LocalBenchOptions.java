@@ -38,6 +38,7 @@ final class LocalBenchOptions {
 
   @Option(
       names = "--keep",
+      fallbackValue = "true",
       description = "Local: keep the data and logs. Otherwise only a failed run keeps its logs.")
   private boolean shouldKeep;
 
@@ -74,7 +75,10 @@ final class LocalBenchOptions {
       description = "Local: each node's memory. Default: ${DEFAULT-VALUE}.")
   private long memoryBytes;
 
-  @Option(names = "--insecure", description = "Local: disable TLS and authentication.")
+  @Option(
+      names = "--insecure",
+      fallbackValue = "true",
+      description = "Local: disable TLS and authentication.")
   private boolean isInsecure;
 
   @Option(
@@ -108,7 +112,10 @@ final class LocalBenchOptions {
           "Local: the joiners are former replicas that have missed this much of the sale, and its log.")
   private Optional<Duration> absence = Optional.empty();
 
-  @Option(names = "--skip-probe", description = "Local: do not measure the floor.")
+  @Option(
+      names = "--skip-probe",
+      fallbackValue = "true",
+      description = "Local: do not measure the floor.")
   private boolean shouldSkipProbe;
 
   /** Runs the benchmark on a prepared deployment. */

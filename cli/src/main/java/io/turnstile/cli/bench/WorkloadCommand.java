@@ -35,7 +35,10 @@ public final class WorkloadCommand {
       @Mixin ConnectionOptions connection,
       @Mixin DataOptions data,
       @Mixin WriteMixOption mix,
-      @Option(names = "--drop", description = "Drop the sale's tables first, with their rows.")
+      @Option(
+              names = "--drop",
+              fallbackValue = "true",
+              description = "Drop the sale's tables first, with their rows.")
           boolean shouldDrop)
       throws IOException {
     List<SqlEndpoint> endpoints = connection.getEndpoints();

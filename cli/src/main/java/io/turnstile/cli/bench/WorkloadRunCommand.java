@@ -47,6 +47,7 @@ final class WorkloadRunCommand implements Callable<Integer> {
 
   @Option(
       names = "--closed-loop",
+      fallbackValue = "true",
       description = "Measure the peak: ignore --rate, and omit slow writes.")
   private boolean isClosedLoop;
 
@@ -69,7 +70,10 @@ final class WorkloadRunCommand implements Callable<Integer> {
       description = "Save the attempts for 'workload check'.")
   private Optional<Path> historyFile = Optional.empty();
 
-  @Option(names = "--skip-check", description = "Do not check the nodes after the run.")
+  @Option(
+      names = "--skip-check",
+      fallbackValue = "true",
+      description = "Do not check the nodes after the run.")
   private boolean shouldSkipCheck;
 
   record Report(
