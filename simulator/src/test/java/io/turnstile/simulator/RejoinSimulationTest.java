@@ -11,6 +11,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyService;
+import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -90,6 +91,43 @@ final class RejoinSimulationTest {
     waitUntilAllServe();
     assertThat(getStatus(replica).lastRestartReason()).contains("copying is faster than replay");
     assertThat(getStatus(replica).reusedBytes()).isPositive();
+  }
+
+  @Test
+  void connectionResetDuringTheCheckOfALeaseRestartsNoCopy() {
+    List<SimulatedNode> voters = startVoters();
+    cluster.addNodes(1, 0);
+    SimulatedNode joiner = cluster.getNodes().getLast();
+    waitUntil(
+        () -> joiner.getStatus().filter(status -> status.snapshotBytesReceived() > 0).isPresent());
+    cluster.getLinks().isolateHost(joiner.getHost());
+    voters.forEach(
+        voter -> {
+          var _ = voter.getCore().getChangeLog().createPin(LogPosition.ZERO);
+        });
+    simulation.runFor(Duration.ofSeconds(8));
+
+    var checkCount = new AtomicInteger();
+    for (SimulatedNode voter : voters) {
+      voter
+          .getNetwork()
+          .register(
+              SnapshotProtocol.RENEW_LEASE,
+              Runnable::run,
+              _ -> {
+                if (checkCount.getAndIncrement() == 0) {
+                  joiner.getNetwork().resetConnections();
+                }
+                return CompletableFuture.completedFuture(true);
+              });
+    }
+    cluster.getLinks().unblockAll();
+    waitUntilAllServe();
+
+    assertThat(checkCount).hasPositiveValue();
+    assertThat(getStatus(joiner).copyRestartCount())
+        .as(getStatus(joiner).lastRestartReason())
+        .isZero();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.turnstile.snapshot.SnapshotProtocol.Offer;
 import io.turnstile.snapshot.SnapshotProtocol.SharedSnapshot;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.storage.FileSample;
+import io.turnstile.transport.RpcException;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -179,15 +181,28 @@ final class SourceSelector {
     return answer;
   }
 
-  /** Returns whether the snapshot's source answers and still holds it. */
+  /**
+   * Returns whether the snapshot's source answers and still holds it. A dropped connection says
+   * nothing about the source, so the call is then repeated once.
+   */
   CompletableFuture<Boolean> hasLease(SnapshotManifest manifest) {
-    return transfer
-        .network()
-        .call(
-            manifest.sourceAddress(),
-            SnapshotProtocol.RENEW_LEASE,
-            manifest.snapshotId(),
-            PROBE_TIMEOUT)
+    Supplier<CompletableFuture<Boolean>> renewLease =
+        () ->
+            transfer
+                .network()
+                .call(
+                    manifest.sourceAddress(),
+                    SnapshotProtocol.RENEW_LEASE,
+                    manifest.snapshotId(),
+                    PROBE_TIMEOUT);
+    return renewLease
+        .get()
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrapFailure(failure) instanceof RpcException e
+                        && e.getReason() == RpcException.Reason.CONNECTION_LOST
+                    ? renewLease.get()
+                    : CompletableFuture.failedFuture(failure))
         .exceptionallyAsync(
             _ -> {
               avoidSource(manifest.sourceNodeId());
