@@ -38,10 +38,12 @@ final class FileReuseJoinTest {
 
   @Test
   void staleReplicaReusesItsIntactFilesAndLosesWhatWasDeleted() throws Exception {
-    cluster.start(1, 96 << 20, "--log-retention=" + RETENTION_BYTES);
+    // About ten full table files, of which later compactions rewrite only those at the ends.
+    cluster.start(1, 176 << 20, "--shards=1", "--log-retention=" + RETENTION_BYTES);
     executeOnSource("CREATE TABLE dropped (id int PRIMARY KEY)");
     executeOnSource("INSERT INTO dropped SELECT * FROM generate_series(1, 100)");
     cluster.startLoad();
+    waitUntilHistoryIsCompacted();
     ObservedJoin.start(cluster, REPLICA, NodeOptions.NONE).finish();
     cluster.getNode(REPLICA).stop();
     executeOnSource("DROP TABLE dropped");
