@@ -100,15 +100,15 @@ final class CommitProcessor {
     TransactionState state = submission.findState();
     LockTable.Owner owner = state == null ? null : state.lockOwner;
     LongStream.Builder lockHashes = LongStream.builder();
+    if (submission.commit().lockPolicy() != LockPolicy.BYPASS && !protections.isEmpty()) {
+      // The publication of a stage shows as a range deletion at the start of its relation.
+      protections.findBlockingLocks(owner, submission.writes(), lockHashes);
+    }
     for (int i = 0; i < submission.writeHashes().length; i++) {
 
       long keyHash = submission.writeHashes()[i];
       if (submission.isLockable(i) && lockTable.isLockedByOther(keyHash, owner)) {
         lockHashes.add(keyHash);
-      }
-      if (submission.commit().lockPolicy() != LockPolicy.BYPASS && !protections.isEmpty()) {
-        // The publication of a stage shows as a range deletion at the start of its relation.
-        protections.findBlockingLocks(owner, submission.writes().getKey(i), keyHash, lockHashes);
       }
     }
     return lockHashes.build().toArray();

@@ -6,10 +6,15 @@ import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.protocol.EncodedWrites;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.ReadFootprint;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent writes, for the conflict check. Not thread-safe.
@@ -17,8 +22,8 @@ import java.util.Set;
  * <p>Writes occupy a ring in position order, and are numbered from 1. Each is linked to the
  * previous write in three hash chains: by key, by partition and by relation. A check walks a chain
  * from its newest write back to the snapshot, so its cost depends on the snapshot's age and not on
- * the window's size, and eviction costs nothing. The check can report a conflict that does not
- * exist, but never misses one.
+ * the window's size, and eviction costs nothing. All ranges of one chain share one walk. The check
+ * can report a conflict that does not exist, but never misses one.
  */
 final class ConflictWindow {
   private static final int KEY_BYTES_PER_WRITE = 32;
@@ -65,6 +70,9 @@ final class ConflictWindow {
       return sequence - distances[getSlot(sequence)];
     }
   }
+
+  /** The newest write of one bucket of {@code chains}, or of the whole window if that is null. */
+  private record ChainHead(@Nullable Chains chains, long sequence) {}
 
   private final long[] positions;
   private final long[] keyHashes;
@@ -163,24 +171,81 @@ final class ConflictWindow {
         consumer.accept(keyHash, position, true);
       }
     }
+    if (reads.ranges().isEmpty()) {
+      return;
+    }
+    Map<ChainHead, List<KeyRange>> rangesByChain = new LinkedHashMap<>();
     for (KeyRange range : reads.ranges()) {
-      Chains chains = null;
-      long sequence = lastSequence;
-      if (KeyLayout.isWithinOnePartition(range)) {
-        chains = partitionChains;
-        sequence = chains.getHead(KeyLayout.hashPartition(range.start()));
-      } else if (KeyHashes.isWithinOneRelation(range)) {
-        chains = relationChains;
-        sequence = chains.getHead(KeyHashes.hashRelation(range.start()));
-      }
-      while (sequence > afterSequence && positions[getSlot(sequence)] > afterPosition) {
-        int slot = getSlot(sequence);
-        if (mayContainKey(range, slot) && !reads.includedPositions().contains(positions[slot])) {
-          consumer.accept(keyHashes[slot], positions[slot], false);
-        }
-        sequence = chains == null ? sequence - 1 : chains.getPrevious(sequence);
+      ChainHead head = findChainHead(range);
+      if (isAfter(head.sequence(), afterPosition, afterSequence)
+          && Arrays.compareUnsigned(range.start(), range.end()) < 0) {
+        rangesByChain.computeIfAbsent(head, _ -> new ArrayList<>()).add(range);
       }
     }
+    rangesByChain.forEach(
+        (head, ranges) -> {
+          List<KeyRange> disjointRanges = mergeRanges(ranges);
+          Chains chains = head.chains();
+          for (long sequence = head.sequence();
+              isAfter(sequence, afterPosition, afterSequence);
+              sequence = chains == null ? sequence - 1 : chains.getPrevious(sequence)) {
+            int slot = getSlot(sequence);
+            if (mayAnyContainKey(disjointRanges, slot)
+                && !reads.includedPositions().contains(positions[slot])) {
+              consumer.accept(keyHashes[slot], positions[slot], false);
+            }
+          }
+        });
+  }
+
+  private boolean isAfter(long sequence, long afterPosition, long afterSequence) {
+    return sequence > afterSequence && positions[getSlot(sequence)] > afterPosition;
+  }
+
+  private ChainHead findChainHead(KeyRange range) {
+    if (KeyLayout.isWithinOnePartition(range)) {
+      return new ChainHead(
+          partitionChains, partitionChains.getHead(KeyLayout.hashPartition(range.start())));
+    }
+    return KeyHashes.isWithinOneRelation(range)
+        ? new ChainHead(
+            relationChains, relationChains.getHead(KeyHashes.hashRelation(range.start())))
+        : new ChainHead(null, lastSequence);
+  }
+
+  /** Sorts {@code ranges}, and returns their union as disjoint ranges in ascending order. */
+  private static List<KeyRange> mergeRanges(List<KeyRange> ranges) {
+    ranges.sort(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned));
+    List<KeyRange> merged = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      if (merged.isEmpty() || Arrays.compareUnsigned(merged.getLast().end(), range.start()) < 0) {
+        merged.add(range);
+      } else if (Arrays.compareUnsigned(merged.getLast().end(), range.end()) < 0) {
+        merged.add(new KeyRange(merged.removeLast().start(), range.end()));
+      }
+    }
+    return merged;
+  }
+
+  /**
+   * Checks the first of {@code disjointRanges} that ends after the stored key. If a truncated key
+   * can be in a later range, its prefix also matches that one.
+   */
+  private boolean mayAnyContainKey(List<KeyRange> disjointRanges, int slot) {
+    int from = keyOffsets[slot];
+    int to = from + Math.max(0, keyLengths[slot]);
+    int low = 0;
+    int high = disjointRanges.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      byte[] end = disjointRanges.get(middle).end();
+      if (Arrays.compareUnsigned(keyBytes, from, to, end, 0, end.length) < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return mayContainKey(disjointRanges.get(low), slot);
   }
 
   private long findLastWrite(

@@ -1,14 +1,17 @@
 package io.turnstile.sequencer.lock;
 
 import io.turnstile.log.KeyRange;
+import io.turnstile.sequencer.protocol.EncodedWrites;
 import io.turnstile.sequencer.protocol.ReadFootprint;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,20 @@ public final class ReadProtections {
           containsInRange(range.end()) ? rangeEnds.floorEntry(range.end()).getValue() : range.end();
       rangeEnds.subMap(start, end).clear();
       rangeEnds.put(start, end);
+    }
+
+    boolean containsAnyHash(Set<Long> hashes) {
+      return hashes.size() < keyHashes.size()
+          ? hashes.stream().anyMatch(keyHashes::contains)
+          : keyHashes.stream().anyMatch(hashes::contains);
+    }
+
+    boolean containsAnyInRange(NavigableSet<byte[]> keys) {
+      return keys.size() < rangeEnds.size()
+          ? keys.stream().anyMatch(this::containsInRange)
+          : rangeEnds.keySet().stream()
+              .map(keys::ceiling)
+              .anyMatch(key -> key != null && containsInRange(key));
     }
 
     boolean containsInRange(byte[] key) {
@@ -75,15 +92,24 @@ public final class ReadProtections {
     protections.remove(owner);
   }
 
-  /** Passes to {@code consumer} the locks that {@code writer} needs before it writes the key. */
+  /**
+   * Passes to {@code consumer} the locks that {@code writer} needs for {@code writes}. Each
+   * protection costs one lookup for each of its reads or for each write, whichever are fewer.
+   */
   public void findBlockingLocks(
-      LockTable.@Nullable Owner writer, byte[] key, long keyHash, LongConsumer consumer) {
-
+      LockTable.@Nullable Owner writer, EncodedWrites writes, LongConsumer consumer) {
+    Set<Long> writtenHashes = new HashSet<>();
+    NavigableSet<byte[]> writtenKeys = new TreeSet<>(Arrays::compareUnsigned);
+    for (int i = 0; i < writes.size(); i++) {
+      writtenHashes.add(writes.getKeyHashes()[i]);
+      writtenKeys.add(writes.getKey(i));
+    }
     protections.forEach(
         (owner, protection) -> {
           if (!owner.equals(writer)
-              && (protection.keyHashes.contains(keyHash) || protection.containsInRange(key))
-              && lockTable.isHeldBy(protection.lockHash, owner)) {
+              && lockTable.isHeldBy(protection.lockHash, owner)
+              && (protection.containsAnyHash(writtenHashes)
+                  || protection.containsAnyInRange(writtenKeys))) {
             consumer.accept(protection.lockHash);
           }
         });

@@ -14,8 +14,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,5 +81,64 @@ final class ConflictWindowTest {
       position--;
     }
     return position;
+  }
+
+  /** One walk for each range would be 40 billion comparisons, which take many minutes. */
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void reportsEachWriteOnceForManyRangesOfOnePartition() {
+    int count = 200_000;
+    var window = new ConflictWindow(1 << 19, 0);
+    List<KeyRange> ranges = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      byte[] key = createKey(2L * i + 1, 0);
+      window.addWrites(i + 1, EncodedWrites.of(List.of(new Mutation(Mutation.Kind.PUT, key, key))));
+      ranges.add(KeyRange.ofPrefix(createKey(2L * i, 0)));
+    }
+    ranges.add(new KeyRange(createKey(10, 0), createKey(14, 0)));
+    ranges.add(new KeyRange(createKey(12, 0), createKey(16, 0)));
+
+    List<Long> positions = new ArrayList<>();
+    window.findConflicts(
+        new ReadFootprint(0, KeyHashes.NONE, ranges), (_, position, _) -> positions.add(position));
+
+    assertThat(positions).containsExactlyInAnyOrder(6L, 7L, 8L);
+  }
+
+  @ParameterizedTest(name = "paddingBytes={0}")
+  @ValueSource(ints = {0, 250, 400})
+  void missesNoWriteInAnyOfSeveralRanges(int paddingBytes) {
+    var random = new Random(paddingBytes);
+    for (int round = 0; round < 2000; round++) {
+      List<KeyRange> ranges = new ArrayList<>();
+      for (int i = 0; i < 5; i++) {
+        int start = random.nextInt(60);
+        ranges.add(
+            new KeyRange(
+                createKey(start, paddingBytes),
+                createKey(start + random.nextInt(8), paddingBytes)));
+      }
+      byte[] key = createKey(random.nextInt(60), paddingBytes);
+      var window = new ConflictWindow(64, 0);
+      window.addWrites(1, EncodedWrites.of(List.of(new Mutation(Mutation.Kind.PUT, key, key))));
+
+      List<Long> positions = new ArrayList<>();
+      window.findConflicts(
+          new ReadFootprint(0, KeyHashes.NONE, ranges),
+          (_, position, _) -> positions.add(position));
+
+      int expectedCount = ranges.stream().anyMatch(range -> range.contains(key)) ? 1 : 0;
+      assertThat(positions).hasSizeBetween(expectedCount, paddingBytes == 0 ? expectedCount : 1);
+    }
+  }
+
+  /** All keys are in one partition. Groups of ten share the padding and what precedes it. */
+  private static byte[] createKey(long index, int paddingBytes) {
+    BinaryWriter key = KeyLayout.startKey(1);
+    KeyLayout.writeInteger(key, 1);
+    KeyLayout.writeInteger(key, index / 10);
+    KeyLayout.writeBytes(key, "x".repeat(paddingBytes).getBytes(StandardCharsets.UTF_8));
+    KeyLayout.writeInteger(key, index);
+    return key.toByteArray();
   }
 }
