@@ -68,6 +68,15 @@ public final class InMemoryTransactionManager implements TransactionManager {
   private volatile long frozenPosition = Long.MAX_VALUE;
   private volatile Runnable commitListener = () -> {};
 
+  /** Delays the end of each {@code restartFrom}, after its reads were compared, until complete. */
+  public volatile CompletableFuture<Void> restartDelay = CompletableFuture.completedFuture(null);
+
+  /** Counts the calls of {@code getLastCall}. */
+  public final AtomicInteger lastCallRequestCount = new AtomicInteger();
+
+  /** Counts the reads that ran while a {@code restartFrom} of their transaction was incomplete. */
+  public final AtomicInteger racingReadCount = new AtomicInteger();
+
   @Override
   public CompletableFuture<Transaction> begin(Freshness freshness, ClientHistory history) {
     requestedFreshness.add(freshness);
@@ -156,6 +165,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
     private boolean isClosed;
     private boolean isStrict;
     private boolean isReadIndexPrefetched;
+    private CompletableFuture<Void> lastRestart = CompletableFuture.completedFuture(null);
 
     MemoryTransaction(long snapshot, Freshness freshness) {
       this.snapshot = snapshot;
@@ -229,6 +239,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
             return false;
           }
           entryReadCount.incrementAndGet();
+          racingReadCount.addAndGet(lastRestart.isDone() ? 0 : 1);
           entry = entries.next();
           passedRange.set(
               isReverse
@@ -291,7 +302,16 @@ public final class InMemoryTransactionManager implements TransactionManager {
     public CompletableFuture<Void> restartFrom(Savepoint savepoint) {
       rollbackTo(savepoint);
       reads.subList(((Mark) savepoint).readCount, reads.size()).clear();
-      return isReadIndexPrefetched ? moveToCurrentSnapshot() : refreshSnapshot();
+      lastRestart =
+          (isReadIndexPrefetched ? moveToCurrentSnapshot() : refreshSnapshot())
+              .thenCompose(_ -> restartDelay);
+      return lastRestart;
+    }
+
+    @Override
+    public CompletableFuture<?> getLastCall() {
+      lastCallRequestCount.incrementAndGet();
+      return lastRestart;
     }
 
     private CompletableFuture<Void> refreshSnapshot() {

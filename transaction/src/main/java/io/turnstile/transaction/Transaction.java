@@ -148,10 +148,17 @@ public interface Transaction extends AutoCloseable {
   CompletableFuture<Void> confirmLocks();
 
   /**
-   * Fails the lock request or commit that is waiting for a lock or repeating many reads, if any,
+   * Fails the call that is waiting for a lock or a newer snapshot, or repeating many reads, if any,
    * with {@code LOCK_NOT_AVAILABLE}. Any thread may call this.
    */
   void cancelLockWait();
+
+  /**
+   * Returns the future of the last call. A caller that has stopped waiting for it must wait for
+   * this before it uses the transaction for anything but {@link #cancelLockWait} and {@link
+   * #close}.
+   */
+  CompletableFuture<?> getLastCall();
 
   /** Returns whether results can reach the client before the commit. */
   boolean isSnapshotStrict();

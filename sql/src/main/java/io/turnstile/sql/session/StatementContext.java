@@ -44,7 +44,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private long deadlineNanos;
   private int checkCount;
   private boolean isInBlock;
-  private CompletableFuture<?> abandonedWait = CompletableFuture.completedFuture(true);
+
   private volatile boolean isCancelRequested;
   private volatile boolean isTerminated;
   private volatile @Nullable Thread waitingThread;
@@ -131,11 +131,6 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     return settings;
   }
 
-  /** Waits for the future that a canceled {@link #await} left running, whatever its result. */
-  void awaitAbandonedWait() {
-    await(abandonedWait.handle((_, _) -> true));
-  }
-
   /** Returns the error that ends the statement, if it was canceled or has timed out. */
   @Nullable SqlException findInterruption() {
     if (isCancelRequested || isTerminated) {
@@ -188,7 +183,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   @Override
   public <T> T await(CompletableFuture<T> future) {
     if (!waitForCompletion(future)) {
-      abandonedWait = future;
+
       throwIfInterrupted();
     }
     return getResult(future);

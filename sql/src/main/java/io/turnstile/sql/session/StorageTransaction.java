@@ -148,9 +148,19 @@ final class StorageTransaction {
     return transaction == null ? null : transaction.createSavepoint();
   }
 
+  /**
+   * Waits for the call that an interrupted statement left running, whatever its result. Until then
+   * it can still discard reads and replace the snapshot.
+   */
+  void awaitLastCall() {
+    if (transaction != null) {
+      context.await(transaction.getLastCall().handle((_, _) -> true));
+    }
+  }
+
+  /** Follows {@link #awaitLastCall}. */
   void rollbackTo(Transaction.@Nullable Savepoint savepoint) {
     if (transaction != null) {
-      context.awaitAbandonedWait();
       transaction.rollbackTo(savepoint != null ? savepoint : requireNonNull(initialSavepoint));
     }
   }

@@ -288,6 +288,7 @@ final class TransactionBlock {
   /** Returns the savepoint's number. */
   long rollbackToSavepoint(String name) {
     requireExplicit("ROLLBACK TO SAVEPOINT");
+    storage.awaitLastCall();
     removeSavepointsFrom(findSavepointIndex(name) + 1);
     cursors.closeSince(savepoints.getLast().number);
     materializePortals();

@@ -43,6 +43,7 @@ public final class OriginTransaction implements Transaction {
   private final SnapshotRefresher refresher;
   private final AttemptLocks locks;
   private final AttemptCommitter committer;
+  private CompletableFuture<?> lastCall = DONE;
   private long statementId;
   private int largestValueBytes;
   private volatile boolean isLongReader;
@@ -246,6 +247,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public CompletableFuture<?> getLastCall() {
+    return lastCall;
+  }
+
+  @Override
   public boolean isSnapshotStrict() {
     return refresher.isSnapshotStrict();
   }
@@ -323,7 +329,9 @@ public final class OriginTransaction implements Transaction {
         freshness instanceof Freshness.Validated && !writes.isEmpty()
             ? new Freshness.Validated(new LogPosition(remote.getRequiredPosition()))
             : new Freshness.Strict();
-    return origin.startRetry(services, remote, attempt.history(), retryFreshness);
+    return remote.isReleased()
+        ? origin.begin(retryFreshness, attempt.history())
+        : origin.startRetry(services, remote, attempt.history(), retryFreshness);
   }
 
   private byte @Nullable [] read(byte[] key, boolean isTracked) {
@@ -398,11 +406,15 @@ public final class OriginTransaction implements Transaction {
 
   private <T extends @Nullable Object> CompletableFuture<T> runWhileActive(
       Supplier<CompletableFuture<T>> action) {
-    return Attempt.runCatching(
-        () -> {
-          lifecycle.checkActive();
-          return action.get();
-        });
+    refresher.clearCancellation();
+    CompletableFuture<T> call =
+        Attempt.runCatching(
+            () -> {
+              lifecycle.checkActive();
+              return action.get();
+            });
+    lastCall = call;
+    return call;
   }
 
   private void requireStrictSnapshot() {

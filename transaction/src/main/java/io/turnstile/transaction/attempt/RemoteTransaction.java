@@ -50,6 +50,7 @@ public final class RemoteTransaction {
   private @Nullable ReadFootprint lastSubmittedReads;
   private volatile boolean hasSequencerState;
   private volatile boolean hasYielded;
+  private volatile boolean isReleased;
 
   private volatile @Nullable CompletableFuture<Outcome> lastOutcome;
 
@@ -206,7 +207,8 @@ public final class RemoteTransaction {
 
   void cancelLockWait() {
     if (hasSequencerState) {
-      client.sendOneWay(new Operation.CancelWait(id));
+
+      client.interruptOperation(id, new Operation.CancelWait(id), lastOutcome);
     }
   }
 
@@ -241,11 +243,21 @@ public final class RemoteTransaction {
         .thenApply(outcome -> outcome instanceof Outcome.Success);
   }
 
+  /** Ends the transaction at the sequencer. No request is sent afterward. */
   public void release() {
+    isReleased = true;
     if (hasSequencerState) {
-      hasSequencerState = false;
-      client.sendOneWay(new Operation.Release(id));
+      sendRelease();
     }
+  }
+
+  boolean isReleased() {
+    return isReleased;
+  }
+
+  private void sendRelease() {
+    hasSequencerState = false;
+    client.interruptOperation(id, new Operation.Release(id), lastOutcome);
   }
 
   private long requirePosition(Outcome outcome) {
@@ -254,6 +266,10 @@ public final class RemoteTransaction {
   }
 
   private CompletableFuture<Outcome> submit(Operation operation) {
+    if (isReleased) {
+      return CompletableFuture.failedFuture(
+          new TransactionException(Reason.LOCK_NOT_AVAILABLE, "the transaction has ended"));
+    }
     hasSequencerState = true;
     if (hasYielded) {
       hasYielded = false;
@@ -268,6 +284,10 @@ public final class RemoteTransaction {
     CompletableFuture<Outcome> outcome =
         client.submit(operation, recoveryCount, !forwardedValues.isEmpty());
     lastOutcome = outcome;
+    if (isReleased) {
+      // A concurrent release() may have been enqueued before the operation.
+      sendRelease();
+    }
     lockTimeout.ifPresent(timeout -> cancelWaitAfter(timeout, outcome));
     return outcome.thenApply(this::throwIfLockFailed);
   }

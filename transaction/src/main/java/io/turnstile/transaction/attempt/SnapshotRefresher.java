@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class SnapshotRefresher {
   private @Nullable CompletableFuture<Long> prefetchedReadIndex;
   private volatile boolean isSnapshotStrict;
   private volatile boolean isCanceled;
+  private volatile @Nullable CompletableFuture<?> lastWait;
 
   SnapshotRefresher(
       Attempt attempt, Supplier<CompletableFuture<Long>> readIndexes, boolean isSnapshotStrict) {
@@ -50,9 +52,21 @@ final class SnapshotRefresher {
     return isSnapshotStrict;
   }
 
-  /** Fails the running refresh after its current slice. Any thread may call this. */
+  /**
+   * Fails the refreshes of the running call: at once while one waits, or else after its current
+   * slice. Any thread may call this.
+   */
   void cancelRefresh() {
     isCanceled = true;
+    CompletableFuture<?> wait = lastWait;
+    if (wait != null) {
+      wait.completeExceptionally(createCancellationException());
+    }
+  }
+
+  /** Precedes each call of the transaction's user. */
+  void clearCancellation() {
+    isCanceled = false;
   }
 
   void addLockedKeys(List<byte[]> keys) {
@@ -75,14 +89,16 @@ final class SnapshotRefresher {
     if (prefetchedReadIndex == null) {
       return TRUE;
     }
-    return prefetchedReadIndex.thenCompose(
-        position -> {
-          attempt.remote().requireAtLeast(position);
-          // Reads that are no longer in memory cannot be repeated, so their statement runs again.
-          return writes.hasStages() || reads.isIncomplete()
-              ? CompletableFuture.completedFuture(false)
-              : tryRefreshFirstReads(reads.getReadCount());
-        });
+    return makeCancelable(prefetchedReadIndex, _ -> {})
+        .thenCompose(
+            position -> {
+              attempt.remote().requireAtLeast(position);
+              // Reads that are no longer in memory cannot be repeated, so their statement runs
+              // again.
+              return writes.hasStages() || reads.isIncomplete()
+                  ? CompletableFuture.completedFuture(false)
+                  : tryRefreshFirstReads(reads.getReadCount());
+            });
   }
 
   CompletableFuture<Void> refreshToReadIndex() {
@@ -93,7 +109,9 @@ final class SnapshotRefresher {
   CompletableFuture<Void> refreshToNewReadIndex() {
     return prefetchedReadIndex != null
         ? refreshAfterLocks()
-        : readIndexes.get().thenCompose(this::refresh).thenRun(this::markStrict);
+        : makeCancelable(readIndexes.get(), _ -> {})
+            .thenCompose(this::refresh)
+            .thenRun(this::markStrict);
   }
 
   /** Moves to a snapshot with the last write to every locked key. */
@@ -101,7 +119,7 @@ final class SnapshotRefresher {
     if (prefetchedReadIndex == null) {
       return refresh(attempt.remote().getRequiredPosition());
     }
-    return prefetchedReadIndex
+    return makeCancelable(prefetchedReadIndex, _ -> {})
         .thenCompose(
             position -> refresh(Math.max(position, attempt.remote().getRequiredPosition())))
         .thenRun(this::markStrict);
@@ -195,21 +213,21 @@ final class SnapshotRefresher {
       List<ReadSet.Read> comparedReads,
       CompletableFuture<Snapshot> newSnapshot,
       BiConsumer<Snapshot, Optional<byte[]>> action) {
-    isCanceled = false;
-    return newSnapshot.thenCompose(
-        snapshot ->
-            findChangedRead(comparedReads, snapshot)
-                .thenApply(
-                    changedKey -> {
-                      action.accept(snapshot, changedKey);
-                      return changedKey.isEmpty();
-                    })
-                .whenComplete(
-                    (_, _) -> {
-                      if (!snapshot.equals(attempt.getSnapshot())) {
-                        snapshot.close();
-                      }
-                    }));
+    return makeCancelable(newSnapshot, Snapshot::close)
+        .thenCompose(
+            snapshot ->
+                findChangedRead(comparedReads, snapshot)
+                    .thenApply(
+                        changedKey -> {
+                          action.accept(snapshot, changedKey);
+                          return changedKey.isEmpty();
+                        })
+                    .whenComplete(
+                        (_, _) -> {
+                          if (!snapshot.equals(attempt.getSnapshot())) {
+                            snapshot.close();
+                          }
+                        }));
   }
 
   private CompletableFuture<Optional<byte[]>> findChangedRead(
@@ -225,10 +243,37 @@ final class SnapshotRefresher {
   private void checkCancellation() {
     attempt.lifecycle().checkActiveOrCommitting();
     if (isCanceled) {
-      throw new TransactionException(
-          TransactionException.Reason.LOCK_NOT_AVAILABLE,
-          "the refresh of the transaction's reads was canceled");
+      throw createCancellationException();
     }
+  }
+
+  /** {@code discardResult} receives a result that arrives after {@link #cancelRefresh}. */
+  private <T> CompletableFuture<T> makeCancelable(
+      CompletableFuture<T> future, Consumer<T> discardResult) {
+    if (future.isDone()) {
+      return future;
+    }
+    var wait = new CompletableFuture<T>();
+    lastWait = wait;
+    if (isCanceled) {
+      wait.completeExceptionally(createCancellationException());
+    }
+    var _ =
+        future.whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                wait.completeExceptionally(failure);
+              } else if (!wait.complete(result)) {
+                discardResult.accept(result);
+              }
+            });
+    return wait;
+  }
+
+  private static TransactionException createCancellationException() {
+    return new TransactionException(
+        TransactionException.Reason.LOCK_NOT_AVAILABLE,
+        "the refresh of the transaction's reads was canceled");
   }
 
   private void moveToSnapshot(Snapshot newSnapshot, Optional<byte[]> changedKey) {

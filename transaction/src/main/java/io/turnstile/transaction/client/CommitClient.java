@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,6 +52,9 @@ public final class CommitClient implements SessionClient.Listener {
   private static final long ANY_RECOVERY_COUNT = -1;
   private static final int MAX_CALL_BYTES = 1 << 20;
 
+  /** A {@code CancelWait} or {@code Release} of the operation that has {@code outcome}. */
+  private record Interruption(Operation operation, CompletableFuture<Outcome> outcome) {}
+
   private final OriginContext context;
   private final NodeStart nodeStart;
   private final SessionClient sessionClient;
@@ -65,6 +69,7 @@ public final class CommitClient implements SessionClient.Listener {
 
   private final SendQueue sendQueue = new SendQueue();
   private final Map<Long, PendingOperation> awaitingReply = new LinkedHashMap<>();
+  private final Map<Long, Interruption> interruptionsByTransactionId = new ConcurrentHashMap<>();
   private long sessionRecoveryCount;
   private long nextRequestId;
   private long nextSendNanos;
@@ -129,6 +134,30 @@ public final class CommitClient implements SessionClient.Listener {
     if (operation instanceof Operation.Release release) {
       lockChains.passOn(release.transactionId(), List.of());
     }
+  }
+
+  /**
+   * Sends a {@code CancelWait} or {@code Release}. Each later session repeats the transaction's
+   * last operation until {@code lastOutcome} is complete, so it then repeats this one too.
+   */
+  public void interruptOperation(
+      long transactionId, Operation operation, @Nullable CompletableFuture<Outcome> lastOutcome) {
+    if (lastOutcome != null && !lastOutcome.isDone()) {
+      var interruption = new Interruption(operation, lastOutcome);
+      interruptionsByTransactionId.merge(
+          transactionId,
+          interruption,
+          (earlier, later) ->
+              earlier.operation() instanceof Operation.Release
+                  ? new Interruption(earlier.operation(), later.outcome())
+                  : later);
+      var _ =
+          lastOutcome.whenComplete(
+              (_, _) ->
+                  interruptionsByTransactionId.computeIfPresent(
+                      transactionId, (_, current) -> current.outcome().isDone() ? null : current));
+    }
+    sendOneWay(operation);
   }
 
   /** Returns a read index obtained after this call. */
@@ -223,6 +252,11 @@ public final class CommitClient implements SessionClient.Listener {
       }
     }
     awaitingReply.clear();
+    for (Interruption interruption : interruptionsByTransactionId.values()) {
+      if (!interruption.outcome().isDone()) {
+        enqueue(interruption.operation(), ANY_RECOVERY_COUNT);
+      }
+    }
     quorumReads.endSession();
   }
 
@@ -321,7 +355,10 @@ public final class CommitClient implements SessionClient.Listener {
     if (!sessionClient.isOpen() || context.changeLog().getBounds().isEmpty()) {
       long oldestNanos = context.getNowNanos() - RECOVERY_TIMEOUT.toNanos();
       failMatching(
-          pending -> pending.waitingSinceNanos - oldestNanos < 0,
+          // An open session keeps its locks, so it must still get each release.
+          pending ->
+              pending.waitingSinceNanos - oldestNanos < 0
+                  && (pending.hasOutcome() || !sessionClient.isOpen()),
           "no sequencer was reachable within timeoutSeconds=" + RECOVERY_TIMEOUT.toSeconds());
     }
   }
