@@ -1,12 +1,14 @@
 package io.turnstile.cli;
 
 import io.turnstile.join.JoinStatus;
+import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +59,20 @@ public final class EndpointOptions {
 
   /** Returns the first endpoint that serves, or else the first that answers. */
   public Address selectEndpoint(NodeClient client) {
-    var answeringEndpoints = new ArrayList<Address>();
+    return selectStatus(client).getKey();
+  }
+
+  /** Like {@link #selectEndpoint}, with the status that the endpoint has answered. */
+  public Map.Entry<Address, NodeStatus> selectStatus(NodeClient client) {
+    var answeringEndpoints = new ArrayList<Map.Entry<Address, NodeStatus>>();
     var failures = new ArrayList<CommandException>();
     for (Address endpoint : getEndpoints()) {
       try {
-        if (client.getStatus(endpoint).state() == JoinStatus.State.SERVING) {
-          return endpoint;
+        var answer = Map.entry(endpoint, client.getStatus(endpoint));
+        if (answer.getValue().state() == JoinStatus.State.SERVING) {
+          return answer;
         }
-        answeringEndpoints.add(endpoint);
+        answeringEndpoints.add(answer);
       } catch (CommandException e) {
         failures.add(e);
       }

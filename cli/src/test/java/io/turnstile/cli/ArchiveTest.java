@@ -4,6 +4,9 @@ import static io.turnstile.cli.TestCluster.runCommand;
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.runtime.SystemDisk;
+import io.turnstile.server.SecretsDirectory;
+import io.turnstile.server.SecretsGenerator;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,6 +110,55 @@ final class ArchiveTest {
         .containsAll(acknowledgedIds);
 
     checkRecovery(cluster);
+  }
+
+  @Test
+  void archiverFollowsACertificateRotationAndExitsIfAnotherClusterTakesTheEndpoints()
+      throws Exception {
+    LocalCluster cluster = testCluster.start(1);
+    LocalNode node = cluster.getNode(0);
+    testCluster.runClientCommand("backup", "--output", getPath("backup")).assertSuccess();
+    startArchiver();
+    executeSql(node, "CREATE TABLE history (id bigint); INSERT INTO history VALUES (1)");
+    waitUntilArchived("history written=1");
+
+    node.stop();
+    SecretsDirectory secrets = cluster.getSecrets().orElseThrow();
+    SecretsDirectory next = SecretsGenerator.createSecrets(directory.resolve("next"), List.of());
+    for (String name : List.of("ca.crt", "node.crt", "node.key")) {
+      Files.writeString(secrets.path().resolve(name), Files.readString(next.path().resolve(name)));
+    }
+    startWithNewCertificates(cluster, node);
+    executeSql(node, "INSERT INTO history VALUES (2), (3)");
+    waitUntilArchived("history written=2");
+
+    node.stop();
+    new SystemDisk().deleteRecursively(node.getDataDirectory());
+    restoreNode(node, "archive", Stream.of("--new-cluster"));
+    startWithNewCertificates(cluster, node);
+    waitUntil("the archiver exits", () -> !archivers.getLast().isAlive());
+    assertThat(archivers.getLast().exitValue()).isEqualTo(ExitCode.MISMATCH);
+    waitUntil("the new cluster reports a lag", () -> getArchiveLagSeconds(node) > 0);
+  }
+
+  /** The cluster's own client still trusts only the previous CA. */
+  private void startWithNewCertificates(LocalCluster cluster, LocalNode node) throws Exception {
+    cluster.startNode(node, LocalCluster.NodeOptions.NONE);
+    waitUntil(
+        "the node serves",
+        () -> {
+          try (Connection connection = testCluster.connect(node)) {
+            return Queries.queryLong(connection, "SELECT count(*) FROM history") > 0;
+          } catch (SQLException notServing) {
+            return false;
+          }
+        });
+  }
+
+  private void waitUntilArchived(String text) throws Exception {
+    waitUntil(
+        "the archive has " + text,
+        () -> runCommand("log", "dump", "--archive", getPath("archive")).output().contains(text));
   }
 
   private void checkRecovery(LocalCluster cluster) throws Exception {

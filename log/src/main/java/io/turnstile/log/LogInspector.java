@@ -1,21 +1,20 @@
 package io.turnstile.log;
 
 import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.MalformedDataException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads and prunes the segment files of a change log without opening it, also while a process
  * writes it.
  */
 public record LogInspector(Disk disk, Path directory) {
-  private static final Logger logger = LoggerFactory.getLogger(LogInspector.class);
-
   /**
    * Returns the position after which each segment file begins, in ascending order. Throws {@link
    * MalformedDataException} if all files are missing, which purging never causes.
@@ -33,26 +32,108 @@ public record LogInspector(Disk disk, Path directory) {
 
   /** Returns the sync mark, or empty if the manifest is absent or damaged. */
   public Optional<LogPosition> findMark() {
-    return findManifest().map(manifest -> manifest.getCommitPoint().cursor().position());
+    return findCommitPoint().map(point -> point.cursor().position());
+  }
+
+  /** Returns the state at the sync mark, or empty if the manifest is absent or damaged. */
+  public Optional<CommitPoint> findCommitPoint() {
+    return findManifest().map(LogManifest::getCommitPoint);
   }
 
   /**
    * Visits the batches below the sync mark that hold a position from {@code from} through {@code
    * to}, and returns false as soon as {@code visitor} does. Throws {@link MalformedDataException}
-   * at the first entry that is unreadable.
+   * at the first entry that is unreadable. Without a manifest, the log's end cannot be told from
+   * damage, so reaching it throws too.
    */
   public boolean visitBatches(LogPosition from, LogPosition to, Predicate<Batch> visitor) {
+    return visitRange(from, to, false, visitor);
+  }
+
+  /**
+   * Like {@link #visitBatches}, for a log that holds only committed batches: it also visits the
+   * intact ones beyond the sync mark.
+   */
+  public boolean visitIntactBatches(LogPosition from, LogPosition to, Predicate<Batch> visitor) {
+    return visitRange(from, to, true, visitor);
+  }
+
+  /**
+   * Prepares a log that holds only committed batches for {@link SegmentedChangeLog#open}, which
+   * then removes at most a torn entry beyond the sync mark. Checks the size of each segment and the
+   * contents of the last. If the manifest is damaged or omits an older file, reads all segments and
+   * rebuilds it. Throws {@link MalformedDataException} and changes nothing if the log is damaged.
+   */
+  public void prepareCommittedLog() {
+    List<LogPosition> starts = listSegmentStarts();
+    if (starts.isEmpty()) {
+      return;
+    }
+    List<Segment> marked =
+        findManifest().map(LogManifest::segments).orElse(List.of()).stream()
+            .filter(segment -> !segment.start().position().isBefore(starts.getFirst()))
+            .toList();
+    if (marked.isEmpty() || !marked.getFirst().start().position().equals(starts.getFirst())) {
+      rebuildManifest(starts);
+      return;
+    }
+    LogPosition lastStart = starts.getFirst();
+    for (Segment segment : marked) {
+      if (segment.sizeBytes() > 0) {
+        lastStart = segment.start().position();
+        Path path = SegmentFile.getPath(directory, lastStart);
+        if (!disk.exists(path) || disk.getStatus(path).sizeBytes() < segment.sizeBytes()) {
+          throw new MalformedDataException(
+              "path=" + path + " is missing or shorter than sizeBytes=" + segment.sizeBytes());
+        }
+      }
+    }
+    var _ = visitIntactBatches(lastStart.plus(1), LogPosition.MAX, _ -> true);
+  }
+
+  private void rebuildManifest(List<LogPosition> starts) {
+    List<Segment> segments = new ArrayList<>();
+    CommitPoint point = null;
+    for (LogPosition start : starts) {
+      Path path = SegmentFile.getPath(directory, start);
+      Segment segment = point == null ? null : Segment.createEmpty(point.cursor());
+      try (var scanner = new SegmentFile.Scanner(disk, path, 0, Long.MAX_VALUE)) {
+        for (Batch batch;
+            (batch = scanner.readNext(point == null ? null : point.cursor())) != null; ) {
+          if (point == null || segment == null) {
+            point = CommitPoint.createInitial(batch.getPreviousCursor());
+            segment = Segment.createEmpty(point.cursor());
+          }
+          point = point.advanceOver(batch);
+          segment = segment.extendTo(point.cursor(), scanner.getOffset(), 0);
+        }
+      }
+      if (segment == null
+          || !segment.start().position().equals(start)
+          || segment.sizeBytes() != disk.getStatus(path).sizeBytes()) {
+        throw createDamageError(segment == null ? start : segment.end().position());
+      }
+      segments.add(segment);
+    }
+    LogPosition end = segments.getLast().end().position();
+    if (findMark().filter(end::isBefore).isPresent()) {
+      throw createDamageError(end);
+    }
+    try (DiskFile file = disk.openForWriting(SegmentFile.getPath(directory, starts.getLast()))) {
+      file.sync();
+    }
+    LogManifest.getFile(disk, directory)
+        .write(LogManifest.create(segments, Objects.requireNonNull(point)));
+  }
+
+  private boolean visitRange(
+      LogPosition from, LogPosition to, boolean shouldPassMark, Predicate<Batch> visitor) {
     Optional<LogPosition> mark = findMark();
     List<LogPosition> starts = listSegmentStarts();
     if (starts.isEmpty()) {
       return true;
     }
-    if (mark.isEmpty()) {
-      logger.warn(
-          "directory={} has no intact manifest, so a missing end of its log cannot be detected",
-          directory);
-    }
-    LogPosition end = LogPosition.min(to, mark.orElse(to));
+    LogPosition end = shouldPassMark ? to : LogPosition.min(to, mark.orElse(to));
     LogPosition position =
         starts.reversed().stream().filter(from::isAfter).findFirst().orElse(starts.getFirst());
     Cursor cursor = null;
@@ -74,29 +155,33 @@ public record LogInspector(Disk disk, Path directory) {
         }
       }
     }
-    if (position.isBefore(LogPosition.min(to, mark.orElse(starts.getLast())))) {
-      throw new MalformedDataException(
-          "the log in directory="
-              + directory
-              + " is damaged, missing or from another history after position="
-              + position);
+    if (position.isBefore(end)) {
+      if (mark.isEmpty()) {
+        throw new MalformedDataException(
+            "the log in directory="
+                + directory
+                + " has no intact manifest, and may have lost records after position="
+                + position);
+      }
+      if (position.isBefore(mark.get()) || position.isBefore(starts.getLast())) {
+        throw createDamageError(position);
+      }
     }
     return true;
   }
 
-  /**
-   * Deletes the segments that end before {@code position}, oldest first. Only {@link
-   * LogPosition#MAX} includes the last.
-   */
+  private MalformedDataException createDamageError(LogPosition position) {
+    return new MalformedDataException(
+        "the log in directory="
+            + directory
+            + " is damaged, missing or from another history after position="
+            + position);
+  }
+
+  /** Deletes the segments that end before {@code position}, oldest first, but never the last. */
   public int deleteSegmentsBefore(LogPosition position) {
     List<LogPosition> starts = listSegmentStarts();
-    int count =
-        position.equals(LogPosition.MAX)
-            ? starts.size()
-            : (int) starts.stream().skip(1).filter(position::isAfter).count();
-    if (count == starts.size()) {
-      disk.deleteRecursively(LogManifest.getFile(disk, directory).path());
-    }
+    int count = (int) starts.stream().skip(1).filter(position::isAfter).count();
     for (LogPosition start : starts.subList(0, count)) {
       disk.deleteRecursively(SegmentFile.getPath(directory, start));
       disk.syncDirectory(directory);

@@ -2,6 +2,7 @@ package io.turnstile.cli.backup;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Terms;
+import io.turnstile.runtime.Futures;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.server.backup.BackupProtocol.LogDescription;
 import io.turnstile.transport.Address;
@@ -13,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Tells every member an archive's progress, and so learns which logs they have. */
+/** Tells every member an archive's progress, and so learns which logs they have. Thread-safe. */
 final class ArchiveSources {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -40,6 +43,9 @@ final class ArchiveSources {
   private final Map<Address, Source> sources = new ConcurrentHashMap<>();
 
   private List<Address> memberAddresses;
+  private BackupProtocol.@Nullable ArchiveProgress lastProgress;
+  private long lastReportNanos;
+  private volatile String lastFailure = "";
 
   ArchiveSources(Network network, List<Address> memberAddresses) {
     this.network = network;
@@ -47,7 +53,9 @@ final class ArchiveSources {
   }
 
   /** Completes when every member has answered or failed. One with a pending call gets no other. */
-  CompletableFuture<Void> reportProgress(BackupProtocol.ArchiveProgress progress) {
+  synchronized CompletableFuture<Void> reportProgress(BackupProtocol.ArchiveProgress progress) {
+    lastProgress = progress;
+    lastReportNanos = System.nanoTime();
     listSources().stream()
         .filter(source -> !source.log().memberAddresses().isEmpty())
         .max(Comparator.comparing(Source::getEnd))
@@ -62,12 +70,36 @@ final class ArchiveSources {
                   network
                       .call(address, BackupProtocol.REPORT_ARCHIVE, progress, REPORT_TIMEOUT)
                       .handle(
-                          (log, failure) ->
-                              failure == null
-                                  ? sources.put(address, new Source(address, log))
-                                  : sources.remove(address)));
+                          (log, failure) -> {
+                            if (failure == null) {
+                              return sources.put(address, new Source(address, log));
+                            }
+                            lastFailure =
+                                String.valueOf(Futures.unwrapFailure(failure).getMessage());
+                            return sources.remove(address);
+                          }));
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Repeats the last report if it is older than {@code maxAge}, so that {@code log release} keeps
+   * an archive whose writer is blocked.
+   */
+  synchronized void repeatReport(Duration maxAge) {
+    if (lastProgress != null && System.nanoTime() - lastReportNanos >= maxAge.toNanos()) {
+      var _ = reportProgress(lastProgress);
+    }
+  }
+
+  synchronized void addMemberAddresses(List<Address> addresses) {
+    memberAddresses =
+        Stream.concat(memberAddresses.stream(), addresses.stream()).distinct().toList();
+  }
+
+  /** Returns the message of the last report that failed, or the empty string. */
+  String getLastFailure() {
+    return lastFailure;
   }
 
   /** Returns the members that follow the newest history. */
@@ -77,7 +109,7 @@ final class ArchiveSources {
     return all.stream().filter(source -> source.getRecoveryCount() == recoveryCount).toList();
   }
 
-  boolean hasEveryMemberAnswered() {
+  synchronized boolean hasEveryMemberAnswered() {
     return sources.keySet().containsAll(memberAddresses);
   }
 

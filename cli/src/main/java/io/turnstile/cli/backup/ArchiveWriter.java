@@ -3,44 +3,49 @@ package io.turnstile.cli.backup;
 import io.turnstile.cli.CommandException;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.backup.ArchiveSources.Source;
+import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
-import io.turnstile.log.LogInspector;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.log.Terms;
-import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.runtime.StateFile;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Follows a cluster's log into a {@link LogArchive}, on the calling thread. Its last part is an
- * ordinary change log, so it resumes as a node does, and takes only batches that chain.
+ * ordinary change log, so it takes only batches that chain.
  */
 final class ArchiveWriter implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ArchiveWriter.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration ENDPOINT_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** Without a pin, a change log purges only after a reset, and these limits prevent that too. */
   private static final ChangeLogConfiguration LOG_CONFIGURATION =
@@ -48,6 +53,7 @@ final class ArchiveWriter implements AutoCloseable {
           Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration(), 256 << 20, 32 << 20, 0);
 
   private final Environment environment;
+  private final ClusterConnection cluster;
   private final Network network;
   private final LogArchive archive;
   private final ArchiveSources sources;
@@ -56,6 +62,10 @@ final class ArchiveWriter implements AutoCloseable {
   private SegmentedChangeLog part;
   private boolean hasReadCatalog;
   private long nextReportNanos = System.nanoTime();
+  private long nextEndpointCheckNanos = System.nanoTime();
+  private long nextCertificateReloadNanos = System.nanoTime();
+  private String lastCertificateProblem = "";
+  private long nextWarningNanos = System.nanoTime();
   private String lastMessage = "";
 
   /** The highest end that a member had reported before the last reports. Others are lagging. */
@@ -64,19 +74,13 @@ final class ArchiveWriter implements AutoCloseable {
   ArchiveWriter(Environment environment, ClusterConnection cluster, Path directory) {
     this.environment = environment;
     Disk disk = environment.getDisk();
+    this.cluster = cluster;
     network = cluster.network();
     archive = new LogArchive(disk, directory);
     sources = new ArchiveSources(network, cluster.listMemberAddresses());
     tableNames = new TableNames(disk, directory);
-    var idFile =
-        new StateFile<>(disk, directory.resolve("archive-id"), 1, Codec.derive(UUID.class));
-    archiveId = idFile.read().orElseGet(environment::generateUuid);
-    idFile.write(archiveId);
-    archive.deleteUnusedPart();
-    List<Path> partDirectories = archive.listPartDirectories();
-    part =
-        openPart(
-            partDirectories.isEmpty() ? archive.getNextPartDirectory() : partDirectories.getLast());
+    archiveId = ArchiveIdentity.loadOrCreate(environment, directory);
+    part = archive.openLastPart(environment, LOG_CONFIGURATION);
     String clusterId = cluster.status().clusterId();
     if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
       part.close();
@@ -91,20 +95,28 @@ final class ArchiveWriter implements AutoCloseable {
   }
 
   /**
-   * Returns the archive's end once that has reached {@code target}. Waits for unreachable nodes
-   * only if {@code target} is {@link LogPosition#MAX}.
+   * Returns the archive's end once its files contain {@code target}. Without a target, it never
+   * returns, and waits for unreachable nodes.
    */
-  LogPosition archiveThrough(LogPosition target) {
+  LogPosition archiveThrough(Optional<Cursor> target) {
+    LogPosition targetPosition = target.map(Cursor::position).orElse(LogPosition.MAX);
+    environment
+        .createEventLoop("archive-heartbeat")
+        .scheduleRepeatedly(REPORT_INTERVAL, () -> sources.repeatReport(HEARTBEAT_INTERVAL));
     reportProgress().join();
     while (true) {
       if (System.nanoTime() - nextReportNanos >= 0) {
         var _ = reportProgress();
       }
+      reloadCertificatesIfDue();
       Optional<Source> source = selectSource();
       if (source.isEmpty()) {
-        handleMissingSource(target.equals(LogPosition.MAX));
-      } else if (copyBatches(source.get()) && !getEnd().position().isBefore(target)) {
+        handleMissingSource(target.isEmpty());
+      } else if (copyBatches(source.get()) && !getEnd().position().isBefore(targetPosition)) {
+        // A member with a pending call gets the final position only with the second report.
         reportProgress().join();
+        reportProgress().join();
+        target.ifPresent(this::checkContainsTarget);
         return getEnd().position();
       }
       if (source.isEmpty() || !source.get().getEnd().isAfter(getEnd().position())) {
@@ -118,13 +130,61 @@ final class ArchiveWriter implements AutoCloseable {
     part.close();
   }
 
-  private SegmentedChangeLog openPart(Path directory) {
-    var inspector = new LogInspector(environment.getDisk(), directory);
-    if (inspector.findMark().isEmpty()) {
-      // Rebuilding the manifest would delete the segments after a damaged one.
-      var _ = inspector.visitBatches(LogPosition.ZERO, LogPosition.MAX, _ -> true);
+  /** A member that missed a forced recovery confirms positions of the discarded history. */
+  private void checkContainsTarget(Cursor target) {
+    if (archive.listSegmentStarts().stream().anyMatch(target.position()::isAfter)
+        && !archive.findCursor(target.position()).equals(Optional.of(target))) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "the archive has another history at position="
+              + target.position()
+              + " than the cluster, because of a forced recovery; repeat the command");
     }
-    return SegmentedChangeLog.open(environment, directory, LOG_CONFIGURATION);
+  }
+
+  private void reloadCertificatesIfDue() {
+    if (System.nanoTime() - nextCertificateReloadNanos >= 0) {
+      nextCertificateReloadNanos = System.nanoTime() + CERTIFICATE_RELOAD_INTERVAL.toNanos();
+      String problem = cluster.reloadCertificates().orElse("");
+      if (!problem.isEmpty() && !problem.equals(lastCertificateProblem)) {
+        logger.warn("Cannot reload the certificates; the previous ones stay in use: {}", problem);
+      }
+      lastCertificateProblem = problem;
+    }
+  }
+
+  /**
+   * Learns the members from {@code --endpoints} again, and fails if another cluster serves there.
+   */
+  private void checkEndpointsIfDue() {
+    if (System.nanoTime() - nextEndpointCheckNanos < 0) {
+      return;
+    }
+    nextEndpointCheckNanos = System.nanoTime() + ENDPOINT_CHECK_INTERVAL.toNanos();
+    ClusterConnection current;
+    try {
+      current = ClusterConnection.open(cluster.endpoints());
+    } catch (CommandException e) {
+      logger.debug("Cannot check --endpoints: {}", e.getMessage());
+      return;
+    }
+    try (current) {
+      if (current.status().clusterId().equals(cluster.status().clusterId())) {
+        sources.addMemberAddresses(current.listMemberAddresses());
+      } else if (current.status().state() == JoinStatus.State.SERVING) {
+        // That cluster then keeps its log, and raises the alert until it has an archive.
+        new ArchiveSources(current.network(), current.listMemberAddresses())
+            .reportProgress(BackupProtocol.ArchiveProgress.createUnknown(archiveId))
+            .join();
+        throw new CommandException(
+            ExitCode.MISMATCH,
+            "directory=%s is an archive of cluster %s; --endpoints now has cluster %s. Archive to a new directory, take a backup, and run 'turnstile log release'"
+                .formatted(
+                    archive.directory(),
+                    cluster.status().clusterId(),
+                    current.status().clusterId()));
+      }
+    }
   }
 
   private CompletableFuture<Void> reportProgress() {
@@ -136,7 +196,10 @@ final class ArchiveWriter implements AutoCloseable {
             .max(Comparator.naturalOrder())
             .orElse(dueEnd);
     return sources.reportProgress(
-        new BackupProtocol.ArchiveProgress(archiveId, getEnd().position()));
+        part.getBounds().isEmpty()
+            ? BackupProtocol.ArchiveProgress.createUnknown(archiveId)
+            : new BackupProtocol.ArchiveProgress(
+                archiveId, getRecoveryCount(), getEnd().position()));
   }
 
   /** Prefers a member that does not lag, and then one that is not the sequencer. */
@@ -162,6 +225,7 @@ final class ArchiveWriter implements AutoCloseable {
         sources.listSources().stream().min(Comparator.comparing(Source::getStart)).orElse(null);
     boolean isEmpty =
         archive.listPartDirectories().size() == 1
+            && archive.listSegmentStarts().isEmpty()
             && part.getBounds().stream().allMatch(bounds -> bounds.start().equals(bounds.end()));
     if (oldest != null && isEmpty) {
       part.reset(oldest.log().bounds().start());
@@ -172,11 +236,20 @@ final class ArchiveWriter implements AutoCloseable {
         oldest != null && hasGap
             ? createGapError(oldest)
             : new CommandException(
-                ExitCode.CONNECTION_FAILURE, "no member with the archive's history answers");
+                ExitCode.CONNECTION_FAILURE,
+                "no member with the archive's history answers: " + sources.getLastFailure());
     if (!shouldWait || (hasGap && sources.hasEveryMemberAnswered())) {
       throw failure;
     }
-    logChange("Waiting for the members that do not answer: " + failure.getMessage());
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
+      lastMessage = "";
+      logger.warn(
+          "Not archiving; waiting for the members that do not answer: {}", failure.getMessage());
+    }
+    if (oldest == null) {
+      checkEndpointsIfDue();
+    }
     LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
   }
 
@@ -238,16 +311,36 @@ final class ArchiveWriter implements AutoCloseable {
         archive.listPartDirectories().getLast(),
         start.position());
     part.close();
-    part = openPart(archive.getNextPartDirectory());
+    part = SegmentedChangeLog.open(environment, archive.getNextPartDirectory(), LOG_CONFIGURATION);
     part.reset(start);
   }
 
+  /** Returns the last batch boundary that the archive shares with {@code source}. */
   private Cursor findCommonCursor(Source source) {
     part.sync();
-    List<LogPosition> starts =
-        new LogInspector(archive.disk(), archive.listPartDirectories().getLast())
-            .listSegmentStarts();
-    for (LogPosition start : starts.reversed()) {
+    var common = new AtomicReference<>(findCommonSegmentStart(source));
+    Deque<Batch> fetched = new ArrayDeque<>();
+    archive.visitBatches(
+        common.get().position().plus(1),
+        LogPosition.MAX,
+        batch -> {
+          if (fetched.isEmpty()
+              && LogCopier.fetchAfter(network, source.address(), batch.getPreviousCursor())
+                  instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
+            fetched.addAll(batches);
+          }
+          Batch next = fetched.poll();
+          if (next == null || !next.getEndCursor().equals(batch.getEndCursor())) {
+            return false;
+          }
+          common.set(batch.getEndCursor());
+          return true;
+        });
+    return common.get();
+  }
+
+  private Cursor findCommonSegmentStart(Source source) {
+    for (LogPosition start : archive.listSegmentStarts().reversed()) {
       Cursor cursor = archive.findCursor(start).orElse(null);
       if (cursor != null
           && LogCopier.fetchAfter(network, source.address(), cursor)

@@ -16,20 +16,23 @@ import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 
 /**
  * A client of the peer network of the cluster that {@code --endpoints} names.
  *
  * @param status that of the first endpoint that serves, or else of the first that answers
  */
-record ClusterConnection(NettyNetwork network, NodeStatus status) implements AutoCloseable {
+record ClusterConnection(EndpointOptions endpoints, NettyNetwork network, NodeStatus status)
+    implements AutoCloseable {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
   static ClusterConnection open(EndpointOptions endpoints) {
     NodeStatus status;
     try (NodeClient client = endpoints.createClient()) {
-      status = client.getStatus(endpoints.selectEndpoint(client));
+      status = endpoints.selectStatus(client).getValue();
     }
     if (status.members().isEmpty()) {
       throw createNotServingError(status);
@@ -41,7 +44,7 @@ record ClusterConnection(NettyNetwork network, NodeStatus status) implements Aut
       throw Options.createInvalidValueError("--secrets-dir", String.valueOf(e.getMessage()));
     }
     network.bindCluster(UUID.fromString(status.clusterId()));
-    return new ClusterConnection(network, status);
+    return new ClusterConnection(endpoints, network, status);
   }
 
   List<Address> listMemberAddresses() {
@@ -57,6 +60,35 @@ record ClusterConnection(NettyNetwork network, NodeStatus status) implements Aut
         .map(member -> Address.parse(member.peerAddress()))
         .findFirst()
         .orElseThrow(() -> createNotServingError(status));
+  }
+
+  /** Appends a barrier through the endpoint, or else through any other member. */
+  Cursor appendBarrierThroughAnyMember() {
+    Address preferred = getServingAddress();
+    try {
+      return appendBarrier(network, preferred);
+    } catch (CompletionException failure) {
+      for (Address address : listMemberAddresses()) {
+        try {
+          if (!address.equals(preferred)) {
+            return appendBarrier(network, address);
+          }
+        } catch (CompletionException e) {
+          failure.addSuppressed(e);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /** Reads the certificates again, for new connections. Returns the reason if they are unusable. */
+  Optional<String> reloadCertificates() {
+    try {
+      network.reloadTls();
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   static Cursor appendBarrier(Network network, Address address) {

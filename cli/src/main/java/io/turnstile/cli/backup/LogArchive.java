@@ -4,10 +4,14 @@ import io.turnstile.cli.CommandException;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
 import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogInspector;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.SystemDisk;
 import java.nio.file.Path;
@@ -25,9 +29,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the log in an archive or a data directory. An archive is a sequence of change logs, its
  * parts. A new part begins when a forced recovery has discarded the end of the last one, and
- * replaces everything after its own start.
+ * replaces everything after its own start, once it has a batch that differs.
  */
 record LogArchive(Disk disk, Path directory) {
+  private static final String PART_NAME_PATTERN = "log-\\d{6}";
+  private static final String PRUNED_PART_NAME = "log-pruned";
+
   /** Fails unless {@code directory} has a log. */
   static LogArchive openExisting(String optionName, Path directory) {
     var archive = new LogArchive(new SystemDisk(), directory);
@@ -59,7 +66,7 @@ record LogArchive(Disk disk, Path directory) {
   }
 
   /** Deletes a last part that was interrupted before its first batch. */
-  void deleteUnusedPart() {
+  private void deleteUnusedPart() {
     for (Path path : listPartDirectories().reversed().stream().limit(1).toList()) {
       if (new LogInspector(disk, path).listSegmentStarts().isEmpty()) {
         disk.deleteRecursively(path);
@@ -67,8 +74,46 @@ record LogArchive(Disk disk, Path directory) {
     }
   }
 
+  /** Opens the last part for appending. Keeps every intact batch, and fails if it is damaged. */
+  SegmentedChangeLog openLastPart(Environment environment, ChangeLogConfiguration configuration) {
+    deleteUnusedPart();
+    List<Path> paths = listPartDirectories();
+    Path path = paths.isEmpty() ? getNextPartDirectory() : paths.getLast();
+    try {
+      new LogInspector(disk, path).prepareCommittedLog();
+    } catch (MalformedDataException e) {
+      throw new MalformedDataException(
+          e.getMessage() + ". Archive to a new directory, and then take a backup", e);
+    }
+    var part = SegmentedChangeLog.open(environment, path, configuration);
+    if (part.getState().hasLog()) {
+      // A node would wait for a peer to confirm the batches beyond the sync mark.
+      part.confirmCommitted(part.getState().last());
+    }
+    return part;
+  }
+
+  /** Returns the archive's directory, also if {@link #directory} is that of one part. */
+  Path getRootDirectory() {
+    return isArchivePart(directory) ? directory.toAbsolutePath().resolveSibling("") : directory;
+  }
+
+  /** Returns the position after which each segment of any part begins, in ascending order. */
+  List<LogPosition> listSegmentStarts() {
+    return listParts().stream()
+        .flatMap(part -> part.listSegmentStarts().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** See {@link LogInspector#visitBatches}. */
   void visitBatches(LogPosition from, LogPosition to, Predicate<Batch> visitor) {
+    visitParts(listEffectiveParts(), from, to, visitor);
+  }
+
+  private void visitParts(
+      List<LogInspector> parts, LogPosition from, LogPosition to, Predicate<Batch> visitor) {
     var previous = new AtomicReference<@Nullable Cursor>();
     Predicate<Batch> checkedVisitor =
         batch -> {
@@ -82,11 +127,14 @@ record LogArchive(Disk disk, Path directory) {
           }
           return visitor.test(batch);
         };
-    List<LogInspector> parts = listParts();
     for (int index = 0; index < parts.size(); index++) {
       LogPosition end =
           parts.stream().skip(index + 1L).map(LogArchive::getStart).reduce(to, LogPosition::min);
-      if (!end.isBefore(from) && !parts.get(index).visitBatches(from, end, checkedVisitor)) {
+      LogInspector part = parts.get(index);
+      if (!end.isBefore(from)
+          && !(isArchivePart(part.directory())
+              ? part.visitIntactBatches(from, end, checkedVisitor)
+              : part.visitBatches(from, end, checkedVisitor))) {
         return;
       }
     }
@@ -96,8 +144,13 @@ record LogArchive(Disk disk, Path directory) {
    * Returns the cursor at {@code position}, if that is a batch boundary of the archived history.
    */
   Optional<Cursor> findCursor(LogPosition position) {
+    return findCursor(listEffectiveParts(), position);
+  }
+
+  private Optional<Cursor> findCursor(List<LogInspector> parts, LogPosition position) {
     List<Cursor> boundaries = new ArrayList<>();
-    visitBatches(
+    visitParts(
+        parts,
         position,
         position.plus(1),
         batch -> !boundaries.addAll(List.of(batch.getPreviousCursor(), batch.getEndCursor())));
@@ -116,21 +169,40 @@ record LogArchive(Disk disk, Path directory) {
     }
   }
 
-  /** Deletes what no restore from {@code backup} needs, and returns the number of segments. */
+  /**
+   * Deletes what no restore from {@code backup} needs, in any history, and returns the number of
+   * segments.
+   */
   int deleteBefore(Cursor backup) {
-    checkContains(backup);
     List<LogInspector> parts = listParts();
-    int segmentCount = 0;
-    for (int index = 0; index < parts.size(); index++) {
-      LogInspector part = parts.get(index);
-      if (parts.stream()
-          .skip(index + 1L)
-          .map(LogArchive::getStart)
-          .noneMatch(backup.position()::isAfter)) {
-        return segmentCount + part.deleteSegmentsBefore(backup.position());
-      }
-      segmentCount += part.deleteSegmentsBefore(LogPosition.MAX);
+    if (!disk.listDirectory(directory, PART_NAME_PATTERN)
+        .containsAll(parts.stream().map(LogInspector::directory).toList())) {
+      throw Options.createInvalidValueError(
+          "--archive", directory + " is not the output directory of 'turnstile log archive'");
     }
+    checkContains(backup);
+    disk.deleteRecursively(directory.resolve(PRUNED_PART_NAME));
+    // The last part needs the segment of its sync mark, and the earlier parts must reach back to
+    // it.
+    LogPosition limit =
+        LogPosition.min(backup.position(), parts.getLast().findMark().orElse(backup.position()));
+    int segmentCount = 0;
+    for (LogInspector part : parts) {
+      boolean mayFollowBackup =
+          part.equals(parts.getLast())
+              || !getStart(part).isBefore(backup.position())
+              || findCursor(List.of(part), backup.position()).equals(Optional.of(backup));
+      segmentCount += mayFollowBackup ? part.deleteSegmentsBefore(limit) : deletePart(part);
+    }
+    return segmentCount;
+  }
+
+  /** Renames first, so that an interruption leaves no part that looks damaged. */
+  private int deletePart(LogInspector part) {
+    int segmentCount = part.listSegmentStarts().size();
+    disk.rename(part.directory(), directory.resolve(PRUNED_PART_NAME));
+    disk.syncDirectory(directory);
+    disk.deleteRecursively(directory.resolve(PRUNED_PART_NAME));
     return segmentCount;
   }
 
@@ -149,9 +221,47 @@ record LogArchive(Disk disk, Path directory) {
     return "it ends earlier, or 'turnstile recover' has discarded that position; use an earlier backup";
   }
 
-  /** Returns the parts that have a segment. One part's own directory is an archive too. */
+  /** Omits each part that so far repeats only a prefix of the earlier ones. */
+  private List<LogInspector> listEffectiveParts() {
+    List<LogInspector> parts = new ArrayList<>();
+    for (LogInspector part : listParts()) {
+      if (parts.isEmpty() || !isPrefix(part, parts)) {
+        parts.add(part);
+      }
+    }
+    return parts;
+  }
+
+  private boolean isPrefix(LogInspector part, List<LogInspector> earlierParts) {
+    CommitPoint end = part.findCommitPoint().orElse(null);
+    if (end == null) {
+      return false;
+    }
+    CommitPoint earlierEnd = earlierParts.getLast().findCommitPoint().orElse(null);
+    if (earlierEnd != null
+        && (!end.cursor().position().isBefore(earlierEnd.cursor().position())
+            || end.term() > earlierEnd.term())) {
+      return false;
+    }
+    return findCursor(earlierParts, end.cursor().position()).equals(Optional.of(end.cursor()));
+  }
+
+  private static boolean isArchivePart(Path path) {
+    return String.valueOf(path.getFileName()).matches(PART_NAME_PATTERN);
+  }
+
+  /**
+   * Returns the parts that have a segment. One part's own directory stands for the archive as it
+   * was before the next part began.
+   */
   private List<LogInspector> listParts() {
-    return Stream.concat(listPartDirectories().stream(), Stream.of(directory))
+    Stream<Path> earlierPaths =
+        isArchivePart(directory)
+            ? disk.listDirectory(getRootDirectory(), PART_NAME_PATTERN).stream()
+                .filter(path -> path.compareTo(directory.toAbsolutePath()) < 0)
+                .filter(_ -> !new LogInspector(disk, directory).listSegmentStarts().isEmpty())
+            : listPartDirectories().stream();
+    return Stream.concat(earlierPaths, Stream.of(directory))
         .map(path -> new LogInspector(disk, path))
         .filter(part -> !part.listSegmentStarts().isEmpty())
         .toList();

@@ -12,6 +12,7 @@ import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -61,18 +62,16 @@ public final class LogCommand {
     @Override
     public void run() {
       try (var cluster = ClusterConnection.open(endpoints)) {
-        LogPosition target =
-            shouldExit
-                ? ClusterConnection.appendBarrier(cluster.network(), cluster.getServingAddress())
-                    .position()
-                : LogPosition.MAX;
         LogPosition end =
             OutputDirectory.continueArchive(
                 "--archive",
                 directory,
                 environment -> {
                   try (var writer = new ArchiveWriter(environment, cluster, directory)) {
-                    return writer.archiveThrough(target);
+                    return writer.archiveThrough(
+                        shouldExit
+                            ? Optional.of(cluster.appendBarrierThroughAnyMember())
+                            : Optional.empty());
                   }
                 });
         spec.commandLine()

@@ -124,7 +124,7 @@ public final class LogDumpCommand implements Callable<Integer> {
                   "USER",
                   "DETAILS"));
     }
-    var counter = new RowCounter(new TableNames(archive.disk(), archive.directory()));
+    var counter = new RowCounter(new TableNames(archive.disk(), archive.getRootDirectory()));
     archive.visitBatches(
         new LogPosition(fromPosition),
         new LogPosition(toPosition),

@@ -31,6 +31,8 @@ final class OutputDirectory {
 
   private static final String LOCK_FILE_NAME = "lock";
 
+  static final String ARCHIVE_LOCK_FILE_NAME = "archive-lock";
+
   private OutputDirectory() {}
 
   /** Runs {@code writer} in an empty or absent directory, and deletes its output if it fails. */
@@ -76,7 +78,7 @@ final class OutputDirectory {
   /** Runs {@code writer} in a directory that is empty, absent or holds a log archive. */
   static <T> T continueArchive(String optionName, Path directory, Function<Environment, T> writer) {
     var disk = new SystemDisk();
-    Path lockFile = directory.resolve("archive-lock");
+    Path lockFile = directory.resolve(ARCHIVE_LOCK_FILE_NAME);
     if (!disk.isDirectory(directory) || !disk.exists(lockFile)) {
       checkEmpty(disk, optionName, directory);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.cli.CommandException;
 import io.turnstile.log.Batch;
 import io.turnstile.log.BatchBuilder;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
@@ -27,10 +28,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LogArchiveTest {
   private static final Path DIRECTORY = Path.of("/archive");
   private static final int BATCH_COUNT = 60;
+  private static final ChangeLogConfiguration CONFIGURATION =
+      new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 500, 1 << 20, 0);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedDisk disk = new SimulatedDisk(simulation);
@@ -78,7 +83,109 @@ final class LogArchiveTest {
   }
 
   @Test
-  void refusesEachMissingDamagedOrForeignSegment() {
+  void withoutItsManifestAnArchiveRestoresOnlyToAGivenPosition() {
+    disk.deleteRecursively(getManifestPath());
+    LogPosition end = batches.getLast().getEndCursor().position();
+    assertThatThrownBy(() -> replayRecords(getStart(), LogPosition.MAX, Instant.MAX))
+        .hasMessageEndingWith("may have lost records after position=" + end);
+    assertThat(replayRecords(getStart(), end, Instant.MAX)).isEqualTo(decodeRecords(batches));
+  }
+
+  @Test
+  void reopeningRebuildsADamagedManifest() {
+    disk.corruptByte(getManifestPath(), 20, 1);
+    assertReopeningKeepsAllBatches();
+  }
+
+  @Test
+  void batchesBeyondTheSyncMarkAreRestoredAndKept() {
+    var shorter = new LogArchive(disk, Path.of("/shorter"));
+    appendPart(shorter, batches.subList(0, 20));
+    disk.writeAtomically(
+        getManifestPath(), disk.readAllBytes(Path.of("/shorter/log-000001/manifest")));
+    assertThat(replayRecords(getStart(), LogPosition.MAX, Instant.MAX))
+        .isEqualTo(decodeRecords(batches));
+    assertReopeningKeepsAllBatches();
+  }
+
+  @Test
+  void reopeningKeepsAPrunedSegmentThatWasCopiedBack() {
+    Path first = listSegments(archive).getFirst();
+    byte[] bytes = disk.readAllBytes(first);
+    disk.deleteRecursively(first);
+    archive.openLastPart(process, CONFIGURATION).close();
+    disk.writeAtomically(first, bytes);
+    assertReopeningKeepsAllBatches();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reopeningRefusesATruncatedSegmentAndChangesNothing(boolean hasManifest) {
+    if (!hasManifest) {
+      disk.deleteRecursively(getManifestPath());
+    }
+    for (Path segment : listSegments(archive)) {
+      byte[] original = disk.readAllBytes(segment);
+      disk.writeAtomically(segment, Arrays.copyOf(original, original.length - 1));
+      assertThatThrownBy(() -> archive.openLastPart(process, CONFIGURATION))
+          .isInstanceOf(MalformedDataException.class);
+      assertThat(disk.getStatus(segment).sizeBytes()).isEqualTo(original.length - 1);
+      disk.writeAtomically(segment, original);
+    }
+    assertReopeningKeepsAllBatches();
+  }
+
+  @Test
+  void reopeningRefusesADamagedLastSegment() {
+    disk.corruptByte(listSegments(archive).getLast(), 30, 1);
+    assertThatThrownBy(() -> archive.openLastPart(process, CONFIGURATION))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  /** Release 0.3.0 began a part at a segment start, before the histories differ. */
+  @Test
+  void aPartThatOnlyRepeatsEarlierBatchesHidesNothing() {
+    appendPart(archive, batches.subList(5, 20));
+    assertThat(replayRecords(getStart(), LogPosition.MAX, Instant.MAX))
+        .isEqualTo(decodeRecords(batches));
+    Cursor backup = batches.get(49).getEndCursor();
+    assertThat(archive.deleteBefore(backup)).isPositive();
+    assertThat(replayRecords(backup, LogPosition.MAX, Instant.MAX))
+        .isEqualTo(decodeRecords(batches.subList(50, BATCH_COUNT)));
+  }
+
+  @Test
+  void pruningKeepsDiscardedBatchesThatFollowItsBackup() {
+    List<Batch> history = new ArrayList<>(batches.subList(0, 40));
+    history.addAll(
+        writePart(new LogArchive(disk, Path.of("/new")), history.getLast().getEndCursor()));
+    appendPart(archive, history.subList(5, history.size()));
+    Cursor backup = batches.get(29).getEndCursor();
+    assertThat(archive.deleteBefore(backup)).isPositive();
+    assertThat(listBatchesAfter(DIRECTORY, backup))
+        .isEqualTo(listEnds(history.subList(30, history.size())));
+    assertThat(listBatchesAfter(DIRECTORY.resolve("log-000001"), backup))
+        .isEqualTo(listEnds(batches.subList(30, BATCH_COUNT)));
+  }
+
+  @Test
+  void aPartsDirectoryIncludesTheEarlierParts() {
+    List<Batch> history = new ArrayList<>(batches.subList(0, 40));
+    history.addAll(writePart(archive, history.getLast().getEndCursor()));
+    writePart(archive, history.get(70).getEndCursor());
+    Path secondPart = DIRECTORY.resolve("log-000002");
+    assertThat(listBatchesAfter(secondPart, getStart())).isEqualTo(listEnds(history));
+    assertThatThrownBy(
+            () -> new LogArchive(disk, secondPart).deleteBefore(history.getLast().getEndCursor()))
+        .hasMessageContaining("is not the output directory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesEachMissingDamagedOrForeignSegment(boolean hasManifest) {
+    if (!hasManifest) {
+      disk.deleteRecursively(getManifestPath());
+    }
     var foreign = new LogArchive(disk, Path.of("/foreign"));
     writePart(foreign, Cursor.createInitial(new UUID(3, 4)));
     byte[] foreignBytes = disk.readAllBytes(listSegments(foreign).getFirst());
@@ -111,6 +218,42 @@ final class LogArchiveTest {
     assertThat(listSegments(archive)).hasSize(1);
     assertThatThrownBy(() -> archive.checkContains(batches.getFirst().getEndCursor()))
         .hasMessageContaining("use a later backup");
+  }
+
+  private Cursor getStart() {
+    return batches.getFirst().getPreviousCursor();
+  }
+
+  private Path getManifestPath() {
+    return archive.listPartDirectories().getLast().resolve("manifest");
+  }
+
+  private void assertReopeningKeepsAllBatches() {
+    try (var part = archive.openLastPart(process, CONFIGURATION)) {
+      assertThat(part.getBounds())
+          .contains(new ChangeLog.Bounds(getStart(), batches.getLast().getEndCursor()));
+    }
+    assertThat(replayRecords(getStart(), LogPosition.MAX, Instant.MAX))
+        .isEqualTo(decodeRecords(batches));
+  }
+
+  private List<Cursor> listBatchesAfter(Path directory, Cursor backup) {
+    var source = new LogArchive(disk, directory);
+    source.checkContains(backup);
+    List<Batch> visited = new ArrayList<>();
+    source.visitBatches(backup.position().plus(1), LogPosition.MAX, visited::add);
+    return listEnds(visited);
+  }
+
+  private static List<Cursor> listEnds(List<Batch> source) {
+    return source.stream().map(Batch::getEndCursor).toList();
+  }
+
+  private void appendPart(LogArchive target, List<Batch> source) {
+    try (var log = SegmentedChangeLog.open(process, target.getNextPartDirectory(), CONFIGURATION)) {
+      log.reset(source.getFirst().getPreviousCursor());
+      source.forEach(new LogCopier(log)::appendBatch);
+    }
   }
 
   private void assertRestoreFails() {
@@ -147,10 +290,9 @@ final class LogArchiveTest {
   }
 
   private List<Batch> writePart(LogArchive target, Cursor start) {
-    var configuration = new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 500, 1 << 20, 0);
     List<Batch> written = new ArrayList<>();
     var builder = new BatchBuilder();
-    try (var log = SegmentedChangeLog.open(process, target.getNextPartDirectory(), configuration)) {
+    try (var log = SegmentedChangeLog.open(process, target.getNextPartDirectory(), CONFIGURATION)) {
       log.reset(start);
       for (int index = 0; index < BATCH_COUNT; index++) {
         random

@@ -1,7 +1,11 @@
 package io.turnstile.server.backup;
 
 import io.turnstile.log.ChangeLog;
+import io.turnstile.log.CommitPoint;
+import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Terms;
+import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Environment;
@@ -12,33 +16,61 @@ import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the log that archives have yet to store, across restarts and while the disk allows, and
- * measures their lag. Confined to one event loop.
+ * measures their lag. The pin never passes a position in the state file, so the log still reaches
+ * back to that position after a crash. Confined to one event loop.
  */
 public final class ArchiveRegistry {
-  private static final Logger logger = LoggerFactory.getLogger(ArchiveRegistry.class);
-  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(10);
+  /** An archive that has not reported for this long is not running. */
+  static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
 
-  record StoredArchives(List<ArchiveProgress> archives) {}
+  private static final Logger logger = LoggerFactory.getLogger(ArchiveRegistry.class);
+  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_RELEASED_COUNT = 256;
+
+  /** Stands for the archives of a damaged state file, until one reports. */
+  private static final UUID UNKNOWN_ARCHIVE_ID = new UUID(0, 0);
+
+  record StoredArchives(List<ArchiveProgress> archives, List<ArchiveProgress> released) {}
+
+  record Version1Archive(UUID archiveId, LogPosition position) {}
+
+  record Version1(List<Version1Archive> archives) {}
+
+  private record Report(ArchiveProgress progress, long receivedNanos) {}
+
+  /** Releases the archives for which {@code reports} stay the last ones. */
+  private record PendingRelease(List<Report> reports, CompletableFuture<Void> completion) {}
 
   private final Clock clock;
-  private final ChangeLog changeLog;
+  private final ConsensusLog changeLog;
   private final StateFile<StoredArchives> file;
   private final ChangeLog.Pin pin;
   private final LagTracker lagTracker;
-  private final Map<UUID, ArchiveProgress> archives = new TreeMap<>();
+  private final Map<UUID, Report> reports = new TreeMap<>();
+  private final SequencedMap<UUID, ArchiveProgress> released = new LinkedHashMap<>();
+  private final List<PendingRelease> pendingReleases = new ArrayList<>();
+  private StoredArchives stored;
   private long lastWriteNanos;
+  private boolean hasWriteFailed;
   private volatile long lagMillis;
 
-  ArchiveRegistry(Environment environment, ChangeLog changeLog, Path dataDirectory) {
+  ArchiveRegistry(Environment environment, ConsensusLog changeLog, Path dataDirectory) {
     this.changeLog = changeLog;
     clock = environment.getClock();
     lagTracker = new LagTracker(clock);
@@ -47,17 +79,14 @@ public final class ArchiveRegistry {
         new StateFile<>(
             environment.getDisk(),
             dataDirectory.resolve("archive-positions"),
-            1,
+            2,
             Codec.derive(StoredArchives.class));
     lastWriteNanos = clock.getMonotonicNanos();
-    try {
-      file.read()
-          .ifPresent(
-              stored ->
-                  stored.archives().forEach(archive -> archives.put(archive.archiveId(), archive)));
-    } catch (MalformedDataException e) {
-      logger.warn("No log is kept for an archive until it reports again: {}", e.getMessage());
+    stored = readFile(file);
+    for (ArchiveProgress archive : stored.archives()) {
+      reports.put(archive.archiveId(), new Report(archive, lastWriteNanos));
     }
+    stored.released().forEach(archive -> released.put(archive.archiveId(), archive));
     updatePinAndLag();
   }
 
@@ -67,45 +96,163 @@ public final class ArchiveRegistry {
   }
 
   void recordProgress(ArchiveProgress progress) {
-    ArchiveProgress previous = archives.put(progress.archiveId(), progress);
+    reports.remove(UNKNOWN_ARCHIVE_ID);
+    released.remove(progress.archiveId());
+    Report previous =
+        reports.put(progress.archiveId(), new Report(progress, clock.getMonotonicNanos()));
     updatePinAndLag();
+    // Otherwise the stored progress protects at least the same log.
     if (previous == null
-        || progress.position().isBefore(previous.position())
-        || clock.getMonotonicNanos() - lastWriteNanos >= WRITE_INTERVAL.toNanos()) {
+        || previous.progress().isAfter(progress)
+        || (findRetainedPosition(previous.progress()).isEmpty()
+            && findRetainedPosition(progress).isPresent())) {
       writeFile();
     }
   }
 
-  void releaseArchives() {
-    archives.clear();
-    updatePinAndLag();
-    writeFile();
+  /**
+   * Forgets the archives that are not running. Completes within {@link #REPORT_TIMEOUT}, once each
+   * archive has either reported again or timed out.
+   */
+  CompletableFuture<Void> releaseArchives() {
+    var release = new PendingRelease(List.copyOf(reports.values()), new CompletableFuture<>());
+    pendingReleases.add(release);
+    runMaintenance();
+    return release.completion();
   }
 
-  void updatePinAndLag() {
+  List<ArchiveProgress> listReleasedArchives() {
+    return List.copyOf(released.values());
+  }
+
+  boolean hasStoppedArchive() {
+    return reports.values().stream().anyMatch(this::isExpired);
+  }
+
+  /**
+   * Repeats a peer's releases, except for an archive that has made progress since or is running.
+   */
+  void applyReleases(List<ArchiveProgress> releasedByPeer) {
+    for (ArchiveProgress archive : releasedByPeer) {
+      Report report = reports.get(archive.archiveId());
+      if (report != null && isExpired(report) && !report.progress().isAfter(archive)) {
+        releaseArchive(archive);
+      }
+    }
+  }
+
+  /** Completes releases, stores changes, and moves the pin. */
+  void runMaintenance() {
+    for (PendingRelease release : List.copyOf(pendingReleases)) {
+      List<Report> unchanged = release.reports().stream().filter(reports::containsValue).toList();
+      if (unchanged.stream().allMatch(this::isExpired)) {
+        pendingReleases.remove(release);
+        unchanged.forEach(report -> releaseArchive(report.progress()));
+        writeFile();
+        if (hasWriteFailed) {
+          release
+              .completion()
+              .completeExceptionally(new IllegalStateException("cannot write path=" + file.path()));
+        } else {
+          release.completion().complete(null);
+        }
+      }
+    }
+    if (clock.getMonotonicNanos() - lastWriteNanos >= WRITE_INTERVAL.toNanos()) {
+      writeFile();
+    }
+    updatePinAndLag();
+  }
+
+  private boolean isExpired(Report report) {
+    return clock.getMonotonicNanos() - report.receivedNanos() >= REPORT_TIMEOUT.toNanos();
+  }
+
+  private void releaseArchive(ArchiveProgress archive) {
+    reports.remove(archive.archiveId());
+    released.putLast(archive.archiveId(), archive);
+    if (released.size() > MAX_RELEASED_COUNT) {
+      released.pollFirstEntry();
+    }
+  }
+
+  private List<ArchiveProgress> listArchives() {
+    return reports.values().stream().map(Report::progress).toList();
+  }
+
+  private void updatePinAndLag() {
     ChangeLog.Bounds bounds = changeLog.getBounds().orElse(null);
     if (bounds == null) {
       return;
     }
-    List<LogPosition> positions =
-        archives.values().stream().map(ArchiveProgress::position).sorted().toList();
-    // Beyond a gap, the log is of no use to an archive.
+    List<ArchiveProgress> archives = listArchives();
     pin.moveTo(
-        positions.stream()
-            .filter(position -> !position.isBefore(bounds.start().position()))
-            .findFirst()
-            .orElse(LogPosition.MAX));
-    long end = bounds.end().position().value();
-    lagMillis =
-        lagTracker.updateLagMillis(end, positions.isEmpty() ? end : positions.getFirst().value());
+        Stream.concat(archives.stream(), stored.archives().stream())
+            .flatMap(archive -> findRetainedPosition(archive).stream())
+            .reduce(LogPosition.MAX, LogPosition::min));
+    LogPosition end = bounds.end().position();
+    LogPosition slowest =
+        archives.stream()
+            .map(archive -> findRetainedPosition(archive).orElse(archive.position()))
+            .reduce(end, LogPosition::min);
+    lagMillis = lagTracker.updateLagMillis(end.value(), slowest.value());
+  }
+
+  /**
+   * Returns the position after which {@code archive} may need this log, or empty beyond a gap,
+   * where the log is of no use to it.
+   */
+  private Optional<LogPosition> findRetainedPosition(ArchiveProgress archive) {
+    CommitPoint point = changeLog.getCommitPoint();
+    LogPosition start =
+        changeLog.getBounds().map(bounds -> bounds.start().position()).orElse(LogPosition.ZERO);
+    if (!archive.isUnknown() && archive.position().isBefore(start)) {
+      return Optional.empty();
+    }
+    // A forced recovery reuses positions, and can do so from this log's end at any moment.
+    return Optional.of(
+        archive.recoveryCount() < Terms.getRecoveryCount(point.term())
+            ? start
+            : LogPosition.min(archive.position(), point.cursor().position()));
   }
 
   private void writeFile() {
+    var current = new StoredArchives(listArchives(), listReleasedArchives());
+    if (current.equals(stored) && !hasWriteFailed) {
+      return;
+    }
     lastWriteNanos = clock.getMonotonicNanos();
     try {
-      file.write(new StoredArchives(List.copyOf(archives.values())));
+      file.write(current);
+      stored = current;
+      hasWriteFailed = false;
     } catch (UncheckedIOException e) {
-      logger.warn("Cannot write path={}: {}", file.path(), e.toString());
+      if (!hasWriteFailed) {
+        logger.warn("Cannot write path={}; retrying: {}", file.path(), e.toString());
+      }
+      hasWriteFailed = true;
     }
+  }
+
+  private static StoredArchives readFile(StateFile<StoredArchives> file) {
+    try {
+      return file.readAnyVersion(Function.identity(), Map.of(1, ArchiveRegistry::readVersion1))
+          .orElse(new StoredArchives(List.of(), List.of()));
+    } catch (MalformedDataException e) {
+      logger.warn(
+          "The whole log is kept until an archive reports, or 'turnstile log release': {}",
+          e.getMessage());
+      return new StoredArchives(
+          List.of(ArchiveProgress.createUnknown(UNKNOWN_ARCHIVE_ID)), List.of());
+    }
+  }
+
+  /** Those positions can be stale, or belong to a discarded history. */
+  private static StoredArchives readVersion1(BinaryReader reader) {
+    return new StoredArchives(
+        Codec.derive(Version1.class).read(reader).archives().stream()
+            .map(archive -> ArchiveProgress.createUnknown(archive.archiveId()))
+            .toList(),
+        List.of());
   }
 }

@@ -12,8 +12,32 @@ import java.util.UUID;
 
 /** What backups and log archives need from a node besides snapshots and the log. */
 public final class BackupProtocol {
-  /** The archive has the log through {@code position} on its disk. */
-  public record ArchiveProgress(UUID archiveId, LogPosition position) {}
+  /**
+   * The archive has the log through {@code position} on its disk.
+   *
+   * @param recoveryCount identifies the history that {@code position} belongs to
+   */
+  public record ArchiveProgress(UUID archiveId, long recoveryCount, LogPosition position) {
+    private static final long UNKNOWN_RECOVERY_COUNT = -1;
+
+    /** Returns the progress of an archive that may need any record of a node's log. */
+    public static ArchiveProgress createUnknown(UUID archiveId) {
+      return new ArchiveProgress(archiveId, UNKNOWN_RECOVERY_COUNT, LogPosition.ZERO);
+    }
+
+    boolean isUnknown() {
+      return recoveryCount == UNKNOWN_RECOVERY_COUNT;
+    }
+
+    boolean isAfter(ArchiveProgress other) {
+      return recoveryCount == other.recoveryCount
+          ? position.isAfter(other.position)
+          : recoveryCount > other.recoveryCount;
+    }
+  }
+
+  /** The last progress of each archive that {@code log release} has removed from a node. */
+  public record ReleasedArchives(List<ArchiveProgress> archives) {}
 
   /**
    * A node's change log.
@@ -44,6 +68,12 @@ public final class BackupProtocol {
           TrafficClass.CONTROL,
           RpcMethod.Empty.class,
           RpcMethod.Empty.class);
+  public static final RpcMethod<RpcMethod.Empty, ReleasedArchives> LIST_RELEASED_ARCHIVES =
+      RpcMethod.of(
+          "backup.listReleasedArchives",
+          TrafficClass.CONTROL,
+          RpcMethod.Empty.class,
+          ReleasedArchives.class);
   public static final RpcMethod<RpcMethod.Empty, CatalogValues> READ_CATALOG =
       RpcMethod.of(
           "backup.readCatalog", TrafficClass.BULK, RpcMethod.Empty.class, CatalogValues.class);

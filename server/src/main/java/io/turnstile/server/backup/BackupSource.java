@@ -9,7 +9,9 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
 import io.turnstile.storage.Store;
 import io.turnstile.transaction.snapshot.Keys;
+import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link BackupProtocol}. */
 public final class BackupSource {
+  /** How often a node asks a random member whether it has missed a {@code log release}. */
+  private static final Duration RELEASE_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration RELEASE_POLL_TIMEOUT = Duration.ofSeconds(5);
+
   private BackupSource() {}
 
   /** Precedes the start of {@code core}, which may purge the log. */
@@ -53,7 +60,28 @@ public final class BackupSource {
         eventLoop,
         _ -> CompletableFuture.completedFuture(readCatalog(core.getStore())));
     var archives = new ArchiveRegistry(environment, core.getChangeLog(), dataDirectory);
-    eventLoop.scheduleRepeatedly(Duration.ofMillis(200), archives::updatePinAndLag);
+    eventLoop.scheduleRepeatedly(Duration.ofMillis(200), archives::runMaintenance);
+    eventLoop.scheduleRepeatedly(
+        RELEASE_POLL_INTERVAL,
+        () -> {
+          List<Address> addresses = listMemberAddresses(core);
+          if (archives.hasStoppedArchive() && !addresses.isEmpty()) {
+            eventLoop.onCompletion(
+                network.call(
+                    addresses.get(environment.getRandom().nextInt(addresses.size())),
+                    BackupProtocol.LIST_RELEASED_ARCHIVES,
+                    new RpcMethod.Empty(),
+                    RELEASE_POLL_TIMEOUT),
+                released -> archives.applyReleases(released.archives()),
+                _ -> {});
+          }
+        });
+    network.register(
+        BackupProtocol.LIST_RELEASED_ARCHIVES,
+        eventLoop,
+        _ ->
+            CompletableFuture.completedFuture(
+                new BackupProtocol.ReleasedArchives(archives.listReleasedArchives())));
     network.register(
         BackupProtocol.REPORT_ARCHIVE,
         eventLoop,
@@ -64,10 +92,7 @@ public final class BackupSource {
     network.register(
         BackupProtocol.RELEASE_ARCHIVES,
         eventLoop,
-        request -> {
-          archives.releaseArchives();
-          return CompletableFuture.completedFuture(request);
-        });
+        request -> archives.releaseArchives().thenApply(_ -> request));
     return archives;
   }
 
@@ -79,10 +104,14 @@ public final class BackupSource {
             .orElseThrow(() -> new IllegalStateException("the node has no log")),
         term,
         core.getSequencer().isLeading(),
-        core.getMembershipView().getMembership().stream()
-            .flatMap(view -> view.members().stream())
-            .map(Member::getPeerAddress)
-            .toList());
+        listMemberAddresses(core));
+  }
+
+  private static List<Address> listMemberAddresses(NodeCore core) {
+    return core.getMembershipView().getMembership().stream()
+        .flatMap(view -> view.members().stream())
+        .map(Member::getPeerAddress)
+        .toList();
   }
 
   private static BackupProtocol.CatalogValues readCatalog(Store store) {
