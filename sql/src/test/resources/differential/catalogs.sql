@@ -72,3 +72,5 @@ SET intervalstyle = iso_8601
 SELECT i, ARRAY[i, NULL] FROM unnest('{0,1 day,-14 months 3 days,1 year -1:02:03.5,100 hours,-0.25 seconds,-60.5 seconds}'::interval[]) i
 SELECT i::text, 'in ' || i, concat(i), to_json(i), jsonb_build_object('a', i), array_to_string(ARRAY[i], ','), ARRAY[i]::text, interval '2 days'::text FROM unnest('{1 day,100 hours}'::interval[]) i
 RESET intervalstyle
+CREATE TYPE ordered_weekday AS ENUM ('mon', 'tue', 'wed', 'thu', 'fri', 'sat', 'sun')
+SELECT enumlabel FROM pg_enum WHERE enumtypid = 'ordered_weekday'::regtype ORDER BY oid

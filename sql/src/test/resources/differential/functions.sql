@@ -37,3 +37,4 @@ CREATE INDEX ON sales (extract(year FROM sold), date_part('hour', sold::timestam
 CREATE INDEX ON sales (extract(year FROM paid))
 INSERT INTO sales VALUES ('2027-01-01')
 SELECT row_to_json(a), row_to_json(b) FROM sales a (renamed), (TABLE sales) b (renamed)
+SELECT '12' ~ '^\d{02}$', 'a{02}' ~ '^a{02}$', 'aa' ~ '^a{01,003}$', '' ~ '^a{00}$', repeat('a', 100) ~ '^a{0100,}$'

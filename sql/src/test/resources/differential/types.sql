@@ -99,3 +99,12 @@ SELECT timestamp '20240305T100000', timestamp 'Mar 5 10:00:00 2024', timestamp '
 SELECT interval '1 day - 2 seconds', interval 'P0001-02-03T04:05:06'
 SELECT z, timestamptz '2024-03-05 10:00Z' AT TIME ZONE z FROM unnest(string_to_array('hst akst pst akdt pdt mst cst mdt est cdt edt ast nst adt brt ndt z zulu ut utc gmt wet bst cet met wat cest mest eet ist sast eest eat idt pkt ict awst hkt myt pht jst kst acst aest acdt aedt nzst nzdt', ' ')) z
 SELECT n FROM generate_series(2000000000, 2000000000) n WHERE n * 2 = NULL
+-- The alias of a function with a scalar result is that value.
+SELECT jsonb_agg(seat) FROM jsonb_array_elements('[{"id": "A1"}, {"id": "A2"}]') seat
+SELECT jsonb_build_object('tag', tag) FROM jsonb_array_elements_text('["vip"]') tag
+SELECT json_agg(numbers), json_agg(numbers.*) FROM unnest(ARRAY[1, 2]) numbers(n)
+SELECT to_jsonb(f) FROM upper('a') f(n)
+SELECT to_jsonb(e) FROM (SELECT 1) one LEFT JOIN generate_series(1, 0) e(n) ON true
+SELECT jsonb_agg(numbers) FROM unnest(ARRAY[1, 2]) WITH ORDINALITY numbers(n, i)
+SELECT jsonb_agg(pair) FROM jsonb_each('{"a": 1}') pair
+SELECT jsonb_agg(one) FROM (SELECT 1 AS n) one

@@ -74,3 +74,6 @@ SELECT regexp_replace('ab', '(a)', '\1')
 SELECT regexp_replace('aab', 'a*?b?', '')
 SELECT current_setting('max_connections')
 SELECT age(timestamp 'infinity', timestamp '2020-01-01')
+SELECT ARRAY[ARRAY['A', '1'], ARRAY['B', '2']]::varchar(10)[][]
+SELECT ARRAY['{a}'::text[]]::text[]
+SELECT ARRAY[ARRAY[1], ARRAY[2]]::int[]

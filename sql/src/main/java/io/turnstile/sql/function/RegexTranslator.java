@@ -27,6 +27,7 @@ final class RegexTranslator {
   private static final Pattern CLASS_ESCAPE = Pattern.compile("\\\\([dswDSW])");
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:([^:]*):]");
   private static final Pattern REPETITION = Pattern.compile("\\{(?:[0-9]+,)?([0-9]{1,9}),?}");
+  private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![0-9])0+(?=[0-9])");
   private static final Pattern RANGE_HYPHEN = Pattern.compile("-(?=[^]])");
 
   private final String expression;
@@ -59,7 +60,8 @@ final class RegexTranslator {
         // RE2 copies the atom for each repetition.
         instructionCount +=
             (instructionCount - atomStart + 1) * Math.max(0, Integer.parseInt(token.group(1)) - 1);
-        output.append(token.group());
+        // RE2 would read a count with a leading zero as literal text.
+        output.append(LEADING_ZEROS.matcher(token.group()).replaceAll(""));
       } else {
         char next = expression.charAt(index);
         if (next == '(') {

@@ -27,8 +27,7 @@ final class ContainerBinder {
       throw new SqlException(
           SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
     }
-    List<Expression> elements =
-        coercions.coerceToCommonType(binder.bindAll(array.elements()), "ARRAY");
+    List<Expression> elements = coercions.coerceToCommonType(bindElements(array), "ARRAY");
     return new Containers.ListValue(elements.getFirst().type().getArrayType(), elements);
   }
 
@@ -36,9 +35,18 @@ final class ContainerBinder {
   Expression bindArray(ExpressionSyntax.ArrayConstructor array, SqlType type) {
     return new Containers.ListValue(
         type,
-        binder.bindAll(array.elements()).stream()
+        bindElements(array).stream()
             .map(element -> coercions.coerce(element, type.getElementType(), CastContext.EXPLICIT))
             .toList());
+  }
+
+  /** An element that is an array would add a dimension, also under a cast to a text array. */
+  private List<Expression> bindElements(ExpressionSyntax.ArrayConstructor array) {
+    List<Expression> elements = binder.bindAll(array.elements());
+    if (elements.stream().anyMatch(element -> element.type().isArray())) {
+      throw SqlException.createUnsupported("a multidimensional array");
+    }
+    return elements;
   }
 
   Expression bindSubscript(ExpressionSyntax.Subscript subscript) {
@@ -105,13 +113,15 @@ final class ContainerBinder {
   }
 
   private Expression bindWholeRow(Namespace.Table table) {
-    if (table.isNullable() || binder.isStored() || binder.state().getViewAnalyzer().isPresent()) {
+    if ((table.isNullable() && !table.isScalar())
+        || binder.isStored()
+        || binder.state().getViewAnalyzer().isPresent()) {
       throw SqlException.createUnsupported(
           "a whole-row reference in a view, in a constraint or to the nullable side of an outer join");
     }
     List<Namespace.Field> fields = Namespace.retainVisible(table.rowFields());
     fields.forEach(field -> binder.useField(field.expression()));
-    return createRecord(fields);
+    return table.isScalar() ? fields.getFirst().expression() : createRecord(fields);
   }
 
   private static Expression createRecord(List<Namespace.Field> fields) {

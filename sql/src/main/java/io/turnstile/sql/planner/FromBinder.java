@@ -40,6 +40,10 @@ final class FromBinder {
           Namespace.of(alias, fields));
     }
 
+    From toScalar() {
+      return new From(tree, namespace.toScalar());
+    }
+
     From crossJoin(From other) {
       return new From(tree.join(other.tree), namespace.concatenate(other.namespace));
     }
@@ -119,13 +123,14 @@ final class FromBinder {
       }
       Expression value = binder.bind(function.call());
       return bindQuery(
-          new QueryPlan(
-              StreamingOperators.ValuesScan.SINGLE_ROW,
-              List.of(value),
-              List.of(function.alias().name()),
-              value.getSlots(),
-              value.isVolatile()),
-          function.alias());
+              new QueryPlan(
+                  StreamingOperators.ValuesScan.SINGLE_ROW,
+                  List.of(value),
+                  List.of(function.alias().name()),
+                  value.getSlots(),
+                  value.isVolatile()),
+              function.alias())
+          .toScalar();
     }
     var functions =
         state.capture(() -> new SetFunctionBinder(binder).bindFunctions(function.call()));
@@ -161,7 +166,8 @@ final class FromBinder {
     if (function.hasOrdinality()) {
       columns.add(new Column(ordinalitySlot, SqlType.INT8, TypeModifiers.NONE, "ordinality"));
     }
-    return From.ofDerived(scan, columns, functions.outerSlots(), function.alias());
+    From from = From.ofDerived(scan, columns, functions.outerSlots(), function.alias());
+    return columns.equals(results) && results.size() == 1 ? from.toScalar() : from;
   }
 
   private From bindJoin(Join join, Scope scope, Namespace lateralNamespace) {

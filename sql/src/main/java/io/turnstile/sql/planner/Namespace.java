@@ -30,8 +30,14 @@ record Namespace(List<Table> tables, List<Field> fields) {
    * A relation, which {@code isNullable} on the inner side of an outer join.
    *
    * @param rowFields the fields under the names that a whole-row reference gives them
+   * @param isScalar whether a whole-row reference is the value of its only field, not a record
    */
-  record Table(String name, List<Field> fields, List<Field> rowFields, boolean isNullable) {}
+  record Table(
+      String name,
+      List<Field> fields,
+      List<Field> rowFields,
+      boolean isNullable,
+      boolean isScalar) {}
 
   static List<Field> retainVisible(List<Field> fields) {
     return fields.stream().filter(field -> !field.isHidden).toList();
@@ -40,8 +46,17 @@ record Namespace(List<Table> tables, List<Field> fields) {
   Namespace toNullable() {
     return new Namespace(
         tables.stream()
-            .map(table -> new Table(table.name, table.fields, table.rowFields, true))
+            .map(
+                table -> new Table(table.name, table.fields, table.rowFields, true, table.isScalar))
             .toList(),
+        fields);
+  }
+
+  /** Declares that the only table is a function whose result is not a record. */
+  Namespace toScalar() {
+    Table table = tables.getFirst();
+    return new Namespace(
+        List.of(new Table(table.name, table.fields, table.rowFields, table.isNullable, true)),
         fields);
   }
 
@@ -58,14 +73,15 @@ record Namespace(List<Table> tables, List<Field> fields) {
       renamedFields.set(i, new Field(alias.columnNames().get(i), fields.get(i).expression));
     }
     return new Namespace(
-        List.of(new Table(alias.name(), renamedFields, renamedFields, false)), renamedFields);
+        List.of(new Table(alias.name(), renamedFields, renamedFields, false, false)),
+        renamedFields);
   }
 
   /** Like {@link #of} for a table or view, whose row type keeps its own field names. */
   static Namespace ofNamedRowType(Statement.Alias alias, List<Field> fields) {
     List<Field> renamedFields = of(alias, fields).fields;
     return new Namespace(
-        List.of(new Table(alias.name(), renamedFields, fields, false)), renamedFields);
+        List.of(new Table(alias.name(), renamedFields, fields, false, false)), renamedFields);
   }
 
   Namespace concatenate(Namespace other) {

@@ -144,10 +144,16 @@ final class TypeRows {
 
   static void addEnumLabels(SystemCatalog catalog, Rows rows) {
     for (EnumDefinition definition : catalog.getEnums()) {
+      // Clients order labels by OID, as PostgreSQL assigns them within one CREATE TYPE.
+      long[] oids =
+          definition.labels().stream()
+              .mapToLong(label -> catalog.deriveOid(definition, "label", label.name()))
+              .sorted()
+              .toArray();
       int position = 0;
       for (EnumType.Label label : definition.labels()) {
         rows.addRow()
-            .set("oid", catalog.deriveOid(definition, "label", label.name()))
+            .set("oid", oids[position])
             .set("enumtypid", definition.getOid())
             .set("enumsortorder", ++position)
             .set("enumlabel", label.name());
