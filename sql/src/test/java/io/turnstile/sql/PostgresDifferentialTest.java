@@ -61,6 +61,7 @@ class PostgresDifferentialTest {
         "edge-cases",
         "referential-actions",
         "strictness",
+        "volatility",
         "types",
         "windows-and-recursion",
         "migrations",

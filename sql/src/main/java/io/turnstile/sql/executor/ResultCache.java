@@ -27,6 +27,13 @@ public record ResultCache(int slot, int[] dependencySlots) {
     return result;
   }
 
+  void discardResult(Frame frame) {
+    if (frame.getSlots()[slot] instanceof Entry entry) {
+      entry.memory.close();
+      frame.getSlots()[slot] = null;
+    }
+  }
+
   private boolean isCurrent(Frame frame, Entry entry) {
     for (int i = 0; i < dependencySlots.length; i++) {
       if (!Objects.equals(entry.dependencies[i], frame.getSlots()[dependencySlots[i]])) {

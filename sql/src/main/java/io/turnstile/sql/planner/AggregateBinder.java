@@ -6,6 +6,7 @@ import io.turnstile.sql.executor.Aggregation.Aggregate;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
+import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.function.AggregateFunction;
 import io.turnstile.sql.function.Aggregates;
 import io.turnstile.sql.parser.ExpressionSyntax.FunctionCall;
@@ -65,13 +66,31 @@ final class AggregateBinder {
     int slot = findAggregateSlot(aggregates, call, arguments, filter);
     if (slot < 0) {
       slot = state.allocateSlots(1);
-      aggregates.add(new Aggregate(function, arguments, call.isDistinct(), orderBy, filter, slot));
+      List<Expression> sharedArguments =
+          arguments.stream().map(argument -> shareWithKeys(argument, orderBy)).toList();
+      aggregates.add(
+          new Aggregate(function, sharedArguments, call.isDistinct(), orderBy, filter, slot));
     }
     return state
         .getCollations()
         .inheritCollation(
             new Leaves.Column(slot, function.resultType(), TypeModifiers.NONE, call.name()),
             arguments);
+  }
+
+  /** Makes the {@code keys} that repeat a volatile {@code argument} read its value instead. */
+  private Expression shareWithKeys(Expression argument, List<Sort.Key> keys) {
+    if (!argument.isVolatile()) {
+      return argument;
+    }
+    int slot = state.allocateSlots(1);
+    var value = new Leaves.Temporary(slot, argument.type());
+    keys.replaceAll(
+        key ->
+            state.isEquivalent(key.expression().stripRelabeling(), argument.stripRelabeling())
+                ? new Sort.Key(value, key.isDescending(), key.isNullsFirst())
+                : key);
+    return new Operations.Let(slot, argument, value);
   }
 
   private int findAggregateSlot(
@@ -86,7 +105,8 @@ final class AggregateBinder {
           && call.orderBy().isEmpty()
           && state.isEquivalent(other.filter(), filter)
           && state.isEquivalent(other.arguments(), arguments)
-          && arguments.stream().noneMatch(Expression::isVolatile)) {
+          && arguments.stream().noneMatch(Expression::isVolatile)
+          && !filter.isVolatile()) {
         return other.slot();
       }
     }

@@ -15,6 +15,11 @@ sealed interface CommonTable {
       return !isModification || !query.outputs().isEmpty();
     }
 
+    /** Returns whether each execution of the query that defines the table computes other rows. */
+    boolean isRecomputed() {
+      return query.isVolatile() && !query.outerSlots().isEmpty();
+    }
+
     /** Returns whether the only scan can run the query itself, as often as it is opened. */
     boolean isStreamed() {
       return scanCount.get() == 1 && !isModification && !query.isVolatile();

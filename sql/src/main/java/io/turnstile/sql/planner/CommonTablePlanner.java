@@ -2,6 +2,7 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.RecursiveUnion;
@@ -11,6 +12,7 @@ import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.Statement.Query;
 import io.turnstile.sql.parser.Statement.SetOperation;
 import io.turnstile.sql.type.TypeModifiers;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +60,21 @@ final class CommonTablePlanner {
     }
     clause.forEach(table -> planner.planTable(table, isTopLevel));
     return planner.scope;
+  }
+
+  /**
+   * Makes each execution of {@code query} compute its volatile, correlated tables again.
+   *
+   * @param clauseScope the result of {@link #planClause} for that query
+   */
+  static QueryPlanner.Planned addCacheReset(QueryPlanner.Planned query, Scope clauseScope) {
+    List<ResultCache> caches = new ArrayList<>();
+    for (CommonTable table : clauseScope.commonTables().values()) {
+      if (table instanceof CommonTable.Planned planned && planned.isRecomputed()) {
+        caches.add(planned.cache());
+      }
+    }
+    return new QueryPlanner.Planned(CacheReset.of(query.root(), caches), query.outputs());
   }
 
   private void planTable(Statement.CommonTable table, boolean isTopLevel) {
@@ -114,7 +131,7 @@ final class CommonTablePlanner {
     QueryPlan recursive = queries.planBody(operation.right(), unionScope);
     QueryPlanner.SetInputs inputs = queries.unifyInputs(operation, initial, recursive);
     if (workingTable.scanCount().get() == 0) {
-      return QueryPlanner.combineInputs(operation, inputs);
+      return addCacheReset(QueryPlanner.combineInputs(operation, inputs), unionScope);
     }
     if (workingTable.scanCount().get() > 1) {
       throw new SqlException(
@@ -135,14 +152,16 @@ final class CommonTablePlanner {
                     overall.type()));
       }
     }
-    return new QueryPlanner.Planned(
-        new RecursiveUnion(
-            inputs.left(),
-            inputs.right(),
-            inputs.columns(),
-            operation.isAll(),
-            workingTable.slot()),
-        new SelectList(inputs.columns(), initial.columnNames()));
+    return addCacheReset(
+        new QueryPlanner.Planned(
+            new RecursiveUnion(
+                inputs.left(),
+                inputs.right(),
+                inputs.columns(),
+                operation.isAll(),
+                workingTable.slot()),
+            new SelectList(inputs.columns(), initial.columnNames())),
+        unionScope);
   }
 
   private static QueryPlan rename(QueryPlan query, Statement.CommonTable table) {

@@ -33,10 +33,19 @@ final class FromBinder {
     static final From EMPTY = new From(JoinTree.EMPTY, Namespace.EMPTY);
 
     static From ofDerived(PlanNode node, List<Column> columns, BitSet requiredSlots, Alias alias) {
+      return ofDerived(node, columns, requiredSlots, false, alias);
+    }
+
+    static From ofDerived(
+        PlanNode node,
+        List<Column> columns,
+        BitSet requiredSlots,
+        boolean isVolatile,
+        Alias alias) {
       List<Field> fields =
           columns.stream().map(column -> new Field(column.name(), column)).toList();
       return new From(
-          JoinTree.of(new Relation.Derived(node, columns, requiredSlots)),
+          JoinTree.of(new Relation.Derived(node, columns, requiredSlots, isVolatile)),
           Namespace.of(alias, fields));
     }
 
@@ -108,7 +117,7 @@ final class FromBinder {
     List<Column> columns = state.allocateColumns(query);
     var projection =
         new StreamingOperators.Projection(query.root(), query.outputs(), getSlots(columns));
-    return From.ofDerived(projection, columns, query.outerSlots(), alias);
+    return From.ofDerived(projection, columns, query.outerSlots(), query.isVolatile(), alias);
   }
 
   static int[] getSlots(List<Column> columns) {
@@ -166,7 +175,9 @@ final class FromBinder {
     if (function.hasOrdinality()) {
       columns.add(new Column(ordinalitySlot, SqlType.INT8, TypeModifiers.NONE, "ordinality"));
     }
-    From from = From.ofDerived(scan, columns, functions.outerSlots(), function.alias());
+    From from =
+        From.ofDerived(
+            scan, columns, functions.outerSlots(), functions.isVolatile(), function.alias());
     return columns.equals(results) && results.size() == 1 ? from.toScalar() : from;
   }
 

@@ -1,8 +1,10 @@
 package io.turnstile.sql.planner;
 
+import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.HashLookup;
 import io.turnstile.sql.executor.Memoize;
 import io.turnstile.sql.executor.PlanNode;
+import io.turnstile.sql.executor.ResultCache;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
@@ -52,23 +54,34 @@ final class JoinPlanner {
   /** Whether the tree is the nullable side of an outer join, which runs for each outer row. */
   private final boolean isInnerSide;
 
+  /** The slots of the whole {@code FROM} clause, of which the tree can be a part. */
+  private final BitSet fromSlots;
+
+  /** The caches in the whole {@code FROM} clause that are valid for one of its executions. */
+  private final List<ResultCache> volatileCaches;
+
+  /** Creates a planner; {@code parent} plans the outer join whose nullable side is {@code tree}. */
   private JoinPlanner(
       PlanningState state,
       JoinTree tree,
       List<Sort.Key> order,
       boolean hasLimit,
-      boolean isInnerSide) {
+      @Nullable JoinPlanner parent) {
     this.state = state;
     this.tree = new JoinRewriter(state).rewriteTree(tree);
     this.order = order;
     this.hasLimit = hasLimit;
-    this.isInnerSide = isInnerSide;
+    this.isInnerSide = parent != null;
+    this.fromSlots = parent == null ? tree.getSlots() : parent.fromSlots;
+    this.volatileCaches = parent == null ? new ArrayList<>() : parent.volatileCaches;
   }
 
   /** Plans {@code tree}; call it after every expression that reads the tree is bound. */
   static Result planJoins(
       PlanningState state, JoinTree tree, List<Sort.Key> order, boolean hasLimit) {
-    return new JoinPlanner(state, tree, order, hasLimit, false).plan();
+    var planner = new JoinPlanner(state, tree, order, hasLimit, null);
+    Result result = planner.plan();
+    return new Result(CacheReset.of(result.node, planner.volatileCaches), result.isOrdered);
   }
 
   private Result plan() {
@@ -206,8 +219,14 @@ final class JoinPlanner {
             });
       }
       case Relation.Derived derived -> {
-        boolean isRepeated = previous != null || isInnerSide || !hashConditions.isEmpty();
-        boolean shouldCache = isRepeated && !derived.requiredSlots().intersects(tree.getSlots());
+        // A volatile relation runs again for each row that it refers to, whatever the row's values.
+        boolean isRepeated =
+            previous != null || isInnerSide || (!hashConditions.isEmpty() && !derived.isVolatile());
+        boolean shouldCache =
+            isRepeated
+                && !derived
+                    .requiredSlots()
+                    .intersects(derived.isVolatile() ? fromSlots : tree.getSlots());
         double rowCount = outerRowCount * (hashConditions.isEmpty() ? DERIVED_ROW_COUNT : 1);
         yield new Step(
             relation,
@@ -231,7 +250,7 @@ final class JoinPlanner {
               false,
               () -> {
                 PlanNode inner =
-                    new JoinPlanner(state, outerJoined.tree(), List.of(), false, true).plan().node;
+                    new JoinPlanner(state, outerJoined.tree(), List.of(), false, this).plan().node;
                 return Filter.of(new NullExtension(inner, slots.stream().toArray()), conditions);
               });
     };
@@ -278,12 +297,18 @@ final class JoinPlanner {
 
   private PlanNode createLookup(
       PlanNode input, Relation relation, List<Comparison> conditions, int firstProbeSlot) {
+    ResultCache cache = state.allocateCache(relation.getRequiredSlots());
+    if (relation instanceof Relation.Derived derived
+        && derived.isVolatile()
+        && !derived.requiredSlots().isEmpty()) {
+      volatileCaches.add(cache);
+    }
     return new HashLookup(
         input,
         conditions.stream().map(condition -> condition.left().getFirst()).toList(),
         conditions.stream().map(condition -> condition.right().getFirst()).toList(),
         state.retainUsed(relation.getSlots()),
-        state.allocateCache(relation.getRequiredSlots()),
+        cache,
         firstProbeSlot);
   }
 

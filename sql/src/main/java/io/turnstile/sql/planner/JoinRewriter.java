@@ -113,7 +113,8 @@ final class JoinRewriter {
                 projection.expressions(),
                 projection.slots()),
             derived.columns(),
-            derived.requiredSlots());
+            derived.requiredSlots(),
+            derived.isVolatile());
   }
 
   private static Optional<Expression> translateCondition(

@@ -9,6 +9,7 @@ import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.executor.InsertRows;
 import io.turnstile.sql.executor.ModifyRows;
 import io.turnstile.sql.executor.QueryPlan;
+import io.turnstile.sql.executor.StreamingOperators;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
 import io.turnstile.sql.executor.TableWriter;
 import io.turnstile.sql.expression.Expression;
@@ -89,7 +90,16 @@ final class ModificationPlanner {
         outputs.add(
             assignValue(output, columns.get(outputs.size()), insert.isOverridingSystemValue()));
       }
-      return new Planned(query.root(), new SelectList(outputs, List.of()));
+      if (outputs.stream().noneMatch(Expression::isVolatile)) {
+        return new Planned(query.root(), new SelectList(outputs, List.of()));
+      }
+      // The select list runs in its written order, before the defaults of the other columns.
+      outputs.replaceAll(state::foldConstant);
+      List<Leaves.Column> results =
+          outputs.stream().map(output -> state.allocateColumn(output, "value")).toList();
+      return new Planned(
+          new StreamingOperators.Projection(query.root(), outputs, FromBinder.getSlots(results)),
+          new SelectList(List.copyOf(results), List.of()));
     }
     QueryPlanner.requireEqualLengths(values);
     int valueCount = values.rows().getFirst().size();
@@ -176,11 +186,11 @@ final class ModificationPlanner {
       IndexDefinition index = candidate.codec().getDefinition();
       boolean isNamed = index.isConstraint() && index.name().equals(constraintName);
       boolean isInferred =
-          index.isPublished()
-              && hasSameKeys(
-                  keys, index.columnIndexes().stream().map(target::bindIndexKey).toList())
+          hasSameKeys(keys, index.columnIndexes().stream().map(target::bindIndexKey).toList())
               && AccessPath.isPredicateImplied(state, target, index, conjuncts);
+      // An unfinished index lacks rows, and may never become a constraint.
       if (index.isUnique()
+          && index.isPublished()
           && index.kind() != IndexDefinition.Kind.ROW_ID
           && (!hasTarget || isNamed || isInferred)) {
         arbiters.add(candidate);

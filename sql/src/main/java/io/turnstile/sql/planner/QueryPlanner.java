@@ -107,7 +107,8 @@ final class QueryPlanner {
           fromBinder.bindQuery(planBody(query.body(), scope), new Alias("", List.of()));
       planner = new SelectPlanner(state, query, SELECT_ALL, from, scope, List.of());
     }
-    return new Planned(planner.buildOperators(), planner.getOutputs());
+    return CommonTablePlanner.addCacheReset(
+        new Planned(planner.buildOperators(), planner.getOutputs()), scope);
   }
 
   QueryPlan planBody(QueryBody body, Scope scope) {

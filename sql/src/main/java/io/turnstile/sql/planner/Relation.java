@@ -56,7 +56,8 @@ sealed interface Relation permits TableSource, Relation.Derived, Relation.OuterJ
   }
 
   /** A subquery, common table or function, which is already planned. */
-  record Derived(PlanNode node, List<Leaves.Column> columns, BitSet requiredSlots)
+  record Derived(
+      PlanNode node, List<Leaves.Column> columns, BitSet requiredSlots, boolean isVolatile)
       implements Relation {
     @Override
     public BitSet getSlots() {

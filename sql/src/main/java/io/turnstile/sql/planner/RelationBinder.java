@@ -101,6 +101,9 @@ final class RelationBinder {
         table.scanCount().incrementAndGet();
         QueryPlan query = table.query();
         state.markUsed(query.outerSlots());
+        if (table.isRecomputed()) {
+          state.recordVolatileCall();
+        }
         List<Column> columns = state.allocateColumns(query);
         int[] slots = FromBinder.getSlots(columns);
         var scan =
@@ -111,7 +114,7 @@ final class RelationBinder {
                 slots,
                 table::isStreamed,
                 new StreamingOperators.Projection(query.root(), query.outputs(), slots));
-        yield From.ofDerived(scan, columns, query.outerSlots(), alias);
+        yield From.ofDerived(scan, columns, query.outerSlots(), table.isRecomputed(), alias);
       }
     };
   }

@@ -225,6 +225,7 @@ final class SelectPlanner {
       isOrdered = joins.isOrdered() && setFunctions.isEmpty() && windows.isEmpty();
     }
     if (!windows.isEmpty()) {
+      node = projectVolatileKeys(node, windows.listKeys());
       node = windows.buildOperators(node, collectSlots(listFinalExpressions().stream()));
     }
     boolean isDistinctOn = !select.distinctOn().isEmpty();
@@ -233,7 +234,11 @@ final class SelectPlanner {
         isDistinctOn
             && !sortKeys.isEmpty()
             && setFunctions.keySet().stream().noneMatch(collectSlots(getKeys().stream())::get);
-    node = projectVolatileKeys(areSetFunctionsLast ? node : expandSetFunctions(node), getKeys());
+    List<Expression> keys = new ArrayList<>(getKeys());
+    if (isDistinctOn && sortKeys.isEmpty()) {
+      keys.addAll(outputs.expressions());
+    }
+    node = projectVolatileKeys(areSetFunctionsLast ? node : expandSetFunctions(node), keys);
     if (select.isDistinct() && !isDistinctOn) {
       node = new Distinct(node, distinctKeys);
     }
@@ -362,29 +367,63 @@ final class SelectPlanner {
         : joins.node();
   }
 
-  /** Evaluates each volatile key once for each row, and makes every clause use that value. */
+  /**
+   * Evaluates each volatile key once for each row, and makes every clause use that value. As in
+   * PostgreSQL, the items of the select list come first, and two that are keys have separate
+   * values.
+   */
   private PlanNode projectVolatileKeys(PlanNode input, List<Expression> keys) {
-    PlanNode node = input;
     List<Expression> projectedKeys = new ArrayList<>();
-    for (Expression key : keys) {
-      if (key.isVolatile() && !containsEquivalent(projectedKeys, key)) {
-        projectedKeys.add(key);
-        Column column = state.allocateColumn(key, key.format());
-        UnaryOperator<Expression> substitution =
-            other -> state.isEquivalent(other, key) ? column : other;
-        outputs.expressions().replaceAll(substitution);
-        groupKeys.replaceAll(substitution);
-        distinctKeys.replaceAll(substitution);
-        sortKeys.replaceAll(
-            other ->
-                new Sort.Key(
-                    substitution.apply(other.expression()),
-                    other.isDescending(),
-                    other.isNullsFirst()));
-        node = new Projection(node, List.of(key), new int[] {column.slot()});
+    List<Expression> volatileKeys = keys.stream().filter(Expression::isVolatile).toList();
+    for (Expression output : outputs.expressions()) {
+      // A key that is written as an expression means the first equal item.
+      if (volatileKeys.stream()
+          .anyMatch(
+              key ->
+                  indexOfInstance(outputs.expressions(), key) >= 0
+                      ? indexOfInstance(List.of(output), key) >= 0
+                      : state.isEquivalent(key, output)
+                          && !containsEquivalent(projectedKeys, key))) {
+        projectedKeys.add(output);
       }
     }
-    return node;
+    for (Expression key : volatileKeys) {
+      if (!containsEquivalent(projectedKeys, key)) {
+        projectedKeys.add(key);
+      }
+    }
+    if (projectedKeys.isEmpty()) {
+      return input;
+    }
+    List<Column> columns =
+        projectedKeys.stream().map(key -> state.allocateColumn(key, key.format())).toList();
+    UnaryOperator<Expression> substitution =
+        expression -> {
+          int index = indexOfInstance(projectedKeys, expression);
+          for (int i = 0; index < 0 && i < projectedKeys.size(); i++) {
+            index = state.isEquivalent(expression, projectedKeys.get(i)) ? i : -1;
+          }
+          return index < 0 ? expression : columns.get(index);
+        };
+    outputs.expressions().replaceAll(substitution);
+    groupKeys.replaceAll(substitution);
+    distinctKeys.replaceAll(substitution);
+    UnaryOperator<Sort.Key> keySubstitution =
+        key ->
+            new Sort.Key(
+                substitution.apply(key.expression()), key.isDescending(), key.isNullsFirst());
+    sortKeys.replaceAll(keySubstitution);
+    windows.replaceKeys(keySubstitution);
+    return new Projection(input, projectedKeys, FromBinder.getSlots(columns));
+  }
+
+  /** Unlike {@link List#indexOf}, distinguishes two calls that are written alike. */
+  @SuppressWarnings("ReferenceEquality")
+  private static int indexOfInstance(List<Expression> expressions, Expression expression) {
+    return IntStream.range(0, expressions.size())
+        .filter(i -> expressions.get(i) == expression)
+        .findFirst()
+        .orElse(-1);
   }
 
   private static BitSet collectSlots(Stream<Expression> expressions) {

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Binds the window function calls of one {@code SELECT}, and groups them by their sort keys. */
@@ -127,6 +128,14 @@ final class WindowPlanner {
     return left.isDescending() == right.isDescending()
         && left.isNullsFirst() == right.isNullsFirst()
         && state.isEquivalent(left.expression(), right.expression());
+  }
+
+  List<Expression> listKeys() {
+    return groups.stream().flatMap(group -> group.keys.stream()).map(Sort.Key::expression).toList();
+  }
+
+  void replaceKeys(UnaryOperator<Sort.Key> change) {
+    groups.forEach(group -> group.keys.replaceAll(change));
   }
 
   /** Returns the keys, arguments and filters of all calls. */

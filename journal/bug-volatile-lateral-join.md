@@ -1,0 +1,14 @@
+# A lateral subquery reused volatile results
+
+Found by an independent tester (a model). With `LEFT JOIN LATERAL`, consecutive rows with equal correlation values got the
+same `nextval` and `gen_random_uuid()`, so tickets shared numbers. A correlated `WITH` query did the same.
+
+**Cause.** Their results were cached for as long as the outer values stayed equal, whether or not they were volatile.
+
+**Fix.** A volatile relation that refers to its own `FROM` clause is not cached. One that refers only to an enclosing query,
+and such a `WITH` query, is cached for one execution of its query (`CacheReset`). Rejected: never caching those, which would
+give one row different values within a join.
+
+**Cost.** Such subqueries run once for each row, as in PostgreSQL.
+
+**Test.** The script `volatility.sql` of `PostgresDifferentialTest`, which also compares the number of calls.

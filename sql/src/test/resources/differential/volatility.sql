@@ -1,0 +1,128 @@
+CREATE SEQUENCE s
+CREATE TABLE o (id int PRIMARY KEY, k int, n1 bigint, n2 bigint)
+INSERT INTO o VALUES (1, 2), (2, 2), (3, 2)
+CREATE TABLE d (c bigint DEFAULT nextval('s'), a bigint, b bigint)
+-- A lateral or correlated relation runs again for outer rows with equal values.
+SELECT id, n FROM o LEFT JOIN LATERAL (SELECT nextval('s') n FROM generate_series(1, o.k)) t ON true
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, n FROM o JOIN LATERAL (SELECT nextval('s') n FROM generate_series(1, o.k)) t ON true
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, n FROM o LEFT JOIN LATERAL (SELECT nextval('s') n, o.k) t ON t.k = o.k
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, n FROM o LEFT JOIN abs(nextval('s') + o.k) n ON true
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, n FROM o LEFT JOIN unnest(ARRAY[nextval('s'), o.k]) n ON true
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, n FROM o LEFT JOIN (generate_series(1, 1) g LEFT JOIN LATERAL (SELECT nextval('s') n, o.k) t ON true) ON true
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, n FROM o LEFT JOIN LATERAL (SELECT * FROM (SELECT nextval('s') n, o.k) u) t ON t.k = 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, n FROM o LEFT JOIN (SELECT nextval('s') n) t ON true
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (SELECT array_agg(n + t.k) FROM generate_series(1, 2) LEFT JOIN (SELECT nextval('s') n, o.k) t ON true) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (SELECT n FROM (SELECT nextval('s') n, 2 k) t WHERE t.k = o.k) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (WITH w AS (SELECT nextval('s') n, o.k) SELECT n FROM w) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (WITH w AS (SELECT nextval('s') n, o.k) SELECT ARRAY[a.n, b.n] FROM w a, w b) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (WITH w AS (SELECT nextval('s') n, o.k), v AS (SELECT n FROM w) SELECT a.n FROM v a JOIN v b USING (n)) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (WITH w AS (SELECT nextval('s') n, o.k) SELECT g FROM generate_series(1, 9) g WHERE g IN (SELECT n FROM w)) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (WITH w AS (SELECT nextval('s') n) SELECT n + o.k FROM w) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (WITH RECURSIVE w AS (SELECT nextval('s') n, o.k UNION ALL SELECT n, k - 1 FROM w WHERE k > 1) SELECT sum(n) FROM w) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, 3 IN (SELECT nextval('s') + o.k - 2) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, 3 = ANY (ARRAY[nextval('s'), o.k]) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, 3 > ALL (SELECT nextval('s') + o.k - 2) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, 3 IN (nextval('s'), 0) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (SELECT nextval('s')) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+-- Calls that are written alike.
+SELECT DISTINCT id, nextval('s'), nextval('s') FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT DISTINCT nextval('s'), currval('s'), nextval('s') FROM o ORDER BY nextval('s') DESC
+SELECT nextval('s'), setval('s', 1, false)
+SELECT DISTINCT ON (1, 2) nextval('s'), nextval('s') FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT DISTINCT ON (2) nextval('s'), nextval('s') FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT DISTINCT ON (id / 2) id, nextval('s') FROM o ORDER BY id / 2, id
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o ORDER BY 2 DESC, 1
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o ORDER BY 1
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o ORDER BY 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o ORDER BY nextval('s')
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o ORDER BY id DESC
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') a, currval('s') b FROM o ORDER BY b DESC, a
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o GROUP BY 1, 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o GROUP BY 1
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') % 2, count(*) FROM o GROUP BY nextval('s') % 2, nextval('s') % 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), nextval('s') FROM o UNION SELECT 0, 0
+SELECT nextval('s'), setval('s', 1, false)
+SELECT count(*) FILTER (WHERE nextval('s') % 2 = 0), count(*) FILTER (WHERE nextval('s') % 2 = 0) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT sum(nextval('s')), sum(nextval('s')) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT array_agg(nextval('s') ORDER BY nextval('s') DESC) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT array_agg(DISTINCT nextval('s')) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, sum(nextval('s')) OVER (ORDER BY id) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s'), rank() OVER (ORDER BY nextval('s') DESC) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+-- An operand that an expression uses more than once.
+SELECT CASE nextval('s') WHEN 2 THEN 'a' WHEN 3 THEN 'b' END FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nullif(nextval('s'), 2), coalesce(nextval('s'), 0), greatest(nextval('s'), 0) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') BETWEEN 2 AND 4 FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') IN (2, 3, 7) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT (nextval('s'), 1) < (2, 2), (nextval('s'), 1) = (4, 1) FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') IS DISTINCT FROM 2 FROM o
+SELECT nextval('s'), setval('s', 1, false)
+SELECT n, n FROM (SELECT nextval('s') n FROM o) t WHERE n > 1
+SELECT nextval('s'), setval('s', 1, false)
+SELECT 1 FROM (SELECT nextval('s') FROM o) t
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id FROM o WHERE id = nextval('s')
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id FROM o WHERE id IN (nextval('s'), 0)
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id FROM o WHERE id = nextval('s') OR id = 9
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') FROM o ORDER BY id LIMIT 1 OFFSET 1
+SELECT nextval('s'), setval('s', 1, false)
+-- The order of calls in a modification.
+INSERT INTO d (b, a) SELECT nextval('s'), currval('s') FROM o RETURNING *
+SELECT nextval('s'), setval('s', 1, false)
+INSERT INTO d (b, a) SELECT nextval('s'), nextval('s') RETURNING *
+SELECT nextval('s'), setval('s', 1, false)
+INSERT INTO d (b) SELECT nextval('s') FROM o ORDER BY id DESC RETURNING *
+SELECT nextval('s'), setval('s', 1, false)
+INSERT INTO d (b, a) VALUES (nextval('s'), nextval('s')) RETURNING *
+SELECT nextval('s'), setval('s', 1, false)
+INSERT INTO d (b, a) VALUES (nextval('s'), nextval('s')), (nextval('s'), nextval('s')) RETURNING *
+SELECT nextval('s'), setval('s', 1, false)
+UPDATE o SET n2 = nextval('s'), n1 = nextval('s') RETURNING *
+SELECT nextval('s'), setval('s', 1, false)
