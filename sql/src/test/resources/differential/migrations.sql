@@ -175,3 +175,23 @@ ALTER TABLE nv VALIDATE CONSTRAINT nv_fee
 ALTER TABLE nv ALTER fee SET NOT NULL
 UPDATE nv SET fee = NULL
 SELECT conname, convalidated FROM pg_constraint WHERE conname LIKE 'nv%'
+-- A change of collation checks the constraints on the column, and no change checks the others.
+CREATE TABLE collated (email text COLLATE "C" CHECK (email = lower(email)))
+INSERT INTO collated VALUES ('É')
+ALTER TABLE collated ALTER email TYPE text
+CREATE SEQUENCE check_calls
+CREATE TABLE check_parents (id int PRIMARY KEY)
+CREATE TABLE checked (id int CHECK (id > 0), parent_id int REFERENCES check_parents, v int CHECK (v + nextval('check_calls') < 2))
+INSERT INTO check_parents VALUES (1)
+INSERT INTO checked VALUES (1, 1, 0)
+ALTER TABLE checked ALTER id TYPE bigint
+ALTER TABLE checked ALTER id TYPE numeric USING id + 1
+ALTER TABLE checked ALTER id TYPE numeric USING -id
+ALTER TABLE checked ALTER parent_id TYPE int USING 7
+ALTER TABLE checked ADD r float8 DEFAULT random()
+ALTER TABLE checked ALTER id SET NOT NULL, ALTER r SET NOT NULL
+ALTER TABLE checked ADD PRIMARY KEY (id), ADD n int
+ALTER TABLE checked DROP CONSTRAINT checked_pkey
+ALTER TABLE check_parents ALTER id TYPE bigint USING id * 1
+SELECT currval('check_calls')
+ALTER TABLE checked ALTER v TYPE bigint

@@ -1,6 +1,9 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.function.FunctionContext;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a statement needs from its session. */
 public interface ExecutionContext extends FunctionContext {
@@ -15,4 +18,11 @@ public interface ExecutionContext extends FunctionContext {
 
   /** Returns whether the statement is in a transaction block that later statements may write in. */
   boolean isInWritableBlock();
+
+  /**
+   * Returns the error that ends the statement, if it was canceled or has timed out. Thread-safe.
+   */
+  @Nullable SqlException findInterruption();
+
+  Optional<Duration> getLockTimeout();
 }

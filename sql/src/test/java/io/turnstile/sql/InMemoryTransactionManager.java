@@ -28,6 +28,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -52,6 +54,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
   public final Queue<Optional<TransactionException.Reason>> commitFailures =
       new ConcurrentLinkedQueue<>();
 
+  /** The failures of the next attempts to stage writes. */
+  public final Queue<TransactionException.Reason> stagingFailures = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean isNextCommitBlocked = new AtomicBoolean();
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
   volatile Duration connectedDuration = Duration.ofDays(1);
@@ -150,7 +156,14 @@ public final class InMemoryTransactionManager implements TransactionManager {
     commitListener = listener;
   }
 
+  /** Makes the next commit with writes wait for a lock that is never released. */
+  public void blockNextCommit() {
+    isNextCommitBlocked.set(true);
+  }
+
   private final class MemoryTransaction implements Transaction {
+    private final CompletableFuture<Void> lockWaitEnd = new CompletableFuture<>();
+    private Optional<Duration> lockTimeout = Optional.empty();
     private final NavigableMap<byte[], Optional<byte[]>> writes =
         new TreeMap<>(Arrays::compareUnsigned);
     private final List<Write> undoLog = new ArrayList<>();
@@ -384,14 +397,17 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
-    public void cancelLockWait() {}
+    public void cancelLockWait() {
+      lockWaitEnd.complete(null);
+    }
 
     @Override
     public void releaseSavepoint(Savepoint savepoint) {}
 
     @Override
     public CompletableFuture<Void> stageWritesIfNeeded() {
-      return CompletableFuture.completedFuture(null);
+      TransactionException.Reason failure = stagingFailures.poll();
+      return failure == null ? CompletableFuture.completedFuture(null) : createFailure(failure);
     }
 
     @Override
@@ -421,7 +437,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
-    public void setLockTimeout(Optional<Duration> timeout) {}
+    public void setLockTimeout(Optional<Duration> timeout) {
+      lockTimeout = timeout;
+    }
 
     @Override
     public void setIdle(Optional<Duration> lockRetention) {}
@@ -495,6 +513,13 @@ public final class InMemoryTransactionManager implements TransactionManager {
             : CompletableFuture.completedFuture(new LogPosition(snapshot));
       }
       commitListener.run();
+      if (isNextCommitBlocked.getAndSet(false)) {
+        lockTimeout.ifPresent(
+            timeout ->
+                lockWaitEnd.completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+        return lockWaitEnd.thenCompose(
+            _ -> createFailure(TransactionException.Reason.LOCK_NOT_AVAILABLE));
+      }
       synchronized (locks) {
         if (hasChangedRead()) {
           return createFailure(TransactionException.Reason.CONFLICT);

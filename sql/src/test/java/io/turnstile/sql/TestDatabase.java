@@ -131,6 +131,11 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host {
   public void checkCancellation() {}
 
   @Override
+  public SqlException findInterruption() {
+    return null;
+  }
+
+  @Override
   public <T> T await(CompletableFuture<T> future) {
     return InternalTransactions.await(future);
   }

@@ -83,4 +83,9 @@ public record IndexDefinition(
     return new IndexDefinition(
         relationId, name, kind, columnIndexes, predicate, true, columnOptions);
   }
+
+  public IndexDefinition toUnpublished() {
+    return new IndexDefinition(
+        relationId, name, kind, columnIndexes, predicate, false, columnOptions);
+  }
 }

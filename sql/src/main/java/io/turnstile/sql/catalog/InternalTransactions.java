@@ -1,28 +1,48 @@
 package io.turnstile.sql.catalog;
 
 import io.turnstile.runtime.Futures;
+import io.turnstile.sql.SqlException;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the transactions that SQL starts for itself. Blocks the calling thread. */
 public final class InternalTransactions {
   private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final long POLL_INTERVAL_MILLIS = 50;
 
   private InternalTransactions() {}
 
   /** Runs {@code body} and commits, and repeats both after a conflict or a deadlock. */
   public static <T> T run(TransactionManager manager, Function<Transaction, T> body) {
-    Transaction transaction = await(manager.begin(new Freshness.Strict()));
+    return run(manager, () -> null, body);
+  }
+
+  /**
+   * Like {@link #run(TransactionManager, Function)}, for a part of a statement.
+   *
+   * @param interruption returns the error that ends the statement, once there is one. It is thrown
+   *     only if the transaction has not committed.
+   */
+  public static <T> T run(
+      TransactionManager manager,
+      Supplier<@Nullable SqlException> interruption,
+      Function<Transaction, T> body) {
+    Transaction transaction = awaitBegin(manager.begin(new Freshness.Strict()), interruption);
     try {
       for (int attempt = 1; ; attempt++) {
-        T result = body.apply(transaction);
+        boolean isCommitting = false;
         try {
-          await(transaction.commit());
+          T result = body.apply(transaction);
+          isCommitting = true;
+          commit(transaction, interruption);
           return result;
         } catch (TransactionException e) {
           boolean isConflict = e.getReason() == TransactionException.Reason.CONFLICT;
@@ -30,14 +50,65 @@ public final class InternalTransactions {
               || (!isConflict && e.getReason() != TransactionException.Reason.DEADLOCK)) {
             throw e;
           }
+          throwIfPresent(interruption.get());
           Transaction failedTransaction = transaction;
           transaction =
-              await(isConflict ? transaction.retry() : manager.begin(new Freshness.Strict()));
+              awaitBegin(
+                  isConflict && isCommitting
+                      ? transaction.retry()
+                      : manager.begin(new Freshness.Strict()),
+                  interruption);
           failedTransaction.close();
         }
       }
     } finally {
       transaction.close();
+    }
+  }
+
+  private static Transaction awaitBegin(
+      CompletableFuture<Transaction> future, Supplier<@Nullable SqlException> interruption) {
+    while (!waitForCompletion(future)) {
+      SqlException error = interruption.get();
+      if (error != null) {
+        var _ = future.thenAccept(Transaction::close);
+        throw error;
+      }
+    }
+    return await(future);
+  }
+
+  /** Only a wait for a lock can be interrupted: any other commit may already be durable. */
+  private static void commit(
+      Transaction transaction, Supplier<@Nullable SqlException> interruption) {
+    CompletableFuture<?> result = transaction.commit();
+    while (!waitForCompletion(result)) {
+      if (interruption.get() != null) {
+        transaction.cancelLockWait();
+      }
+    }
+    try {
+      await(result);
+    } catch (TransactionException e) {
+      if (e.getReason() == TransactionException.Reason.LOCK_NOT_AVAILABLE) {
+        throwIfPresent(interruption.get());
+      }
+      throw e;
+    }
+  }
+
+  /** Returns false if {@code future} is incomplete after {@code POLL_INTERVAL_MILLIS}. */
+  private static boolean waitForCompletion(CompletableFuture<?> future) {
+    return future.isDone()
+        || future
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+            .join();
+  }
+
+  private static void throwIfPresent(@Nullable SqlException error) {
+    if (error != null) {
+      throw error;
     }
   }
 

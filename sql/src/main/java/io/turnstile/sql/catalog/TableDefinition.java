@@ -61,10 +61,17 @@ public record TableDefinition(
   }
 
   /**
-   * {@code id} distinguishes a constraint from one that was dropped and added again during its
-   * validation.
+   * {@code id} distinguishes a constraint from one that was dropped and added again, or whose
+   * columns changed, during its validation. It is negative if {@link #isProvisional}.
    */
-  public record UnvalidatedConstraint(String name, long id) {}
+  public record UnvalidatedConstraint(String name, long id) {
+    /**
+     * Returns whether an online change has declared the constraint, and will drop it on failure.
+     */
+    public boolean isProvisional() {
+      return id < 0;
+    }
+  }
 
   public static TableDefinition createEmpty(String name, long id) {
     return new TableDefinition(
@@ -128,6 +135,15 @@ public record TableDefinition(
 
   public boolean isValidated(String constraintName) {
     return findUnvalidated(constraintName).isEmpty();
+  }
+
+  public boolean isProvisional(String constraintName) {
+    return findUnvalidated(constraintName).filter(UnvalidatedConstraint::isProvisional).isPresent();
+  }
+
+  /** Returns the primary key that an online change is adding, as an unpublished index. */
+  public Optional<IndexDefinition> findPendingPrimaryKey() {
+    return pendingIndexes.stream().findFirst().map(IndexDefinition::toUnpublished);
   }
 
   public Optional<UnvalidatedConstraint> findUnvalidated(String constraintName) {

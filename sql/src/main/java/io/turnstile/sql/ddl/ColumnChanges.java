@@ -167,7 +167,8 @@ final class ColumnChanges {
               builder -> builder.columns().add(column.withMissingValue(missingValue)));
       if (column.isNotNull() && missingValue.isEmpty()) {
         editor.visitRows(
-            changedTable, (writer, rowFrame, _, row) -> writer.checkRow(rowFrame, row));
+            changedTable.retainConstraints(_ -> false),
+            (writer, rowFrame, _, row) -> writer.checkRow(rowFrame, row));
       }
     }
     return true;
@@ -246,7 +247,9 @@ final class ColumnChanges {
             table.name(),
             builder -> builder.columns().set(columnIndex, column.withNotNull(set.isNotNull())));
     if (set.isNotNull() && canHaveNulls(table, column)) {
-      editor.visitRows(changedTable, (writer, frame, _, row) -> writer.checkRow(frame, row));
+      editor.visitRows(
+          changedTable.retainConstraints(_ -> false),
+          (writer, frame, _, row) -> writer.checkRow(frame, row));
     }
   }
 

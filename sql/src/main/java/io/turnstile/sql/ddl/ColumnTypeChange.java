@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The {@code ALTER COLUMN TYPE} actions of one statement, which all read the old rows. The table is
@@ -51,12 +52,17 @@ final class ColumnTypeChange {
     constraints.requireCompatibleForeignKeys(table);
     if (isRewritten) {
       editor.rewriteTable(oldTable, table, planner, conversions);
-      newColumns
-          .keySet()
-          .forEach(columnIndex -> constraints.recheckReferencesTo(table, columnIndex));
-    } else if (newColumns.keySet().stream()
-        .anyMatch(columnIndex -> isCheckAffected(table, columnIndex))) {
-      editor.visitRows(table, (writer, frame, _, row) -> writer.checkRow(frame, row));
+      constraints.recheckReferencesTo(table, newColumns.keySet());
+    } else {
+      constraints.recheckConstraints(
+          table.name(),
+          table.checks().stream()
+              .filter(
+                  check ->
+                      newColumns.keySet().stream()
+                          .anyMatch(columnIndex -> isCheckAffected(table, check, columnIndex)))
+              .map(TableDefinition.Check::name)
+              .collect(Collectors.toSet()));
     }
     for (ColumnDefinition column : newColumns.values()) {
       if (column.isIdentity()) {
@@ -99,11 +105,13 @@ final class ColumnTypeChange {
                         && IndexChanges.listExpressions(oldTable, index).findAny().isPresent());
   }
 
-  private boolean isCheckAffected(TableDefinition table, int columnIndex) {
-    return table.columns().get(columnIndex).getType()
-            != oldTable.columns().get(columnIndex).getType()
-        && table.checks().stream()
-            .anyMatch(check -> ColumnChanges.isColumnUsed(table, check.expression(), columnIndex));
+  private boolean isCheckAffected(
+      TableDefinition table, TableDefinition.Check check, int columnIndex) {
+    ColumnDefinition oldColumn = oldTable.columns().get(columnIndex);
+    ColumnDefinition column = table.columns().get(columnIndex);
+    return (column.getType() != oldColumn.getType()
+            || column.type().collation() != oldColumn.type().collation())
+        && ColumnChanges.isColumnUsed(table, check.expression(), columnIndex);
   }
 
   /** Returns the table with the new columns, and its expressions resolved for them. */

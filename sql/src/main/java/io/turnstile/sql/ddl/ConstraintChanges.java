@@ -21,9 +21,12 @@ import io.turnstile.sql.parser.SchemaStatement.DropConstraint;
 import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,9 +83,18 @@ final class ConstraintChanges {
             List.of());
   }
 
-  /** Adds the write-only index of a unique constraint. */
+  /** Adds the write-only index of a unique constraint, or returns an equal unfinished one. */
   IndexDefinition declareUnique(TableDefinition table, AddUnique add) {
     if (add.name() != null) {
+      Optional<IndexDefinition> unfinished =
+          table
+              .findIndex(add.name())
+              .filter(index -> !index.isPublished() && index.kind() == Kind.UNIQUE_CONSTRAINT)
+              .filter(
+                  index -> table.getColumnNames(index.columnIndexes()).equals(add.columnNames()));
+      if (unfinished.isPresent()) {
+        return unfinished.get();
+      }
       new IndexChanges(editor).dropUnfinishedIndex(table, add.name());
     }
     IndexDefinition index = defineKey(catalog.getTable(table.name()), add);
@@ -104,6 +116,16 @@ final class ConstraintChanges {
 
   /** Adds a check or a foreign key that is not validated, and returns its name. */
   String declareConstraint(TableDefinition table, SchemaStatement.TableAction action) {
+    return declareConstraint(table, action, editor.allocateId());
+  }
+
+  /** Like {@link #declareConstraint}, for an online change that can still fail. */
+  String declareProvisionalConstraint(TableDefinition table, SchemaStatement.TableAction action) {
+    return declareConstraint(table, action, -editor.allocateId());
+  }
+
+  private String declareConstraint(
+      TableDefinition table, SchemaStatement.TableAction action, long id) {
     String name =
         action instanceof AddCheck add
             ? addCheck(table, add)
@@ -113,7 +135,7 @@ final class ConstraintChanges {
         builder ->
             builder
                 .unvalidatedConstraints()
-                .add(new TableDefinition.UnvalidatedConstraint(name, editor.allocateId())));
+                .add(new TableDefinition.UnvalidatedConstraint(name, id)));
     return name;
   }
 
@@ -179,16 +201,46 @@ final class ConstraintChanges {
     return name;
   }
 
-  /** Checks the rows of the tables that refer to a column whose values were converted. */
-  void recheckReferencesTo(TableDefinition table, int columnIndex) {
-    table.referencingTableNames().stream()
-        .map(catalog::getTable)
-        .filter(
-            other ->
-                listReferences(other, table)
-                    .anyMatch(
-                        foreignKey -> foreignKey.referencedColumnIndexes().contains(columnIndex)))
-        .forEach(other -> editor.visitRows(other, ConstraintChanges::validateRow));
+  /** Checks the rows of the tables that refer to columns whose values were converted. */
+  void recheckReferencesTo(TableDefinition table, Set<Integer> columnIndexes) {
+    for (String name : table.referencingTableNames()) {
+      TableDefinition other = catalog.getTable(name);
+      recheckConstraints(
+          name,
+          listReferences(other, table)
+              .filter(key -> !Collections.disjoint(key.referencedColumnIndexes(), columnIndexes))
+              .map(ForeignKey::name)
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  /**
+   * Follows a change that can make rows violate the constraints {@code names}. Checks the validated
+   * ones, and ends the online validation of the others, whose earlier batches no longer count.
+   */
+  void recheckConstraints(String tableName, Set<String> names) {
+    TableDefinition table = catalog.getTable(tableName);
+    if (names.stream().anyMatch(table::isValidated)) {
+      editor.visitRows(table.retainConstraints(names::contains), ConstraintChanges::validateRow);
+    }
+    for (TableDefinition.UnvalidatedConstraint constraint : table.unvalidatedConstraints()) {
+      String name = constraint.name();
+      if (!names.contains(name)) {
+        continue;
+      }
+      if (constraint.isProvisional()) {
+        editor.sendNotice(
+            "the unfinished constraint \"%s\" of table \"%s\" is dropped"
+                .formatted(name, tableName));
+        dropConstraint(catalog.getTable(tableName), new DropConstraint(name, false, false));
+      } else {
+        var renewed = new TableDefinition.UnvalidatedConstraint(name, editor.allocateId());
+        editor.modifyTable(
+            tableName,
+            builder ->
+                Collections.replaceAll(builder.unvalidatedConstraints(), constraint, renewed));
+      }
+    }
   }
 
   void requireCompatibleForeignKeys(TableDefinition table) {
@@ -275,6 +327,10 @@ final class ConstraintChanges {
 
   void dropConstraint(TableDefinition table, DropConstraint drop) {
     String name = drop.name();
+    if (table.findPendingPrimaryKey().filter(key -> key.name().equals(name)).isPresent()) {
+      catalog.putEntry(table.withPendingIndexes(List.of()));
+      return;
+    }
     if (!table.hasConstraint(name)) {
       editor.failUnless(
           drop.isIfExists(),

@@ -109,7 +109,10 @@ final class EnumChanges {
           switch (entry) {
             case TableDefinition table -> {
               requireNoLabelsInIndexes(table, definition.toEnumType());
-              yield resolver.resolveTable(table);
+              TableDefinition resolvedTable = resolver.resolveTable(table);
+              yield resolvedTable.equals(table.withPendingIndexes(List.of()))
+                  ? table
+                  : resolvedTable;
             }
             case ViewDefinition view -> resolver.resolveView(view);
             default -> entry;

@@ -26,6 +26,7 @@ import io.turnstile.transaction.Transaction;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +159,8 @@ final class IndexChanges {
   }
 
   /**
-   * Adds a write-only index to its table. An unpublished index of the same name and table, which a
-   * failed build left, is replaced.
+   * Adds a write-only index to its table. An unpublished index of the same name and table is
+   * returned if it is equal, because its build may be running, and is otherwise replaced.
    *
    * @return null if {@code IF NOT EXISTS} skipped the index
    */
@@ -177,6 +178,25 @@ final class IndexChanges {
                     .map(key -> StoredText.deriveIndexColumnName(key.text()))
                     .toList(),
                 "idx");
+    Kind kind = create.isUnique() ? Kind.UNIQUE_INDEX : Kind.INDEX;
+    List<IndexDefinition.ColumnOptions> columnOptions =
+        create.keys().stream()
+            .map(
+                key ->
+                    new IndexDefinition.ColumnOptions(
+                        Optional.ofNullable(key.operatorClass()),
+                        key.isDescending(),
+                        key.isNullsFirst()))
+            .toList();
+    IndexDefinition existing = table.findIndex(name).orElse(null);
+    if (existing != null
+        && !existing.isPublished()
+        && existing.kind() == kind
+        && existing.predicate().equals(predicate)
+        && existing.columnOptions().equals(columnOptions)
+        && hasKeys(table, existing, create.keys())) {
+      return existing;
+    }
     dropUnfinishedIndex(table, name);
     if (!editor.checkNameIsFree(name, create.isIfNotExists())) {
       return null;
@@ -185,21 +205,27 @@ final class IndexChanges {
         create.keys().stream().map(key -> resolveKey(table.name(), key)).toList();
     IndexDefinition index =
         defineIndex(
-            catalog.getTable(table.name()),
-            name,
-            create.isUnique() ? Kind.UNIQUE_INDEX : Kind.INDEX,
-            columnIndexes,
-            predicate,
-            create.keys().stream()
-                .map(
-                    key ->
-                        new IndexDefinition.ColumnOptions(
-                            Optional.ofNullable(key.operatorClass()),
-                            key.isDescending(),
-                            key.isNullsFirst()))
-                .toList());
+            catalog.getTable(table.name()), name, kind, columnIndexes, predicate, columnOptions);
     editor.modifyTable(table.name(), builder -> builder.indexes().add(index));
     return index;
+  }
+
+  private boolean hasKeys(
+      TableDefinition table, IndexDefinition index, List<SchemaStatement.IndexKey> keys) {
+    List<Integer> columnIndexes = index.columnIndexes();
+    return keys.size() == columnIndexes.size()
+        && IntStream.range(0, keys.size())
+            .allMatch(i -> isKeyColumn(table, columnIndexes.get(i), keys.get(i)));
+  }
+
+  private boolean isKeyColumn(
+      TableDefinition table, int columnIndex, SchemaStatement.IndexKey key) {
+    if (Parser.parseExpression(key.text()) instanceof ExpressionSyntax.ColumnReference reference) {
+      return table.getColumnIndex(reference.columnName()) == columnIndex;
+    }
+    ColumnDefinition column = table.columns().get(columnIndex);
+    return column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
+        && column.expression().equals(defineExpression(table, key.text()).expression());
   }
 
   /** Writes all entries of a declared index, and publishes it. */

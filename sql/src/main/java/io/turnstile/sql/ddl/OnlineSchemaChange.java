@@ -59,17 +59,25 @@ public final class OnlineSchemaChange {
   private final ExecutionContext context;
   private final EngineServices services;
 
-  /** A change of the table {@code tableName}, whose rows are those of {@code primaryIndex}. */
-  private record Declaration(String tableName, IndexDefinition primaryIndex, PendingChange change) {
+  /**
+   * A change of the table {@code tableId}, whose rows are those of {@code primaryIndex}.
+   *
+   * @param tableName the name at the declaration
+   */
+  private record Declaration(
+      long tableId, String tableName, IndexDefinition primaryIndex, PendingChange change) {
     Optional<TableDefinition> findTable(SchemaEditor editor) {
       return editor.getCatalog().findEntry(tableName) instanceof TableDefinition table
-              && change.isDeclaredIn(table)
+              && table.id() == tableId
           ? Optional.of(table)
-          : Optional.empty();
+          : editor.getCatalog().listTables().stream()
+              .filter(other -> other.id() == tableId)
+              .findAny();
     }
 
     TableDefinition getTable(SchemaEditor editor) {
       return findTable(editor)
+          .filter(change::isDeclaredIn)
           .filter(table -> table.getPrimaryIndex().relationId() == primaryIndex.relationId())
           .orElseThrow(
               () ->
@@ -99,7 +107,10 @@ public final class OnlineSchemaChange {
 
   /** Executes a statement that {@link #canRun}, and returns its command tag. */
   public String executeStatement(SchemaStatement statement) {
-    runStep(editor -> declareChange(editor, statement)).ifPresent(this::completeOrRemove);
+    Optional<Declaration> declaration;
+    do {
+      declaration = runStep(editor -> declareChange(editor, statement));
+    } while (declaration.isPresent() && !completeOrRemove(declaration.get()));
     return SchemaChanges.getCommandTag(statement);
   }
 
@@ -116,9 +127,10 @@ public final class OnlineSchemaChange {
                 .map(PendingIndex::new)
             : declareAction(editor, (AlterTable) statement);
     return change.map(
-        pending ->
-            new Declaration(
-                tableName, editor.getCatalog().getTable(tableName).getPrimaryIndex(), pending));
+        pending -> {
+          TableDefinition table = editor.getCatalog().getTable(tableName);
+          return new Declaration(table.id(), tableName, table.getPrimaryIndex(), pending);
+        });
   }
 
   private static Optional<PendingChange> declareAction(SchemaEditor editor, AlterTable alter) {
@@ -138,12 +150,7 @@ public final class OnlineSchemaChange {
                     table, table.columns().get(table.getColumnIndex(set.columnName()))) ->
                 PendingConstraint.declareNotNull(editor, table, set.columnName());
             case ValidateConstraint(String name) ->
-                table
-                    .findUnvalidated(name)
-                    .map(
-                        constraint ->
-                            new PendingConstraint(
-                                name, constraint.id(), false, OptionalInt.empty()))
+                PendingConstraint.findUnvalidated(table, name, false, OptionalInt.empty())
                     .orElse(null);
             default -> null;
           };
@@ -154,7 +161,11 @@ public final class OnlineSchemaChange {
     return Optional.ofNullable(change);
   }
 
-  private void completeOrRemove(Declaration declaration) {
+  /**
+   * Returns false if an equal statement has published the change first. This statement then follows
+   * that one, and must run again to find out whether that is an error.
+   */
+  private boolean completeOrRemove(Declaration declaration) {
     PendingChange change = declaration.change;
     try {
       backfillTable(declaration);
@@ -168,15 +179,19 @@ public final class OnlineSchemaChange {
             change.publishChange(editor, declaration.getTable(editor));
             return true;
           });
+      return true;
     } catch (SqlException | TransactionException e) {
       try {
-        runUnfencedStep(
-            editor -> {
-              declaration
-                  .findTable(editor)
-                  .ifPresent(table -> change.removeDeclaration(editor, table));
-              return true;
-            });
+        // The removal also follows a cancellation or a timeout.
+        boolean isPublished =
+            InternalTransactions.run(
+                services.transactionManager(),
+                transaction -> removeUnlessPublished(createEditor(transaction), declaration));
+        if (isPublished
+            && e instanceof SqlException error
+            && error.getState() == SqlState.SERIALIZATION_FAILURE) {
+          return false;
+        }
       } catch (SqlException | TransactionException removalFailure) {
         context.sendNotice(
             "an unfinished index or constraint of table \""
@@ -186,6 +201,14 @@ public final class OnlineSchemaChange {
       }
       throw e;
     }
+  }
+
+  /** Returns whether the change is published. */
+  private static boolean removeUnlessPublished(SchemaEditor editor, Declaration declaration) {
+    PendingChange change = declaration.change;
+    Optional<TableDefinition> table = declaration.findTable(editor);
+    table.filter(change::isDeclaredIn).ifPresent(found -> change.removeDeclaration(editor, found));
+    return table.filter(change::isPublishedIn).isPresent();
   }
 
   /** Splits the table into ranges, and backfills a few at a time to overlap their commits. */
@@ -281,16 +304,17 @@ public final class OnlineSchemaChange {
    * Runs {@code step} in a transaction that commits only while the session has its advisory locks.
    */
   private <T> T runStep(Function<SchemaEditor, T> step) {
-    return runUnfencedStep(
-        editor -> {
-          context.getAdvisoryLocks().addFence(editor.getTransaction());
-          return step.apply(editor);
+    return InternalTransactions.run(
+        services.transactionManager(),
+        context::findInterruption,
+        transaction -> {
+          transaction.setLockTimeout(context.getLockTimeout());
+          context.getAdvisoryLocks().addFence(transaction);
+          return step.apply(createEditor(transaction));
         });
   }
 
-  private <T> T runUnfencedStep(Function<SchemaEditor, T> step) {
-    return InternalTransactions.run(
-        services.transactionManager(),
-        transaction -> step.apply(new SchemaEditor(transaction, context, services)));
+  private SchemaEditor createEditor(Transaction transaction) {
+    return new SchemaEditor(transaction, context, services);
   }
 }

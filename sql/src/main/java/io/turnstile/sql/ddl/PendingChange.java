@@ -7,8 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A declared change that writers already maintain, and that the table's older rows still lack. */
 interface PendingChange {
-  /** Returns false if another schema change has removed or altered this one in {@code table}. */
+  /** Returns false if another schema change has removed, invalidated or published this one. */
   boolean isDeclaredIn(TableDefinition table);
+
+  /** Returns whether an equal statement, which shared the declaration, has published it. */
+  default boolean isPublishedIn(TableDefinition table) {
+    return false;
+  }
 
   /** Returns the definition whose writer {@link #processRow} receives. */
   TableDefinition getWrittenTable(TableDefinition table);

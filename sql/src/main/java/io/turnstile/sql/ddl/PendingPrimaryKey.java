@@ -21,6 +21,19 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
   static PendingPrimaryKey declareKey(
       SchemaEditor editor, String tableName, SchemaStatement.AddUnique add) {
     Catalog catalog = editor.getCatalog();
+    TableDefinition oldTable = catalog.getTable(tableName);
+    if (oldTable
+        .findPendingPrimaryKey()
+        .filter(
+            key ->
+                add.name() == null
+                    ? key.name().equals(editor.chooseName(oldTable, List.of(), "pkey"))
+                    : key.name().equals(add.name()))
+        .filter(key -> oldTable.getColumnNames(key.columnIndexes()).equals(add.columnNames()))
+        .isPresent()) {
+      // The equal statement that declared it may still be running.
+      return new PendingPrimaryKey(oldTable.pendingIndexes());
+    }
     new IndexChanges(editor).dropUnfinishedIndexes(tableName);
     TableDefinition table = catalog.getTable(tableName);
     List<IndexDefinition> indexes =
@@ -37,6 +50,11 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
   @Override
   public boolean isDeclaredIn(TableDefinition table) {
     return table.pendingIndexes().equals(indexes);
+  }
+
+  @Override
+  public boolean isPublishedIn(TableDefinition table) {
+    return table.getPrimaryIndex().relationId() == indexes.getFirst().relationId();
   }
 
   @Override

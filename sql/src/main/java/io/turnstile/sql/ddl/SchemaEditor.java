@@ -26,8 +26,10 @@ import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -145,7 +147,7 @@ public final class SchemaEditor {
   void replaceExpressions(UnaryOperator<String> change) {
     for (TableDefinition table : catalog.listTables()) {
       if (!TableBuilder.modify(table, builder -> builder.replaceExpressions(change))
-          .equals(table)) {
+          .equals(table.withPendingIndexes(List.of()))) {
         modifyTable(table.name(), builder -> builder.replaceExpressions(change));
       }
     }
@@ -273,7 +275,7 @@ public final class SchemaEditor {
     }
     visitRows(
         oldTable,
-        newTable,
+        newTable.retainConstraints(name -> isAnyColumnUsed(newTable, name, conversions.keySet())),
         planner,
         (writer, frame, _, oldRow) -> {
           @Nullable Object[] row = Arrays.copyOf(oldRow, newTable.columns().size());
@@ -283,6 +285,20 @@ public final class SchemaEditor {
           writer.insertRow(frame, row);
         });
     oldTable.indexes().forEach(catalog::deleteIndexEntries);
+  }
+
+  private static boolean isAnyColumnUsed(
+      TableDefinition table, String constraintName, Set<Integer> columnIndexes) {
+    return table
+            .findForeignKey(constraintName)
+            .filter(key -> !Collections.disjoint(key.columnIndexes(), columnIndexes))
+            .isPresent()
+        || table.checks().stream()
+            .filter(check -> check.name().equals(constraintName))
+            .anyMatch(
+                check ->
+                    columnIndexes.stream()
+                        .anyMatch(i -> ColumnChanges.isColumnUsed(table, check.expression(), i)));
   }
 
   /** Stores {@code table} without rows. An unfinished index is dropped, which ends its build. */

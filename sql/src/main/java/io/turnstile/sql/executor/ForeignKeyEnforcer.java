@@ -2,6 +2,8 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.DeferredConstraints;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -230,6 +232,19 @@ public final class ForeignKeyEnforcer {
       parameters[i] = i >= count && newRow != null ? newRow[columnIndex] : oldRow[columnIndex];
     }
     String tableName = formatTableName(reference);
+    if ((action == ReferentialAction.CASCADE || action == ReferentialAction.SET_NULL)
+        && reference.referencingTable.isProvisional(foreignKey.name())) {
+      // The statement that adds the key can still fail, and must then have changed no row.
+      if (runOnReferencingRows(frame, reference, "SELECT 1 FROM " + tableName, types, parameters)) {
+        throw new SqlException(
+                SqlState.OBJECT_IN_USE,
+                "foreign key \"%s\" of table \"%s\" is still being added, so its referential action cannot run"
+                    .formatted(foreignKey.name(), reference.referencingTable.name()))
+            .withHint(
+                "Retry after ALTER TABLE has ended. If its node failed, validate or drop the constraint.");
+      }
+      return;
+    }
     String command =
         switch (action) {
           case NO_ACTION, RESTRICT -> "SELECT 1 FROM " + tableName;

@@ -193,7 +193,11 @@ final class CommandExecutor {
         && block.getStatus() == TransactionStatus.IMPLICIT
         && !block.getStorage().hasStarted()) {
       client.preventRetry();
-      return new FixedResult(statement.executeOnline(context));
+      try {
+        return new FixedResult(statement.executeOnline(context));
+      } finally {
+        block.getStorage().recordCommittedWrite();
+      }
     }
     if (context.isInWritableBlock()
         && block.getStorage().beginsWithLocks(statement, isLastStatement)) {

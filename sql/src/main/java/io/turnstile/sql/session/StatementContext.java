@@ -131,8 +131,8 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     return settings;
   }
 
-  /** Returns the error that ends the statement, if it was canceled or has timed out. */
-  @Nullable SqlException findInterruption() {
+  @Override
+  public @Nullable SqlException findInterruption() {
     if (isCancelRequested || isTerminated) {
       return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }

@@ -120,6 +120,11 @@ final class StorageTransaction {
     hasWritten = true;
   }
 
+  /** Makes reads that accept staleness include the commits that precede this call. */
+  void recordCommittedWrite() {
+    lastWriteNanos = OptionalLong.of(System.nanoTime());
+  }
+
   boolean hasWritten() {
     return hasWritten;
   }
@@ -199,7 +204,7 @@ final class StorageTransaction {
             TransactionException.Reason.OUTCOME_UNKNOWN, "the commit failed with " + exception);
       }
       if (hasWritten) {
-        lastWriteNanos = OptionalLong.of(System.nanoTime());
+        recordCommittedWrite();
       }
     }
     close();

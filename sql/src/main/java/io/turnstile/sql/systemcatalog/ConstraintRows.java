@@ -30,6 +30,7 @@ final class ConstraintRows {
         case ConstraintEntry.Key key ->
             row.set("contype", key.index().isPrimary() ? "p" : "u")
                 .set("conindid", key.index().getOid())
+                .set("convalidated", key.index().isPublished())
                 .set(
                     "conkey",
                     RelationEntry.getAttributeNumbers(table, key.index().columnIndexes()));

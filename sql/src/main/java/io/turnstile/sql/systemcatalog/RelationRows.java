@@ -46,8 +46,9 @@ final class RelationRows {
         row.set("relchecks", table.checks().size())
             .set(
                 "relhasindex",
-                table.indexes().stream()
-                    .anyMatch(index -> index.kind() != IndexDefinition.Kind.ROW_ID))
+                !table.pendingIndexes().isEmpty()
+                    || table.indexes().stream()
+                        .anyMatch(index -> index.kind() != IndexDefinition.Kind.ROW_ID))
             .set(
                 "relhastriggers",
                 !table.foreignKeys().isEmpty() || !table.referencingTableNames().isEmpty());

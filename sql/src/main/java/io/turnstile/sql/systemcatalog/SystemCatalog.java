@@ -53,6 +53,7 @@ public final class SystemCatalog {
         .forEach(relation -> addRelation(RelationEntry.ofSystemRelation(relation)));
     List<CatalogEntry> entries = new Catalog(frame.getTransaction()).inspectEntries();
     entries.forEach(this::addEntry);
+    listUserObjects(TableDefinition.class).forEach(this::addPendingPrimaryKey);
     listUserObjects(TableDefinition.class).forEach(this::addConstraints);
   }
 
@@ -95,13 +96,25 @@ public final class SystemCatalog {
     getRowTypeOid(relation);
   }
 
+  /** The name of an unfinished primary key is not reserved, so another relation can have it. */
+  private void addPendingPrimaryKey(TableDefinition table) {
+    table
+        .findPendingPrimaryKey()
+        .map(key -> RelationEntry.ofIndex(table, key))
+        .ifPresent(
+            relation -> {
+              relationsByOid.put(relation.oid(), relation);
+              relationsByName.putIfAbsent(relation.name(), relation);
+            });
+  }
+
   private void addType(SqlType type) {
     typesByOid.put((long) type.getOid(), type);
   }
 
   private void addConstraints(TableDefinition table) {
     List<ConstraintEntry> constraints = new ArrayList<>();
-    table.indexes().stream()
+    Stream.concat(table.indexes().stream(), table.findPendingPrimaryKey().stream())
         .filter(IndexDefinition::isConstraint)
         .forEach(
             index ->
