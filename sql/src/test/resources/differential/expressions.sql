@@ -58,3 +58,7 @@ SELECT extract(year FROM date '2024-02-29'), position('b' IN 'abc'), substring('
 SELECT trim(' a '), trim(leading 'x' FROM 'xax'), trim(trailing FROM ' a '), trim('x' FROM 'xax'), left('abc', 1), pg_catalog.upper('a')
 SELECT current_date = now()::date, current_timestamp = now(), 1::int::text, CASE WHEN true THEN 1 END::text, (SELECT 1 AS one)::text, EXISTS (SELECT)
 SELECT upper(DISTINCT 'a')
+SELECT (0.1::real, 1) IN ((0.1, 1), (0.2, 2)), (0.5::real, 1) IN ((0.5, 1), (0.2, 2)), 0.1::real IN (0.1, 0.2)
+SELECT '{}'::json IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM NULL::json
+SELECT timestamp '2020-01-01' AT TIME ZONE interval '2 hours', timestamptz '2020-01-01 00:00+00' AT TIME ZONE interval '-90 minutes'
+SELECT timestamp '2020-01-01' AT TIME ZONE interval '1 day'

@@ -119,3 +119,22 @@ ROLLBACK TO s
 FETCH 1 FROM quotients
 FETCH ALL FROM quotients
 ROLLBACK
+-- A prepared statement keeps the zone of its literals, its parameter types and its result type.
+SET TIME ZONE 'UTC'; CREATE TABLE openings (id int, starts_at timestamptz)
+PREPARE add_opening AS INSERT INTO openings VALUES ($1 + 1, '2030-01-01 20:00') RETURNING id, starts_at AT TIME ZONE 'UTC'
+SET TIME ZONE 'America/New_York'
+EXECUTE add_opening(1)
+EXECUTE add_opening('2')
+EXECUTE add_opening(NULL)
+EXECUTE add_opening(2.6)
+EXECUTE add_opening(true)
+EXECUTE add_opening('2'::text)
+EXECUTE add_opening(generate_series(1, 0))
+PREPARE list_openings AS SELECT * FROM openings
+ALTER TABLE openings ADD name text
+EXECUTE list_openings
+SET TIME ZONE 16
+SELECT extract(timezone FROM now())
+SET TIME ZONE 'EST'
+SELECT extract(timezone FROM now()), current_setting('TimeZone')
+SET TIME ZONE 'UTC'

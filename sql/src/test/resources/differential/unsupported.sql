@@ -77,3 +77,4 @@ SELECT age(timestamp 'infinity', timestamp '2020-01-01')
 SELECT ARRAY[ARRAY['A', '1'], ARRAY['B', '2']]::varchar(10)[][]
 SELECT ARRAY['{a}'::text[]]::text[]
 SELECT ARRAY[ARRAY[1], ARRAY[2]]::int[]
+SELECT N'abc'

@@ -165,6 +165,37 @@ final class ExtendedQueryHandler {
     return bound == null ? null : bound.command;
   }
 
+  /** The unnamed portal has no name in SQL. */
+  boolean hasPortal(String name) {
+    return !name.isEmpty() && portals.find(name) != null;
+  }
+
+  void startBoundQueries() {
+    for (String name : portals.getNames()) {
+      BoundStatement bound = portals.get(name, SqlState.INVALID_CURSOR_NAME);
+      if (bound.portal == null && bound.command.isPlainQuery()) {
+        bound.portal = session.startPortal(bound.command, bound.parameters, false);
+      }
+    }
+  }
+
+  long skipPortalRows(String name, long maxRowCount) {
+    BoundStatement bound = portals.get(name, SqlState.INVALID_CURSOR_NAME);
+    if (!bound.command.returnsRows()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" returns no rows");
+    }
+    if (bound.portal == null) {
+      bound.portal = session.startPortal(bound.command, bound.parameters, false);
+    }
+    long rowCount = 0;
+    while (!bound.isComplete && rowCount < maxRowCount && bound.portal.nextRow() != null) {
+      rowCount++;
+    }
+    bound.portal.suspend();
+    return rowCount;
+  }
+
   boolean hasPortals() {
     return !portals.getNames().isEmpty();
   }

@@ -46,6 +46,7 @@ final class QueryProtocol implements ClientConnection {
   private final Map<String, String> reportedSettings = new HashMap<>();
   private boolean isDiscardingUntilSync;
   private boolean isReadyForQuery;
+  private boolean isIdleAfterFlush;
   private long statementReservedBytes;
   private long noticeCount;
   private volatile @Nullable SqlException fatalError;
@@ -99,11 +100,12 @@ final class QueryProtocol implements ClientConnection {
     if (isLateCopyMessage || (isDiscardingUntilSync && type != MessageType.SYNC)) {
       return;
     }
-    if (isReadyForQuery) {
+    if (isReadyForQuery || isIdleAfterFlush) {
       // A cancel request that arrived between queries has no effect.
       session.clearCancellation();
       isReadyForQuery = false;
     }
+    isIdleAfterFlush = type == MessageType.FLUSH && !input.hasBufferedInput();
     session.setIdle(false);
     boolean endsWithReady =
         type == MessageType.QUERY || type == MessageType.SYNC || type == MessageType.FUNCTION_CALL;
@@ -272,12 +274,20 @@ final class QueryProtocol implements ClientConnection {
 
   @Override
   public byte @Nullable [] readCopyData() {
+    try {
+      return waitForCopyData();
+    } finally {
+      session.setIdle(false);
+    }
+  }
+
+  /** The session stays idle across polls, so that its idle timeout for locks can expire. */
+  private byte @Nullable [] waitForCopyData() {
     while (true) {
       Message message = input.pollMessage();
       if (message == null) {
         session.setIdle(true);
         boolean isOpen = input.receiveInput(COPY_POLL_INTERVAL_MILLIS);
-        session.setIdle(false);
         session.throwIfInterrupted();
         if (!isOpen) {
           throw new SqlException(SqlState.CONNECTION_FAILURE, "connection closed during COPY");
@@ -333,6 +343,21 @@ final class QueryProtocol implements ClientConnection {
   @Override
   public void closePortalsSince(long savepointNumber) {
     extendedQueries.closePortalsSince(savepointNumber);
+  }
+
+  @Override
+  public void startBoundQueries() {
+    extendedQueries.startBoundQueries();
+  }
+
+  @Override
+  public boolean hasPortal(String name) {
+    return extendedQueries.hasPortal(name);
+  }
+
+  @Override
+  public long skipPortalRows(String name, long maxRowCount) {
+    return extendedQueries.skipPortalRows(name, maxRowCount);
   }
 
   @Override

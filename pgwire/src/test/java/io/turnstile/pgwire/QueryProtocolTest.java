@@ -251,6 +251,50 @@ final class QueryProtocolTest extends ServerTestBase {
     assertThat(client.query("DROP INDEX totals")).isEqualTo("E:42704 Z:I");
   }
 
+  @Test
+  void preparedLiteralKeepsTheTimeZoneOfItsParse() throws Exception {
+    client.addParse("s", "SELECT timestamptz '2030-01-01 20:00' AT TIME ZONE 'UTC'").sync();
+    client.query("SET TIME ZONE 'America/New_York'");
+    assertThat(client.addBind("", "s").addMessage('E', "", 0).sync())
+        .contains("D:2030-01-01 20:00:00 ");
+  }
+
+  @Test
+  void cancelRequestBetweenShortWritesEndsTheirBatch() throws Exception {
+    long key = client.getCancellationKey();
+    replica.setCommitListener(() -> sessions.getRegistry().cancelStatement(key).join());
+    assertThat(
+            client.query(
+                "BEGIN; UPDATE items SET total = 11; COMMIT; UPDATE items SET total = 12 WHERE id = 1"))
+        .isEqualTo("C:BEGIN C:UPDATE 1 C:COMMIT E:57014 Z:I");
+  }
+
+  @Test
+  void cancelRequestAfterAFlushHasNoEffect() throws Exception {
+    client.addStatement("SELECT 1").addMessage('H').readUntil('C');
+    sendCancelRequest(client.getCancellationKey());
+    assertThat(client.addStatement("SELECT 2").sync()).isEqualTo("1 2 D:2 C:SELECT 1 Z:I");
+  }
+
+  @Test
+  void copyNamesTheColumnOfAValueThatIsTooLong() throws Exception {
+    client.query("CREATE TABLE codes (code varchar(2))");
+    client.addMessage('Q', "COPY codes FROM STDIN").addMessage('d', 'a', 'b', 'c', '\n');
+    assertThat(client.addMessage('c').readUntil('Z')).isEqualTo("G E:22001 Z:I");
+    assertThat(client.getLastError()).contains("COPY codes, line 1, column code");
+  }
+
+  /** Each new idle period restarts the timeout after which the transaction yields its locks. */
+  @Test
+  void clientThatStallsInCopyStaysInOneIdlePeriod() throws Exception {
+    client.query("BEGIN; UPDATE items SET total = 0");
+    client.addMessage('Q', "COPY items FROM STDIN").readUntil('G');
+    int initialCount = replica.idlePeriodCount.get();
+    // Several polls of the socket. Fewer could only make the test pass.
+    Thread.sleep(700);
+    assertThat(replica.idlePeriodCount.get() - initialCount).isLessThanOrEqualTo(1);
+  }
+
   private static String logInWithLifetime(WireClient connection, String lifetime) throws Exception {
     String options = "-c turnstile.connection_lifetime=" + lifetime;
     return connection

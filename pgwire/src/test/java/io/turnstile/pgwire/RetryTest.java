@@ -215,6 +215,20 @@ final class RetryTest extends ServerTestBase {
   }
 
   @Test
+  void retryRepeatsItsOwnCursorsAndPreparedStatementsButMovesNoHeldCursor() throws IOException {
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+    assertThat(
+            client.query(
+                "BEGIN; PREPARE p AS "
+                    + INCREMENT
+                    + "; DECLARE c CURSOR FOR SELECT 7; FETCH c; CLOSE c; EXECUTE p; COMMIT"))
+        .endsWith("T D:7 C:FETCH 1 C:CLOSE CURSOR T D:11 C:UPDATE 1 C:COMMIT Z:I");
+    client.query("DECLARE held CURSOR WITH HOLD FOR SELECT generate_series(1, 3)");
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+    assertThat(client.query("FETCH held; EXECUTE p")).startsWith("T D:1 ").endsWith("E:40001 Z:I");
+  }
+
+  @Test
   void conflictIsReportedOnceAResultWasSent() throws IOException {
     client.query("BEGIN; " + INCREMENT);
     connect().query(INCREMENT);

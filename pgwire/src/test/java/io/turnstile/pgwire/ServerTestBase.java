@@ -25,6 +25,8 @@ abstract class ServerTestBase {
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
 
   final InMemoryTransactionManager replica = new InMemoryTransactionManager();
+  final SessionFactory sessions =
+      new SessionFactory(new SqlEngine(replica, new MemoryBudget(256 << 20)), replica);
   private final List<WireClient> clients = new CopyOnWriteArrayList<>();
   PgServer server;
   WireClient client;
@@ -39,7 +41,7 @@ abstract class ServerTestBase {
                 Optional.empty(),
                 getMaxConnectionCount(),
                 new MemoryBudget(MEMORY_LIMIT_BYTES)),
-            new SessionFactory(new SqlEngine(replica, new MemoryBudget(256 << 20)), replica));
+            sessions);
     client = connect();
     assertThat(
             client.query(

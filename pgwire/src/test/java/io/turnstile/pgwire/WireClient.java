@@ -21,6 +21,7 @@ final class WireClient implements AutoCloseable {
   private final DataInputStream input;
   private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
   private long cancellationKey;
+  private String lastError = "";
 
   WireClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -91,6 +92,11 @@ final class WireClient implements AutoCloseable {
     return addMessage('S').readUntil('Z');
   }
 
+  /** Returns all fields of the last error. */
+  String getLastError() {
+    return lastError;
+  }
+
   long getCancellationKey() {
     return cancellationKey;
   }
@@ -115,6 +121,9 @@ final class WireClient implements AutoCloseable {
         return summary.add("closed").toString();
       }
       ByteBuffer body = ByteBuffer.wrap(input.readNBytes(input.readInt() - 4));
+      if (type == 'E') {
+        lastError = StandardCharsets.UTF_8.decode(body.duplicate()).toString();
+      }
       if (type == 'K') {
         cancellationKey = body.getLong();
       } else if (type != 'S') {

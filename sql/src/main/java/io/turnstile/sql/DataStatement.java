@@ -10,6 +10,7 @@ import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,9 @@ final class DataStatement implements SqlStatement {
   private final Parser.Properties properties;
   private final EngineServices services;
 
+  /** Null for the session's zone at each execution. */
+  private final @Nullable ZoneId literalZone;
+
   DataStatement(
       String text, List<Token> tokens, StatementCache.Entry entry, EngineServices services) {
     this.text = text;
@@ -35,11 +39,27 @@ final class DataStatement implements SqlStatement {
     this.entry = entry;
     this.properties = entry.getProperties();
     this.services = services;
+    literalZone = null;
     for (Token token : tokens) {
       if (token.literalIndex() >= 0) {
         literals.add(token);
       }
     }
+  }
+
+  private DataStatement(DataStatement original, ZoneId literalZone) {
+    text = original.text;
+    tokenCount = original.tokenCount;
+    literals.addAll(original.literals);
+    entry = original.entry;
+    properties = original.properties;
+    services = original.services;
+    this.literalZone = literalZone;
+  }
+
+  @Override
+  public SqlStatement withLiteralZone(ZoneId zone) {
+    return new DataStatement(this, zone);
   }
 
   @Override
@@ -202,7 +222,7 @@ final class DataStatement implements SqlStatement {
             deferredActions);
     @Nullable Object[] slots = frame.getSlots();
     System.arraycopy(parameters, 0, slots, 0, parameters.length);
-    plan.bindLiterals(literals, context.getTimeZone(), slots);
+    plan.bindLiterals(literals, literalZone != null ? literalZone : context.getTimeZone(), slots);
     frame.reserveMemory(tokenCount * Lexer.RETAINED_BYTES_PER_TOKEN);
     return frame;
   }

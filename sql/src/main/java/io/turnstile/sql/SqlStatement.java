@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.transaction.Transaction;
+import java.time.ZoneId;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,13 @@ public interface SqlStatement {
 
   /** Estimates the heap that this object retains besides its text. */
   long estimateHeapBytes();
+
+  /**
+   * Returns the statement with its date and time literals read in {@code zone} at every execution.
+   */
+  default SqlStatement withLiteralZone(ZoneId zone) {
+    return this;
+  }
 
   /** Resolves the parameter and result types against the schema that {@code transaction} sees. */
   StatementDescription describe(Transaction transaction);

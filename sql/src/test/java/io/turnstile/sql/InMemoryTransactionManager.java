@@ -59,6 +59,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
   private final AtomicBoolean isNextCommitBlocked = new AtomicBoolean();
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
+  public final AtomicInteger idlePeriodCount = new AtomicInteger();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
   volatile Duration connectedDuration = Duration.ofDays(1);
   public volatile Optional<String> notServingReason = Optional.empty();
@@ -442,7 +443,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
-    public void setIdle(Optional<Duration> lockRetention) {}
+    public void setIdle(Optional<Duration> lockRetention) {
+      idlePeriodCount.incrementAndGet();
+    }
 
     @Override
     public void setActive() {}

@@ -120,6 +120,19 @@ final class TestSession implements ClientConnection, AutoCloseable {
   public void closePortalsSince(long savepointNumber) {}
 
   @Override
+  public void startBoundQueries() {}
+
+  @Override
+  public boolean hasPortal(String name) {
+    return false;
+  }
+
+  @Override
+  public long skipPortalRows(String name, long maxRowCount) {
+    throw new UnsupportedOperationException("portals need the wire protocol");
+  }
+
+  @Override
   public void preventRetry() {}
 
   @Override

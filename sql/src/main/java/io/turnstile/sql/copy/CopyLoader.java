@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.type.BinaryFormat;
+import io.turnstile.sql.type.TypeModifiers;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.List;
@@ -77,7 +78,7 @@ public final class CopyLoader {
     }
     for (; record != null; record = reader.readRecord()) {
       context.checkCancellation();
-      inserter.insertRow(parseRow(record));
+      insertRow(parseRow(record));
     }
   }
 
@@ -94,7 +95,24 @@ public final class CopyLoader {
       }
       parsedColumnIndex = -1;
       context.checkCancellation();
+      insertRow(values);
+    }
+  }
+
+  /** The inserter applies the type modifiers. After a failure, this finds the column to name. */
+  private void insertRow(@Nullable Object[] values) {
+    try {
       inserter.insertRow(values);
+    } catch (SqlException exception) {
+      for (parsedColumnIndex = 0; parsedColumnIndex < values.length; parsedColumnIndex++) {
+        ResultColumn column = columns.get(parsedColumnIndex);
+        Object value = values[parsedColumnIndex];
+        if (value != null && column.typeModifier() != TypeModifiers.NONE) {
+          var _ = TypeModifiers.apply(column.type(), column.typeModifier(), value, false);
+        }
+      }
+      parsedColumnIndex = -1;
+      throw exception;
     }
   }
 

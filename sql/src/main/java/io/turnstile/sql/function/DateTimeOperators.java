@@ -102,6 +102,18 @@ final class DateTimeOperators {
         TIMESTAMP,
         TIMESTAMPTZ,
         (String zone, Long value) -> DateTimes.convertToUtc(value, getZone(zone)));
+    registry.add(
+        "timezone",
+        INTERVAL,
+        TIMESTAMPTZ,
+        TIMESTAMP,
+        (Interval zone, Long value) -> DateTimes.convertToLocal(value, getOffset(zone)));
+    registry.add(
+        "timezone",
+        INTERVAL,
+        TIMESTAMP,
+        TIMESTAMPTZ,
+        (Interval zone, Long value) -> DateTimes.convertToUtc(value, getOffset(zone)));
     registry.add("to_timestamp", FLOAT8, TIMESTAMPTZ, DateTimeOperators::convertEpochSeconds);
     registry.add("make_date", INT4, INT4, INT4, DATE, DateTimeOperators::createDate);
   }
@@ -134,6 +146,19 @@ final class DateTimeOperators {
     registry.add(
         "-", TIME, TIME, INTERVAL, (Long left, Long right) -> new Interval(0, 0, left - right));
     registry.addUnsupported("timezone", TEXT, TIME);
+  }
+
+  private static ZoneOffset getOffset(Interval zone) {
+    if (zone.months() != 0 || zone.days() != 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "an interval time zone must not include months or days");
+    }
+    long seconds = zone.microseconds() / DateTimes.MICROS_PER_SECOND;
+    if (Math.abs(seconds) > ZoneOffset.MAX.getTotalSeconds()) {
+      throw SqlException.createUnsupported("a time zone offset above 18 hours");
+    }
+    return ZoneOffset.ofTotalSeconds((int) seconds);
   }
 
   private static long combineDateAndTime(Long date, Long time) {

@@ -123,6 +123,9 @@ public final class Lexer {
     if ((word.equals("b") || word.equals("x")) && peekCharacter(0) == '\'') {
       throw SqlException.createUnsupported("a bit string literal");
     }
+    if (word.equals("n") && peekCharacter(0) == '\'') {
+      throw SqlException.createUnsupported("a national string literal");
+    }
     if (word.equals("u") && (text.startsWith("&'", offset) || text.startsWith("&\"", offset))) {
       throw SqlException.createUnsupported("U& quoting");
     }

@@ -17,6 +17,7 @@ import io.turnstile.sql.expression.Predicates.ComparisonOperator;
 import io.turnstile.sql.expression.Predicates.Distinctness;
 import io.turnstile.sql.expression.Predicates.Junction;
 import io.turnstile.sql.expression.Predicates.Negation;
+import io.turnstile.sql.expression.Predicates.ValueTest;
 import io.turnstile.sql.function.Functions;
 import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.parser.ExpressionSyntax;
@@ -116,6 +117,16 @@ final class ComparisonBinder {
     List<Expression> left = binder.bindRow(test.left());
     List<Expression> right = binder.bindRow(test.right());
     requireEqualLength(left, right);
+    // A comparison with the literal NULL needs no operator, which json lacks.
+    if (left.size() == 1
+        && (test.left() instanceof ExpressionSyntax.NullLiteral
+            || test.right() instanceof ExpressionSyntax.NullLiteral)) {
+      Expression operand =
+          (test.left() instanceof ExpressionSyntax.NullLiteral ? right : left).getFirst();
+      if (operand.type().getScalarType() == SqlType.JSON) {
+        return new Negation(new ValueTest(operand, null));
+      }
+    }
     List<Expression> tests = new ArrayList<>();
     for (int i = 0; i < left.size(); i++) {
       SqlType type = findComparisonType(left.get(i).type(), right.get(i).type());
@@ -168,6 +179,13 @@ final class ComparisonBinder {
     boolean hasColumns = rows.stream().anyMatch(row -> !row.get(fieldIndex).getSlots().isEmpty());
     List<SqlType> knownTypes =
         types.stream().filter(type -> type != SqlType.UNKNOWN).distinct().toList();
+    // PostgreSQL compares rows one by one, where a real and an exact number meet as double
+    // precision.
+    if (rows.getFirst().size() > 1
+        && knownTypes.size() > 1
+        && knownTypes.contains(SqlType.FLOAT4)) {
+      return SqlType.UNKNOWN;
+    }
     for (SqlType type : knownTypes) {
       // PostgreSQL compares with a column in that column's type.
       if (type.getCategory() != knownTypes.getFirst().getCategory()

@@ -34,6 +34,14 @@ public interface ClientConnection {
   /** Closes the portals bound when {@link Session#getLastSavepointNumber} was at least this. */
   void closePortalsSince(long savepointNumber);
 
+  /** Starts the plain queries that are bound and not executed, so that they see no later write. */
+  void startBoundQueries();
+
+  boolean hasPortal(String name);
+
+  /** Skips at most {@code maxRowCount} rows of a portal, and returns their count. */
+  long skipPortalRows(String name, long maxRowCount);
+
   /** Declares that the current transaction has effects that a retry must not repeat. */
   void preventRetry();
 

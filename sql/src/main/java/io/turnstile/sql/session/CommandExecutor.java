@@ -15,16 +15,20 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.copy.CopyFormatter;
 import io.turnstile.sql.copy.CopyLoader;
+import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement;
+import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.systemcatalog.SystemRelation;
 import io.turnstile.sql.systemcatalog.SystemRelations;
+import io.turnstile.sql.type.CastContext;
+import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -109,6 +113,9 @@ final class CommandExecutor {
         var result = new FixedResult(block.endExplicit(end));
         // With AND CHAIN, a retry of the next transaction would otherwise repeat this one.
         client.preventRetry();
+        if (end.shouldChain()) {
+          client.closePortalsSince(0);
+        }
         yield result;
       }
       case Command.CreateSavepoint(String name) ->
@@ -234,6 +241,7 @@ final class CommandExecutor {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot write or lock rows in a read-only transaction");
     }
+    client.startBoundQueries();
     block.materializePortals();
     block.getStorage().markWritten();
   }
@@ -348,11 +356,21 @@ final class CommandExecutor {
   }
 
   private StatementResult fetchRows(Command.Fetch fetch) {
-    client.preventRetry();
+    Cursors cursors = block.getCursors();
+    if (cursors.findColumns(fetch.cursorName()).isEmpty() && client.hasPortal(fetch.cursorName())) {
+      if (!fetch.isMove()) {
+        throw SqlException.createUnsupported("FETCH from a portal of the protocol");
+      }
+      return new FixedResult(
+          "MOVE " + client.skipPortalRows(fetch.cursorName(), fetch.maxRowCount()));
+    }
+    preventRetryIfCursorsAreHeld();
     StatementResult rows =
-        block
-            .getCursors()
-            .fetchRows(fetch.cursorName(), fetch.maxRowCount(), fetch.isMove() ? "MOVE" : "FETCH");
+        cursors.fetchRows(
+            fetch.cursorName(),
+            fetch.maxRowCount(),
+            fetch.isMove() ? "MOVE" : "FETCH",
+            engine.getMemoryPool());
     if (!fetch.isMove()) {
       return rows;
     }
@@ -364,10 +382,18 @@ final class CommandExecutor {
 
   private void closeCursors(Optional<String> name) {
     Cursors cursors = block.getCursors();
-    if (!cursors.isEmpty()) {
+    preventRetryIfCursorsAreHeld();
+    name.ifPresentOrElse(cursors::close, cursors::closeAll);
+    if (name.isEmpty()) {
+      client.closePortalsSince(0);
+    }
+  }
+
+  /** A retry declares this transaction's cursors again, but cannot move an earlier one back. */
+  private void preventRetryIfCursorsAreHeld() {
+    if (block.getCursors().hasCommittedCursor()) {
       client.preventRetry();
     }
-    name.ifPresentOrElse(cursors::close, cursors::closeAll);
   }
 
   private void prepareStatement(Command.Prepare prepare) {
@@ -380,11 +406,12 @@ final class CommandExecutor {
                     .toList());
     StatementDescription description =
         describe(new Command.Engine(engine.prepare(prepare.text(), declaredTypes)), declaredTypes);
-    client.preventRetry();
     namedStatements.add(
         prepare.name(),
         prepare.text(),
-        engine.prepare(prepare.text(), description.parameterTypes()),
+        engine
+            .prepare(prepare.text(), description.parameterTypes())
+            .withLiteralZone(context.getTimeZone()),
         description);
   }
 
@@ -404,14 +431,47 @@ final class CommandExecutor {
           TypeModifiers.formatType(
               !isLabel ? type : type.isArray() ? SqlType.TEXT_ARRAY : SqlType.TEXT,
               TypeModifiers.NONE);
+      if (!isLabel) {
+        requireAssignable(execute.argumentTexts().get(i), type);
+      }
       query.add("CAST((" + execute.argumentTexts().get(i) + ") AS " + typeName + ")");
     }
     try (StatementResult arguments =
         executeStatement(engine.prepare(query.toString(), List.of()), new Object[0], false)) {
-      return execute(
-          new Command.Engine(entry.statement()),
-          Objects.requireNonNull(arguments.nextRow()),
-          isLastStatement);
+      @Nullable Object[] parameters = arguments.nextRow();
+      if (parameters == null || arguments.nextRow() != null) {
+        throw SqlException.createUnsupported(
+            "a set-returning function in the parameters of EXECUTE");
+      }
+      StatementResult result =
+          execute(new Command.Engine(entry.statement()), parameters, isLastStatement);
+      if (entry.statement().returnsRows()
+          && !ResultColumn.haveSameDescription(
+              entry.description().columns(), result.getColumns())) {
+        result.close();
+        throw PreparedCommand.createResultTypeChanged();
+      }
+      return result;
+    }
+  }
+
+  /**
+   * The argument of {@code EXECUTE} is converted with a cast, which allows more than PostgreSQL.
+   */
+  private void requireAssignable(String argumentText, SqlType parameterType) {
+    ExpressionSyntax syntax = Parser.parseExpression(argumentText);
+    if (syntax instanceof ExpressionSyntax.NullLiteral
+        || (syntax instanceof ExpressionSyntax.Literal literal
+            && literal.kind() == Token.Kind.STRING)) {
+      return;
+    }
+    var query = new Command.Engine(engine.prepare("SELECT (" + argumentText + ")", List.of()));
+    SqlType type = describe(query, List.of()).columns().getFirst().type();
+    if (type != parameterType
+        && Casts.find(type, parameterType, CastContext.ASSIGNMENT).isEmpty()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "parameter of type " + type + " cannot be coerced to the expected type " + parameterType);
     }
   }
 

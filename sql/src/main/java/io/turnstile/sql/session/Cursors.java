@@ -4,6 +4,7 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.StatementResult;
+import io.turnstile.sql.expression.MemoryPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +21,19 @@ final class Cursors {
   private static final long COMMITTED = -1;
 
   /** A cursor, declared when the session had created {@code savepointNumber} savepoints. */
-  private record Cursor(StatementResult result, boolean isHoldable, long savepointNumber) {}
+  private record Cursor(
+      StatementResult result,
+      boolean isHoldable,
+      long savepointNumber,
+      @Nullable CursorFetch lastFetch) {}
 
   private final Map<String, Cursor> cursorsByName = new HashMap<>();
 
   /** The result of the cursor whose {@code FETCH} has begun and not ended. */
   private @Nullable StatementResult fetchedResult;
 
-  boolean isEmpty() {
-    return cursorsByName.isEmpty();
+  boolean hasCommittedCursor() {
+    return cursorsByName.values().stream().anyMatch(cursor -> cursor.savepointNumber == COMMITTED);
   }
 
   void declare(
@@ -42,7 +47,7 @@ final class Cursors {
           "a session has at most " + MAX_CURSOR_COUNT + " cursors");
     }
     StatementResult result = query.get();
-    cursorsByName.put(name, new Cursor(result, isHoldable, savepointNumber));
+    cursorsByName.put(name, new Cursor(result, isHoldable, savepointNumber, null));
     result.endMemoryAllowance();
   }
 
@@ -53,46 +58,18 @@ final class Cursors {
   /**
    * Returns the next {@code maxRowCount} rows as they are read, under the tag {@code commandName}.
    */
-  StatementResult fetchRows(String name, long maxRowCount, String commandName) {
-    StatementResult source = getCursor(name).result;
-    fetchedResult = source;
-    return new StatementResult() {
-      private long rowCount;
-
-      @Override
-      public List<ResultColumn> getColumns() {
-        return source.getColumns();
-      }
-
-      @Override
-      public @Nullable Object @Nullable [] nextRow() {
-        @Nullable Object[] row = rowCount < maxRowCount ? source.nextRow() : null;
-        if (row == null) {
-          fetchedResult = null;
-        } else {
-          rowCount++;
-        }
-        return row;
-      }
-
-      @Override
-      public String getCommandTag() {
-        return commandName + " " + rowCount;
-      }
-
-      @Override
-      public void materialize() {
-        source.materialize();
-      }
-
-      @Override
-      public void detachFromTransaction() {
-        source.detachFromTransaction();
-      }
-
-      @Override
-      public void close() {}
-    };
+  StatementResult fetchRows(String name, long maxRowCount, String commandName, MemoryPool pool) {
+    Cursor cursor = getCursor(name);
+    fetchedResult = cursor.result;
+    if (cursor.lastFetch != null) {
+      cursor.lastFetch.finishReading();
+    }
+    var fetch =
+        new CursorFetch(cursor.result, maxRowCount, commandName, pool, () -> fetchedResult = null);
+    fetchedResult = cursor.result;
+    cursorsByName.put(
+        name, new Cursor(cursor.result, cursor.isHoldable, cursor.savepointNumber, fetch));
+    return fetch;
   }
 
   void close(String name) {
@@ -129,7 +106,8 @@ final class Cursors {
   }
 
   void finishCommit() {
-    cursorsByName.replaceAll((_, cursor) -> new Cursor(cursor.result, true, COMMITTED));
+    cursorsByName.replaceAll(
+        (_, cursor) -> new Cursor(cursor.result, true, COMMITTED, cursor.lastFetch));
   }
 
   private void closeMatching(Predicate<Cursor> isClosed) {

@@ -7,6 +7,7 @@ import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -20,8 +21,8 @@ final class NamedStatements {
 
   private final Map<String, Entry> entriesByName = new HashMap<>();
 
-  /** Kept, with their memory, while a retry of the transaction may need them. */
-  private final Map<String, Entry> removedEntriesByName = new HashMap<>();
+  /** What each changed name had before, kept with its memory while a retry may need it. */
+  private final Map<String, Optional<Entry>> previousEntriesByName = new HashMap<>();
 
   private final PoolAccount memory;
 
@@ -29,17 +30,16 @@ final class NamedStatements {
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
   }
 
-  /** Requires that the transaction is no longer retried. */
   void add(String name, String text, SqlStatement statement, StatementDescription description) {
     if (entriesByName.containsKey(name)) {
       throw new SqlException(
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
-    confirmRemovals();
     long sizeBytes =
         ENTRY_BYTES + MemoryPool.estimateSizeBytes(text) + statement.estimateHeapBytes();
     memory.reserve(sizeBytes);
+    previousEntriesByName.putIfAbsent(name, Optional.empty());
     entriesByName.put(name, new Entry(statement, description, sizeBytes));
   }
 
@@ -57,27 +57,35 @@ final class NamedStatements {
   }
 
   void remove(String name) {
-    removedEntriesByName.put(name, getEntry(name));
+    Entry entry = getEntry(name);
     entriesByName.remove(name);
+    if (previousEntriesByName.putIfAbsent(name, Optional.of(entry)) != null) {
+      memory.release(entry.sizeBytes);
+    }
   }
 
   void clear() {
-    removedEntriesByName.putAll(entriesByName);
-    entriesByName.clear();
+    List.copyOf(entriesByName.keySet()).forEach(this::remove);
   }
 
-  /** Restores the statements that were removed since {@link #confirmRemovals}. */
-  void undoRemovals() {
-    entriesByName.putAll(removedEntriesByName);
-    removedEntriesByName.clear();
+  /** Restores the statements as they were at {@link #confirmChanges}. */
+  void undoChanges() {
+    previousEntriesByName.forEach(
+        (name, previous) -> {
+          Entry added = entriesByName.remove(name);
+          if (added != null) {
+            memory.release(added.sizeBytes);
+          }
+          previous.ifPresent(entry -> entriesByName.put(name, entry));
+        });
+    previousEntriesByName.clear();
   }
 
-  void confirmRemovals() {
-    if (removedEntriesByName.isEmpty()) {
-      return;
+  void confirmChanges() {
+    for (Optional<Entry> previous : previousEntriesByName.values()) {
+      previous.ifPresent(entry -> memory.release(entry.sizeBytes));
     }
-    removedEntriesByName.values().forEach(entry -> memory.release(entry.sizeBytes));
-    removedEntriesByName.clear();
+    previousEntriesByName.clear();
     if (entriesByName.isEmpty()) {
       memory.close();
     }

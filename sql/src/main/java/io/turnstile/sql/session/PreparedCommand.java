@@ -48,6 +48,13 @@ public final class PreparedCommand {
     return command instanceof Command.Engine engine && engine.statement().canRunOnline();
   }
 
+  /** Returns whether the statement is a query without locks or other effects. */
+  public boolean isPlainQuery() {
+    return command instanceof Command.Engine engine
+        && engine.statement().isReadOnly()
+        && !engine.statement().changesSession();
+  }
+
   /** Returns whether the statement must be alone in an implicit transaction. */
   public boolean isStandalone() {
     return command.findStandaloneCommandName().isPresent();
@@ -105,10 +112,14 @@ public final class PreparedCommand {
     if (description != null
         && returnsRows()
         && !ResultColumn.haveSameDescription(description.columns(), columns)) {
-      // pgjdbc prepares the statement again only for this message and routine.
-      throw new SqlException(
-              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-          .withRoutine("RevalidateCachedQuery");
+      throw createResultTypeChanged();
     }
+  }
+
+  /** pgjdbc prepares the statement again only for this message and routine. */
+  static SqlException createResultTypeChanged() {
+    return new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+        .withRoutine("RevalidateCachedQuery");
   }
 }

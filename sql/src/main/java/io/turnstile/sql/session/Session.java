@@ -4,6 +4,7 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.activity.SessionActivity;
 import io.turnstile.sql.activity.Signal;
@@ -107,6 +108,9 @@ public final class Session implements AutoCloseable {
       // The client encodes parameters in these types, also after a schema change.
       command = new Command.Engine(engine.prepare(statementText, description.parameterTypes()));
     }
+    if (command instanceof Command.Engine(SqlStatement statement)) {
+      command = new Command.Engine(statement.withLiteralZone(context.getTimeZone()));
+    }
     return new PreparedCommand(
         QueryTracker.truncateQuery(text), command, description, 0, false, namedStatements);
   }
@@ -127,12 +131,23 @@ public final class Session implements AutoCloseable {
   public Portal execute(
       PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
     enterTransaction(prepared);
+    if (prepared.getCommand() instanceof Command.Engine
+        || prepared.getCommand() instanceof Command.Execute) {
+      // A short statement may reach no other check, however many of them a batch has.
+      context.throwIfCanceled();
+    }
     if (prepared.canRunOnline() && block.hasOnlyDescribed()) {
       validateReads();
       releaseDescriptionSnapshot();
     }
     queries.markExecuted();
     block.admitStatement(prepared);
+    return startPortal(prepared, parameters, isLastStatement);
+  }
+
+  /** Starts a portal on behalf of the running statement, or of {@link #execute}. */
+  public Portal startPortal(
+      PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
     try {
       var portal =
           new Portal(
@@ -188,7 +203,7 @@ public final class Session implements AutoCloseable {
 
   /** Declares that the results of all queries so far are being sent. */
   public void finishQuery() {
-    namedStatements.confirmRemovals();
+    namedStatements.confirmChanges();
     queries.finishQuery(block.getStatus());
     releaseExecutionPermit();
   }
@@ -228,7 +243,7 @@ public final class Session implements AutoCloseable {
   public void restartTransaction() {
     context.throwIfInterrupted();
     queries.setRetrying(true);
-    namedStatements.undoRemovals();
+    namedStatements.undoChanges();
     block.restart();
   }
 
@@ -358,7 +373,7 @@ public final class Session implements AutoCloseable {
     context.getAdvisoryLocks().unlockAll();
     block.getCursors().closeAll();
     namedStatements.clear();
-    namedStatements.confirmRemovals();
+    namedStatements.confirmChanges();
     block.rollback();
   }
 
@@ -378,7 +393,7 @@ public final class Session implements AutoCloseable {
       context.getAdvisoryLocks().requireNoLoss();
     }
     if (block.getStatus() == TransactionStatus.IDLE) {
-      namedStatements.confirmRemovals();
+      namedStatements.confirmChanges();
     }
     block.beginImplicitIfIdle();
     queries.setTransactionTimestamp(context.getTransactionTimestamp());

@@ -45,7 +45,7 @@ final class SettingDefinitions {
           Map.entry("s", 1000L),
           Map.entry("ms", 1L));
   private static final Pattern HOUR_OFFSET =
-      Pattern.compile("[+-]?(?:1[0-5]|0?[0-9])(?:\\.(?:0|25|5|75))?");
+      Pattern.compile("[+-]?[0-9]{1,2}(?:\\.(?:0|25|5|75))?");
   private static final Map<String, Definition> DEFINITIONS = new TreeMap<>();
 
   static {
@@ -191,7 +191,10 @@ final class SettingDefinitions {
   /** A plain number counts hours east of UTC, unlike the POSIX form that replaces it. */
   private static String normalizeTimeZone(String value) {
     if (HOUR_OFFSET.matcher(value).matches()) {
-      return formatPosixZone((long) (Double.parseDouble(value) * 60));
+      String posixZone = formatPosixZone((long) (Double.parseDouble(value) * 60));
+      return TimeZones.findByName(posixZone)
+          .map(_ -> posixZone)
+          .orElseThrow(() -> createInvalidValue("TimeZone", value));
     }
     ZoneId zone = parseTimeZone(value);
     return zone.getId().equalsIgnoreCase(value)

@@ -164,6 +164,13 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     return future.isDone();
   }
 
+  /** Like {@link #throwIfInterrupted}, without reading the clock unless a request is pending. */
+  void throwIfCanceled() {
+    if (isCancelRequested || isTerminated) {
+      throwIfInterrupted();
+    }
+  }
+
   void throwIfInterrupted() {
     SqlException interruption = findInterruption();
     if (interruption != null) {

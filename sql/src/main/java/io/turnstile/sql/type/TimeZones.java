@@ -68,6 +68,10 @@ public final class TimeZones {
     if (regionId != null) {
       return Optional.of(ZoneId.of(regionId).normalized());
     }
+    // The time zone database has these zones, which the JDK omits.
+    if (List.of("est", "mst", "hst").contains(key)) {
+      return Optional.ofNullable(OFFSETS_BY_ABBREVIATION.get(key));
+    }
     Matcher matcher = POSIX_OFFSET.matcher(key);
     if (!matcher.matches()) {
       return Optional.empty();

@@ -1,0 +1,13 @@
+# A portal saw a write that followed its Bind
+
+**Found by.** Reading; an independent tester (a model) reproduced it.
+
+**How it showed.** Bind of a query, an `INSERT`, and then the portal's first Execute returned the new row.
+
+**Cause.** A portal began to run at its first Execute, and only running portals were detached before a write.
+
+**Fix.** A write first starts every bound query that has no effects, and detaches it with the others.
+
+**Cost.** Such a result is buffered. A bound statement that locks or writes still begins at its Execute.
+
+**Test.** `PortalTest.boundQuerySeesNoLaterWrite`
