@@ -21,6 +21,7 @@ import io.turnstile.server.verify.VerifyService;
 import io.turnstile.server.warmup.CodeWarmer;
 import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.sql.SqlEngine;
+import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import io.turnstile.transaction.TransactionLimits;
@@ -35,7 +36,6 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -210,6 +210,8 @@ public final class Node {
   }
 
   private PgServer listenForSql(Optional<NodeSecrets> security) {
+    var leaseMonitor = new LeaseMonitor(core.getOrigin(), System::nanoTime);
+    leaseMonitor.startScanning();
     try {
       return PgServer.start(
           new PgServerConfiguration(
@@ -222,7 +224,7 @@ public final class Node {
               core.getOrigin(),
               RemoteSessions.createRegistry(network, core),
               configuration.minLoggedDuration(),
-              InstantSource.system()));
+              leaseMonitor));
     } catch (IOException e) {
       throw new StartupException(
           "cannot listen on --sql-listen " + configuration.sqlListenAddress(), e);

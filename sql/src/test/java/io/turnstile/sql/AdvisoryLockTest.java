@@ -3,10 +3,15 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.log.KeyLayout;
+import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.runtime.Codec;
+import io.turnstile.sql.advisory.LeaseMonitor;
+import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.transaction.TransactionException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,15 +23,61 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two sessions on different nodes. */
 final class AdvisoryLockTest {
+  /** The values of release 0.3.0. A leading {@code true} is encoded like their format version. */
+  record StoredHolders(boolean isVersion1, List<StoredHolder> holders) {}
+
+  record StoredHolder(UUID leaseId, boolean isShared) {}
+
+  record StoredLease(boolean isVersion1, long expiryEpochMillis, boolean hasAwaitedLock) {}
+
   private final TestDatabase database = new TestDatabase();
   private final InMemoryTransactionManager transactionManager = database.getTransactionManager();
   private final AtomicReference<Duration> clockOffset = new AtomicReference<>(Duration.ZERO);
   private final AtomicReference<Duration> holderClockOffset = new AtomicReference<>(Duration.ZERO);
-  private final TestSession holder =
-      new TestSession(database, () -> Instant.now().plus(holderClockOffset.get()));
+  private final LeaseMonitor otherMonitor = createMonitor(clockOffset);
+  private final TestSession holder = new TestSession(database, createMonitor(holderClockOffset));
   private final TestSession other =
-      new TestSession(
-          new TestDatabase(transactionManager), () -> Instant.now().plus(clockOffset.get()));
+      new TestSession(new TestDatabase(transactionManager), otherMonitor);
+
+  private LeaseMonitor createMonitor(AtomicReference<Duration> offset) {
+    return new LeaseMonitor(transactionManager, () -> offset.get().toNanos());
+  }
+
+  /** Lets {@code duration} pass on the other node, which has seen the present leases. */
+  private void advanceOtherClock(Duration duration) {
+    otherMonitor.scanLeases();
+    clockOffset.set(clockOffset.get().plus(duration));
+  }
+
+  /** Repeats if the holder's background thread renews its lease in between. */
+  private void takeOverLock(String query) {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      advanceOtherClock(Duration.ofSeconds(30));
+      if (other.execute(query).formatRows().equals("t")) {
+        return;
+      }
+    }
+    throw new AssertionError("the lease was not revoked by query=" + query);
+  }
+
+  private void waitUntilAvailable(String arguments) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    while (!isAvailable(arguments) || transactionManager.openTransactionCount.get() > 0) {
+      assertThat(deadlineNanos - System.nanoTime()).as("lock %s is free", arguments).isPositive();
+      Thread.sleep(50);
+    }
+  }
+
+  /** Fails this thread's next commit that has writes. */
+  private void failNextCommit(TransactionException.Reason reason) {
+    var failingThread = new AtomicReference<>(Thread.currentThread());
+    transactionManager.setCommitListener(
+        () -> {
+          if (failingThread.compareAndSet(Thread.currentThread(), null)) {
+            throw new TransactionException(reason, "injected failure");
+          }
+        });
+  }
 
   @AfterEach
   void checkThatNothingRemainsOpen() {
@@ -116,8 +167,7 @@ final class AdvisoryLockTest {
   void holderWhoseLeaseWasRevokedCommitsNothing() {
     holder.execute("CREATE TABLE versions (version int); SELECT pg_advisory_lock(1)");
     holder.execute("BEGIN; INSERT INTO versions VALUES (1)");
-    clockOffset.set(Duration.ofMinutes(1));
-    assertThat(isAvailable("1")).isTrue();
+    takeOverLock("SELECT pg_try_advisory_xact_lock(1)");
     assertThat(holder.execute("COMMIT").sqlState()).isEqualTo("08006");
     assertThat(holder.execute("SELECT 1").sqlState()).isEqualTo("08006");
     assertThat(other.execute("TABLE versions").rows()).isEmpty();
@@ -126,8 +176,7 @@ final class AdvisoryLockTest {
   @Test
   void holderThatWasPausedPastItsLeaseIsNotToldThatItHoldsTheLock() {
     holder.execute("SELECT pg_advisory_lock(1)");
-    clockOffset.set(Duration.ofMinutes(1));
-    assertThat(other.execute("SELECT pg_try_advisory_lock(1)").formatRows()).isEqualTo("t");
+    takeOverLock("SELECT pg_try_advisory_lock(1)");
     holderClockOffset.set(Duration.ofMinutes(1));
     assertThat(holder.execute("SELECT pg_try_advisory_lock(1)").sqlState()).isEqualTo("08006");
   }
@@ -137,8 +186,8 @@ final class AdvisoryLockTest {
     holder.execute("CREATE TABLE versions (version int PRIMARY KEY); SELECT pg_advisory_lock(1)");
     transactionManager.setCommitListener(
         () -> {
-          if (clockOffset.getAndSet(Duration.ofMinutes(1)).isZero()) {
-            assertThat(isAvailable("1")).isTrue();
+          if (clockOffset.get().isZero()) {
+            takeOverLock("SELECT pg_try_advisory_xact_lock(1)");
           }
         });
     assertThatThrownBy(() -> holder.execute("INSERT INTO versions VALUES (1)"))
@@ -156,8 +205,7 @@ final class AdvisoryLockTest {
     transactionManager.setCommitListener(
         () -> {
           if (remainingCommitCount.decrementAndGet() == 0) {
-            clockOffset.set(Duration.ofMinutes(1));
-            assertThat(isAvailable("1")).isTrue();
+            takeOverLock("SELECT pg_try_advisory_xact_lock(1)");
             isPublishedAtRevocation.set(other.execute(query).formatRows().equals("1"));
           }
         });
@@ -177,10 +225,81 @@ final class AdvisoryLockTest {
     assertThat(commitCount).isGreaterThan(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-3600, 3600})
+  void leaseLastsItsDurationWhateverTheClocksDifferBy(int offsetSeconds) {
+    clockOffset.set(Duration.ofSeconds(offsetSeconds));
+    holder.execute("SELECT pg_advisory_lock(1)");
+    assertThat(isAvailable("1")).isFalse();
+    advanceOtherClock(Duration.ofSeconds(28));
+    assertThat(isAvailable("1")).isFalse();
+    holder.execute("SELECT pg_advisory_lock(2)");
+    advanceOtherClock(Duration.ofSeconds(28));
+    assertThat(isAvailable("1")).isFalse();
+    takeOverLock("SELECT pg_try_advisory_lock(1)");
+  }
+
+  /** Release 0.3.0 stored the expiry by the holder's wall clock. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 9_000_000_000_000L})
+  void storedExpiryOfAnEarlierReleaseIsIgnored(long expiryEpochMillis) {
+    var leaseId = new UUID(-1, 2);
+    BinaryWriter lockKey = KeyLayout.startKey(3);
+    KeyLayout.writeInteger(lockKey, 0);
+    KeyLayout.writeInteger(lockKey, 1);
+    BinaryWriter leaseKey = KeyLayout.startKey(3);
+    KeyLayout.writeInteger(leaseKey, 2);
+    KeyLayout.writeUuid(leaseKey, leaseId);
+    byte[] holders =
+        Codec.derive(StoredHolders.class)
+            .encode(new StoredHolders(true, List.of(new StoredHolder(leaseId, false))));
+    byte[] lease =
+        Codec.derive(StoredLease.class).encode(new StoredLease(true, expiryEpochMillis, false));
+    InternalTransactions.run(
+        transactionManager,
+        transaction -> {
+          transaction.put(lockKey.toByteArray(), holders);
+          transaction.put(leaseKey.toByteArray(), lease);
+          return true;
+        });
+    advanceOtherClock(Duration.ofSeconds(28));
+    assertThat(isAvailable("1")).isFalse();
+    advanceOtherClock(Duration.ofSeconds(1));
+    assertThat(isAvailable("1")).isTrue();
+  }
+
+  @Test
+  void failedRequestKeepsTheOtherLocks() {
+    holder.execute("SELECT pg_advisory_lock(1)");
+    failNextCommit(TransactionException.Reason.OUTCOME_UNKNOWN);
+    assertThatThrownBy(() -> holder.execute("SELECT pg_try_advisory_lock(2)"))
+        .isInstanceOf(TransactionException.class);
+    assertThat(holder.execute("SELECT pg_try_advisory_lock(2)").formatRows()).isEqualTo("t");
+    renewHoldersLease();
+    assertThat(List.of(isAvailable("1"), isAvailable("2"))).containsExactly(false, false);
+  }
+
+  @Test
+  void failedReleaseKeepsTheOtherLocksAndIsRepeated() throws InterruptedException {
+    holder.execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
+    failNextCommit(TransactionException.Reason.NOT_SERVING);
+    holder.execute("SELECT pg_advisory_unlock(2)");
+    renewHoldersLease();
+    assertThat(List.of(isAvailable("1"), isAvailable("2"))).containsExactly(false, true);
+    failNextCommit(TransactionException.Reason.NOT_SERVING);
+    holder.execute("SELECT pg_advisory_unlock(1)");
+    waitUntilAvailable("1");
+  }
+
+  private void renewHoldersLease() {
+    holderClockOffset.set(holderClockOffset.get().plusMinutes(1));
+    assertThat(holder.execute("SELECT 1").sqlState()).isEmpty();
+  }
+
   @Test
   void leaseThatExpiredDuringAnOutageIsNotRevokedBeforeItsHolderCanRenewIt() {
     holder.execute("SELECT pg_advisory_lock(1)");
-    clockOffset.set(Duration.ofSeconds(35));
+    advanceOtherClock(Duration.ofSeconds(35));
     holderClockOffset.set(Duration.ofSeconds(35));
     transactionManager.connectedDuration = Duration.ofSeconds(1);
     assertThat(isAvailable("1")).isFalse();

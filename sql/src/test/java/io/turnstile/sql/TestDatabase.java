@@ -2,6 +2,7 @@ package io.turnstile.sql;
 
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.activity.ClusterSessions;
+import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.expression.MemoryPool;
@@ -10,7 +11,6 @@ import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -152,7 +152,8 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host {
 
   @Override
   public AdvisoryLocks getAdvisoryLocks() {
-    return new SessionLocks(transactionManager, InstantSource.system(), this);
+    return new SessionLocks(
+        transactionManager, new LeaseMonitor(transactionManager, System::nanoTime), this);
   }
 
   @Override

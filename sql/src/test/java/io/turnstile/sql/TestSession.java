@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.activity.SingleNode;
+import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.session.ClientConnection;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
@@ -10,7 +11,6 @@ import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.sql.session.SessionRegistry;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +23,17 @@ final class TestSession implements ClientConnection, AutoCloseable {
   private final long cancellationKey;
 
   TestSession(TestDatabase database) {
-    this(database, InstantSource.system());
+    this(database, new LeaseMonitor(database.getTransactionManager(), System::nanoTime));
   }
 
-  TestSession(TestDatabase database, InstantSource clock) {
+  TestSession(TestDatabase database, LeaseMonitor leaseMonitor) {
     session =
         new SessionFactory(
                 database.getEngine(),
                 database.getTransactionManager(),
                 registry,
                 Optional.empty(),
-                clock)
+                leaseMonitor)
             .openSession("turnstile", Role.ADMIN, Map.of(), this);
     cancellationKey = registry.addSession(session, 1).orElseThrow();
   }

@@ -6,12 +6,14 @@ import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +23,16 @@ import org.slf4j.LoggerFactory;
  * transaction of its own. The session's thread uses this object; another thread renews the lease.
  */
 final class LockLease {
-  static final Duration DURATION = Duration.ofSeconds(30);
+  /** With the second that a {@link LeaseMonitor} takes to see the last renewal, this is 30 s. */
+  static final Duration DURATION = Duration.ofSeconds(29);
 
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Duration DELETION_RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(LockLease.class);
 
   private final TransactionManager manager;
-  private final InstantSource clock;
+  private final LeaseMonitor monitor;
   private final UUID id = UUID.randomUUID();
 
   /** Concurrent, because {@code pg_locks} reads it. */
@@ -35,12 +40,25 @@ final class LockLease {
 
   private final CountDownLatch end = new CountDownLatch(1);
 
-  /** Until then no other session revokes the lease, unless its clock is ahead. */
+  /**
+   * The locks that a failed request or release may have left stored, each with a token of that
+   * failure. A renewal releases them. It also writes the lease's key, which the failed transaction
+   * has read, so that one cannot commit afterwards.
+   */
+  private final Map<Lock, Object> uncertainLocks = new ConcurrentHashMap<>();
+
+  /** Until then no other session revokes the lease. */
+  private volatile long expiryNanos;
+
+  /** Only prompts a renewal: the monotonic clock stands still while the machine is suspended. */
   private volatile long expiryEpochMillis;
 
-  LockLease(TransactionManager manager, InstantSource clock) {
+  /** While false, a renewal removes the record of a wait. */
+  private volatile boolean isWaiting;
+
+  LockLease(TransactionManager manager, LeaseMonitor monitor) {
     this.manager = manager;
-    this.clock = clock;
+    this.monitor = monitor;
   }
 
   Set<Lock> getLocks() {
@@ -54,21 +72,42 @@ final class LockLease {
 
   LockTable.Outcome request(Lock lock, boolean shouldRecordWait) {
     boolean isStored = !locks.isEmpty();
-    long requestEpochMillis = clock.millis();
-    LockTable.Outcome outcome =
-        runOrAbandon(table -> table.request(lock, isStored, shouldRecordWait));
+    long requestNanos = monitor.getNowNanos();
+    long requestEpochMillis = System.currentTimeMillis();
+    // First, so that a renewal either conflicts with the grant or does not release the lock.
+    boolean wasUncertain = uncertainLocks.remove(lock) != null;
+    isWaiting = shouldRecordWait;
+    LockTable.Outcome outcome;
+    try {
+      outcome = run(table -> table.request(lock, isStored, shouldRecordWait));
+    } catch (TransactionException e) {
+      isWaiting = false;
+      if (isStored || e.getReason() == TransactionException.Reason.OUTCOME_UNKNOWN) {
+        releaseInBackground(Set.of(lock));
+      }
+      throw e;
+    }
+    isWaiting = shouldRecordWait && outcome == LockTable.Outcome.BLOCKED;
+    if (wasUncertain && outcome != LockTable.Outcome.GRANTED) {
+      uncertainLocks.put(lock, new Object());
+    }
     if (outcome == LockTable.Outcome.REVOKED) {
       end.countDown();
     } else if (outcome == LockTable.Outcome.GRANTED && locks.add(lock) && !isStored) {
-      expiryEpochMillis = requestEpochMillis + DURATION.toMillis();
+      extendExpiry(requestNanos, requestEpochMillis);
       Thread.startVirtualThread(this::renewUntilEnd);
     }
     return outcome;
   }
 
-  /** Removes the record of a wait that was canceled. */
+  /** Removes the record of a wait that was canceled, or leaves that to the next renewal. */
   void endWait() {
-    runOrAbandon(table -> table.renewLease(true));
+    isWaiting = false;
+    try {
+      run(table -> table.renewLease(true));
+    } catch (TransactionException e) {
+      LOGGER.debug("Could not end the wait of leaseId={}", id, e);
+    }
   }
 
   /** Releases {@code released}, and ends the lease if no lock remains. */
@@ -77,14 +116,19 @@ final class LockLease {
     if (locks.isEmpty()) {
       end.countDown();
     }
-    runOrAbandon(
-        table -> {
-          released.forEach(table::release);
-          if (locks.isEmpty()) {
-            table.deleteLease(id);
-          }
-          return true;
-        });
+    try {
+      run(
+          table -> {
+            released.forEach(table::release);
+            if (locks.isEmpty()) {
+              deleteLease(table);
+            }
+            return true;
+          });
+    } catch (TransactionException e) {
+      releaseInBackground(released);
+      throw e;
+    }
   }
 
   /**
@@ -99,15 +143,35 @@ final class LockLease {
 
   /** After a pause or a partition, finds out whether the lease was revoked in the meantime. */
   void renewIfExpired() {
-    if (!locks.isEmpty() && !hasEnded() && clock.millis() >= expiryEpochMillis) {
+    if (!locks.isEmpty()
+        && !hasEnded()
+        && (monitor.getNowNanos() - expiryNanos >= 0
+            || System.currentTimeMillis() >= expiryEpochMillis)) {
       renewLease();
     }
   }
 
+  private void extendExpiry(long requestNanos, long requestEpochMillis) {
+    expiryNanos = requestNanos + DURATION.toNanos();
+    expiryEpochMillis = requestEpochMillis + DURATION.toMillis();
+  }
+
   private void renewLease() {
-    long requestEpochMillis = clock.millis();
-    if (run(table -> table.renewLease(false))) {
-      expiryEpochMillis = requestEpochMillis + DURATION.toMillis();
+    long requestNanos = monitor.getNowNanos();
+    long requestEpochMillis = System.currentTimeMillis();
+    Map<Lock, Object> released = new HashMap<>();
+    boolean isRenewed =
+        run(
+            table -> {
+              // Each attempt reads these after it has taken its snapshot.
+              released.clear();
+              released.putAll(uncertainLocks);
+              released.keySet().forEach(table::release);
+              return table.renewLease(!isWaiting);
+            });
+    released.forEach(uncertainLocks::remove);
+    if (isRenewed) {
+      extendExpiry(requestNanos, requestEpochMillis);
     } else {
       end.countDown();
     }
@@ -127,14 +191,35 @@ final class LockLease {
     }
   }
 
-  /** After a failure the stored locks are unknown, so the lease is left to expire. */
-  private <T> T runOrAbandon(Function<LockTable, T> operation) {
-    try {
-      return run(operation);
-    } catch (TransactionException e) {
+  /** Without another lock the lease ends, so that the session's next request has a new ID. */
+  private void releaseInBackground(Set<Lock> released) {
+    released.forEach(lock -> uncertainLocks.put(lock, new Object()));
+    if (locks.isEmpty()) {
       end.countDown();
-      throw e;
+      Thread.startVirtualThread(this::deleteUntilExpiry);
     }
+  }
+
+  private void deleteUntilExpiry() {
+    long startNanos = monitor.getNowNanos();
+    do {
+      LockSupport.parkNanos(DELETION_RETRY_INTERVAL.toNanos());
+      try {
+        run(
+            table -> {
+              deleteLease(table);
+              return true;
+            });
+        return;
+      } catch (TransactionException e) {
+        LOGGER.debug("Could not delete leaseId={}; retrying until it expires", id, e);
+      }
+    } while (monitor.getNowNanos() - startNanos < DURATION.toNanos());
+  }
+
+  private void deleteLease(LockTable table) {
+    uncertainLocks.keySet().forEach(table::release);
+    table.deleteLease(id);
   }
 
   private <T> T run(Function<LockTable, T> operation) {
@@ -143,9 +228,6 @@ final class LockLease {
   }
 
   private LockTable openTable(Transaction transaction) {
-    // No holder can renew during an outage, so each gets time to do that afterwards.
-    boolean canRevoke =
-        manager.getConnectedDuration().compareTo(RENEWAL_INTERVAL.multipliedBy(3)) >= 0;
-    return new LockTable(transaction, id, clock.millis(), canRevoke);
+    return new LockTable(transaction, id, monitor);
   }
 }

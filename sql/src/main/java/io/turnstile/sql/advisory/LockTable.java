@@ -1,20 +1,26 @@
 package io.turnstile.sql.advisory;
 
 import io.turnstile.log.KeyLayout;
+import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.function.AdvisoryLocks.Lock;
+import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +44,13 @@ final class LockTable {
   /** The value of a lock's key. */
   public record Holders(List<Holder> holders) {}
 
-  /** The value of a lease's key; {@code awaitedLock} serves the detection of deadlocks. */
-  public record Lease(long expiryEpochMillis, Optional<Lock> awaitedLock) {}
+  /**
+   * The value of a lease's key; {@code awaitedLock} serves the detection of deadlocks.
+   *
+   * @param renewalId changes with each write; only equality is meaningful. Release 0.3.0 stored an
+   *     expiry time here
+   */
+  public record Lease(long renewalId, Optional<Lock> awaitedLock) {}
 
   private static final long RELATION_ID = 3;
   private static final int FORMAT_VERSION = 1;
@@ -52,15 +63,31 @@ final class LockTable {
 
   private final Transaction transaction;
   private final UUID leaseId;
-  private final long nowEpochMillis;
-  private final boolean canRevoke;
+  private final LeaseMonitor monitor;
 
   /** Creates the view of the session whose lease is {@code leaseId}. */
-  LockTable(Transaction transaction, UUID leaseId, long nowEpochMillis, boolean canRevoke) {
-    this.canRevoke = canRevoke;
+  LockTable(Transaction transaction, UUID leaseId, LeaseMonitor monitor) {
     this.transaction = transaction;
     this.leaseId = leaseId;
-    this.nowEpochMillis = nowEpochMillis;
+    this.monitor = monitor;
+  }
+
+  /** Returns the renewal ID of each stored lease, by its ID. The read is not validated. */
+  static Map<UUID, Long> readRenewalIds(Transaction transaction) {
+    BinaryWriter prefix = KeyLayout.startKey(RELATION_ID);
+    KeyLayout.writeInteger(prefix, LEASE_KEY);
+    Map<UUID, Long> renewalIds = new HashMap<>();
+    try (KeyValueIterator leases =
+        transaction.scanUntracked(KeyRange.ofPrefix(prefix.toByteArray()), false)) {
+      while (leases.advance()) {
+        byte[] key = leases.getKey();
+        var id = ByteBuffer.wrap(key, key.length - 2 * Long.BYTES, 2 * Long.BYTES);
+        renewalIds.put(
+            new UUID(id.getLong(), id.getLong()),
+            decodeValue(leases.getValue(), LEASE_CODEC).renewalId);
+      }
+    }
+    return renewalIds;
   }
 
   /**
@@ -94,6 +121,8 @@ final class LockTable {
     }
     putLease(Optional.empty());
     List<Holder> holders = listHolders(lock);
+    // An earlier request with an unknown outcome may have added this holder.
+    holders.removeIf(new Holder(leaseId, lock.isShared())::equals);
     holders.removeIf(holder -> findLease(holder.leaseId) == null);
     holders.add(new Holder(leaseId, lock.isShared()));
     putHolders(lock, holders);
@@ -131,9 +160,8 @@ final class LockTable {
               ? null
               : findLease(holder.leaseId);
       if (lease != null
-          && canRevoke
-          && lease.expiryEpochMillis < nowEpochMillis
-          && !holder.leaseId.equals(leaseId)) {
+          && !holder.leaseId.equals(leaseId)
+          && monitor.canRevoke(holder.leaseId, lease.renewalId)) {
         deleteLease(holder.leaseId);
       } else if (lease != null) {
         blockerIds.add(holder.leaseId);
@@ -176,14 +204,15 @@ final class LockTable {
     writeValue(
         encodeKey(LEASE_KEY, leaseId),
         LEASE_CODEC,
-        new Lease(nowEpochMillis + LockLease.DURATION.toMillis(), awaitedLock));
+        new Lease(ThreadLocalRandom.current().nextLong(), awaitedLock));
   }
 
   private <T> @Nullable T readValue(byte[] key, Codec<T> codec) {
     byte[] value = transaction.get(key);
-    if (value == null) {
-      return null;
-    }
+    return value == null ? null : decodeValue(value, codec);
+  }
+
+  private static <T> T decodeValue(byte[] value, Codec<T> codec) {
     var input = new BinaryReader(value);
     int version = input.readUnsignedByte();
     if (version != FORMAT_VERSION) {

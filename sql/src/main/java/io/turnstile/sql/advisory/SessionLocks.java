@@ -7,7 +7,6 @@ import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class SessionLocks implements AdvisoryLocks {
   private static final Duration DEADLOCK_CHECK_DELAY = Duration.ofSeconds(1);
 
   private final TransactionManager manager;
-  private final InstantSource clock;
+  private final LeaseMonitor monitor;
   private final Host host;
 
   /** This and the next are replaced on each change, so that saving them needs no copy. */
@@ -56,9 +55,9 @@ public final class SessionLocks implements AdvisoryLocks {
   private volatile @Nullable Lock awaitedLock;
   private long grantCount;
 
-  public SessionLocks(TransactionManager manager, InstantSource clock, Host host) {
+  public SessionLocks(TransactionManager manager, LeaseMonitor monitor, Host host) {
     this.manager = manager;
-    this.clock = clock;
+    this.monitor = monitor;
     this.host = host;
   }
 
@@ -66,7 +65,7 @@ public final class SessionLocks implements AdvisoryLocks {
   public boolean lock(Lock lock, Scope scope, boolean shouldWait) {
     requireNoLoss();
     if (lease == null || lease.hasEnded()) {
-      lease = new LockLease(manager, clock);
+      lease = new LockLease(manager, monitor);
     }
     try {
       if (!lease.getLocks().contains(lock) && !acquire(lease, lock, shouldWait)) {
@@ -227,7 +226,9 @@ public final class SessionLocks implements AdvisoryLocks {
     return unused;
   }
 
-  /** Releases the stored locks that are no longer in use. It never fails: they then expire. */
+  /**
+   * Releases the stored locks that are no longer in use. It never fails: the lease then retries.
+   */
   public void releaseUnused() {
     LockLease current = lease;
     if (current == null) {
@@ -240,9 +241,8 @@ public final class SessionLocks implements AdvisoryLocks {
       }
     } catch (TransactionException e) {
       LOGGER.warn(
-          "Could not release lockCount={} advisory locks, which expire in {}: {}",
+          "Could not release lockCount={} advisory locks; retrying in the background: {}",
           unused.size(),
-          LockLease.DURATION,
           e.getMessage());
     }
     lease = current.getLocks().isEmpty() ? null : current;

@@ -3,11 +3,11 @@ package io.turnstile.sql.session;
 import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.activity.SingleNode;
+import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.expression.AllocationAccount;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 
@@ -20,7 +20,7 @@ public final class SessionFactory {
   private final MemoryPool largeValuePool;
   private final SessionRegistry registry;
   private final Optional<Duration> minLoggedDuration;
-  private final InstantSource clock;
+  private final LeaseMonitor leaseMonitor;
 
   /** Creates the factory of an engine that belongs to no cluster. */
   public SessionFactory(SqlEngine engine, TransactionManager transactionManager) {
@@ -29,24 +29,24 @@ public final class SessionFactory {
         transactionManager,
         new SessionRegistry(new SingleNode()),
         Optional.empty(),
-        InstantSource.system());
+        new LeaseMonitor(transactionManager, System::nanoTime));
   }
 
   /**
    * Creates the factory of a node.
    *
    * @param minLoggedDuration the default of {@code log_min_duration_statement}
-   * @param clock judges the expiry of advisory locks
+   * @param leaseMonitor judges the expiry of advisory locks
    */
   public SessionFactory(
       SqlEngine engine,
       TransactionManager transactionManager,
       SessionRegistry registry,
       Optional<Duration> minLoggedDuration,
-      InstantSource clock) {
+      LeaseMonitor leaseMonitor) {
     this.registry = registry;
     this.minLoggedDuration = minLoggedDuration;
-    this.clock = clock;
+    this.leaseMonitor = leaseMonitor;
     this.engine = engine;
     this.transactionManager = transactionManager;
     largeValuePool = AllocationAccount.createShare(engine.getMemoryPool());
@@ -86,7 +86,7 @@ public final class SessionFactory {
             registry,
             engine.getMemoryPool(),
             transactionManager,
-            clock);
+            leaseMonitor);
     var storage = new StorageTransaction(transactionManager, context, settings);
     return new Session(
         this,

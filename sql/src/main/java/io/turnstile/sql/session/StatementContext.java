@@ -6,6 +6,7 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SessionSequenceValues;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.type.DateTimes;
@@ -14,7 +15,6 @@ import io.turnstile.sql.type.Strings;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -57,9 +57,9 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
       SessionRegistry registry,
       MemoryPool pool,
       TransactionManager manager,
-      InstantSource clock) {
+      LeaseMonitor leaseMonitor) {
     deferredConstraints = new DeferredConstraints(pool);
-    advisoryLocks = new SessionLocks(manager, clock, this);
+    advisoryLocks = new SessionLocks(manager, leaseMonitor, this);
     monitor = new SessionMonitor(registry, this, role);
     this.userName = userName;
     this.pool = pool;
