@@ -9,6 +9,8 @@ no lag.
 replacement of all of them. If another cluster serves there, it registers with that one, which then keeps its log and raises the lag alert, and exits
 with 5.
 
+A second tester found the same stall after all nodes had moved to new peer addresses.
+
 **Cost.** The new cluster needs a `log release` once it has its own archive.
 
 **Test.** `ArchiveTest.archiverFollowsACertificateRotationAndExitsIfAnotherClusterTakesTheEndpoints`.

@@ -12,6 +12,7 @@ import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -251,6 +252,63 @@ class BackupTest {
     assertThat(testCluster.runClientCommand("verify").output()).contains("2 of 2 nodes match");
   }
 
+  @Test
+  void continuedBackupFetchesADamagedFileAgain() throws Exception {
+    LocalCluster cluster = startWithData(1);
+    Process interrupted =
+        testCluster
+            .createClientProcess(
+                "backup", "--output=" + directory.resolve("backup"), "--max-rate=64KiB")
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      waitUntil(
+          "the first shard is installed",
+          () -> Files.exists(directory.resolve("backup/incomplete/shards/shard-0")));
+    } finally {
+      interrupted.destroyForcibly().waitFor();
+    }
+    List<Path> tables = findTables(directory.resolve("backup/incomplete/shards/shard-0"));
+    assertThat(tables).isNotEmpty();
+    for (Path table : tables) {
+      FileTime modifiedTime = Files.getLastModifiedTime(table);
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(table, bytes);
+      Files.setLastModifiedTime(table, modifiedTime);
+    }
+    runBackup("backup", "1GiB").assertSuccess();
+    runRestore(cluster.planNode(1).getDataDirectory(), "--replica").assertSuccess();
+  }
+
+  @Test
+  void dumpFindsATruncateAndADropThatPrecedeTheFirstCatalogRead() throws Exception {
+    LocalNode node = startWithData(1).getNode(0);
+    long firstPosition = testCluster.getStatus(node).appliedPosition() + 1;
+    try (Connection connection = testCluster.connect(node)) {
+      Queries.execute(connection, "DELETE FROM account WHERE id < 5000");
+      Queries.execute(connection, "TRUNCATE account");
+      Queries.execute(connection, "DROP TABLE transfer");
+    }
+    runArchiver("archive").assertSuccess();
+    // Like an archive that begins after the tables were created, this dump has no former names.
+    Files.delete(directory.resolve("archive/table-names"));
+    for (String table : List.of("account", "transfer")) {
+      assertThat(
+              runCommand(
+                      "log",
+                      "dump",
+                      "--archive=" + directory.resolve("archive"),
+                      "--from=" + firstPosition,
+                      "--table=" + table,
+                      "--min-rows=1000")
+                  .assertSuccess())
+          .containsOnlyOnce("(possibly " + table)
+          .contains("--table has excluded records of relation-");
+    }
+  }
+
   static List<Path> findTables(Path backupDirectory) throws IOException {
     try (Stream<Path> paths = Files.walk(backupDirectory)) {
       return paths.filter(path -> path.toString().endsWith(".sst")).sorted().toList();
@@ -289,6 +347,11 @@ class BackupTest {
         .containsExactly(2L, 3L, 4L);
 
     Path target = directory.resolve("target");
+    Path manifest = directory.resolve("backup/backup.json");
+    String json = Files.readString(manifest);
+    Files.writeString(manifest, json.replace("\"position\" : ", "\"position\" : 1"));
+    assertRestoreFails(target, ExitCode.MISMATCH, "the backup is damaged");
+    Files.writeString(manifest, json);
     Path file = new SystemDisk().listDirectory(directory.resolve("backup/shard-3")).getFirst();
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
@@ -296,8 +359,6 @@ class BackupTest {
     assertRestoreFails(target, ExitCode.MISMATCH, file.toString());
     Files.delete(file);
     assertRestoreFails(target, ExitCode.MISMATCH, "is missing");
-    Path manifest = directory.resolve("backup/backup.json");
-    String json = Files.readString(manifest);
     Files.writeString(manifest, json.replace("\"CURRENT\"", "\"../CURRENT\""));
     assertRestoreFails(target, ExitCode.MISMATCH, "not a plain file name");
     Files.writeString(manifest, json.substring(0, json.length() / 2));

@@ -23,6 +23,7 @@ final class ArchiveReplay {
   private boolean isBeforeTime;
 
   private boolean hasReachedTime;
+  private boolean hasUntimedCommit;
 
   private ArchiveReplay(
       BackupManifest backup,
@@ -52,21 +53,45 @@ final class ArchiveReplay {
       Instant beforeTime,
       Consumer<Batch> consumer) {
     var replay = new ArchiveReplay(backup, lastPosition, beforeTime, consumer);
+    if (!beforeTime.equals(Instant.MAX)) {
+      archive.visitBatches(LogPosition.ZERO, replay.end.position(), replay::checkBatchOfBackup);
+    }
     archive.visitBatches(replay.end.position(), lastPosition, replay::visitBatch);
     replay.checkTarget();
     return replay.end;
   }
 
-  private boolean visitBatch(Batch batch) {
-    if (!LogArchive.getTime(batch).isBefore(beforeTime)) {
-      hasReachedTime = true;
-      isBeforeTime &= !batch.getEndCursor().equals(end);
-      return false;
+  /** Times can decrease along the log, so a later batch says nothing about the backup's commits. */
+  private boolean checkBatchOfBackup(Batch batch) {
+    if (!LogArchive.getTime(batch).isBefore(beforeTime) && hasCommit(batch)) {
+      throw Options.createInvalidValueError(
+          "--before-time",
+          "it precedes the backup, which has a commit with time=%s after position=%s; use an earlier backup, or --before-position"
+              .formatted(LogArchive.getTime(batch), batch.getPreviousCursor().position()));
     }
-    if (batch.getEpochMicros() != 0) {
-      isBeforeTime = true;
-    } else if (isBeforeTime) {
-      isBeforeTime = batch.decodeRecords().stream().noneMatch(LogRecord.Commit.class::isInstance);
+    return true;
+  }
+
+  private static boolean hasCommit(Batch batch) {
+    return !batch.hasControlRecords()
+        || batch.decodeRecords().stream().anyMatch(LogRecord.Commit.class::isInstance);
+  }
+
+  private boolean visitBatch(Batch batch) {
+    if (batch.getEpochMicros() == 0) {
+      hasUntimedCommit |= hasCommit(batch);
+      isBeforeTime = isBeforeTime && !hasCommit(batch);
+    } else {
+      hasReachedTime = !LogArchive.getTime(batch).isBefore(beforeTime);
+      if (hasReachedTime && batch.getEndCursor().equals(end)) {
+        isBeforeTime = false;
+        return false;
+      }
+      // Only a commit ends the replay: a clock that was ahead may have stamped any other batch.
+      if (hasReachedTime && hasCommit(batch)) {
+        return false;
+      }
+      isBeforeTime |= !hasReachedTime;
     }
     if (!batch.getEndCursor().equals(end)) {
       Batch kept =
@@ -86,7 +111,7 @@ final class ArchiveReplay {
 
   private void checkTarget() {
     String tooEarly =
-        end.equals(backup.toCursor())
+        end.equals(backup.toCursor()) || !hasUntimedCommit
             ? "it precedes the backup, at position=%d and time=%s; use an earlier backup"
                 .formatted(backup.position(), backup.createdAt())
             : "an earlier release wrote that part of the log, without times; use --before-position";

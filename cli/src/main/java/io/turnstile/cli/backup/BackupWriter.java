@@ -113,6 +113,7 @@ final class BackupWriter {
             shardIndex, BackupManifest.getShardDirectory(baseDirectory.get(), shardIndex));
       }
     }
+    offline.deleteSpareInventories();
   }
 
   /** Brings every shard to a new barrier, and checks its digest against the source's. */
@@ -147,6 +148,8 @@ final class BackupWriter {
       }
       disk.syncDirectory(directory);
       shards.add(paths.stream().map(path -> FileCopier.describeFile(disk, path)).toList());
+      // After the checksums, so that they cannot describe damage that this check missed.
+      offline.verifyTableFiles(paths);
     }
     return BackupManifest.create(barrier, shards);
   }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -102,6 +104,9 @@ public final class LogDumpCommand implements Callable<Integer> {
       description = "Default: table. JSON is one object per line.")
   private OutputFormat format = OutputFormat.TABLE;
 
+  /** The unnamed relations of the records that only {@code --table} has excluded. */
+  private final Set<String> excludedRelations = new TreeSet<>();
+
   @Override
   public Integer call() {
     Options.checkRange("--from", fromPosition, 0, Long.MAX_VALUE);
@@ -129,6 +134,14 @@ public final class LogDumpCommand implements Callable<Integer> {
         new LogPosition(fromPosition),
         new LogPosition(toPosition),
         batch -> printBatch(batch, counter));
+    if (!excludedRelations.isEmpty()) {
+      spec.commandLine().getOut().flush();
+      spec.commandLine()
+          .getErr()
+          .println(
+              "warning: --table has excluded records of %s, whose table names are unknown. Give one of these as --table"
+                  .formatted(String.join(", ", excludedRelations)));
+    }
     return ExitCode.SUCCESS;
   }
 
@@ -150,9 +163,17 @@ public final class LogDumpCommand implements Callable<Integer> {
           && position <= toPosition
           && !time.isBefore(sinceTime)
           && time.isBefore(untilTime)
-          && (userName == null || userName.equals(getUserName(record)))
-          && matchesTables(tables)) {
-        output.print(formatRecord(position, batch, record, tables) + "\n");
+          && (userName == null || userName.equals(getUserName(record)))) {
+        if (matchesTables(tables)) {
+          output.print(formatRecord(position, batch, record, tables) + "\n");
+        } else {
+          tables.forEach(
+              (name, counts) -> {
+                if (counts.isUnnamed && hasMinRowCount(counts)) {
+                  excludedRelations.add(name);
+                }
+              });
+        }
       }
     }
     return !output.checkError();
@@ -161,12 +182,16 @@ public final class LogDumpCommand implements Callable<Integer> {
   private boolean matchesTables(Map<String, RowCounter.Counts> tables) {
     return (tableName == null && minRowCount == 0)
         || tables.entrySet().stream()
-            .filter(table -> tableName == null || tableName.equals(table.getKey()))
-            .map(Map.Entry::getValue)
-            .anyMatch(
-                counts ->
-                    counts.isCleared
-                        || counts.writtenRowCount + counts.deletedRowCount >= minRowCount);
+            .filter(
+                table ->
+                    tableName == null
+                        || tableName.equals(table.getKey())
+                        || table.getValue().possibleNames.contains(tableName))
+            .anyMatch(table -> hasMinRowCount(table.getValue()));
+  }
+
+  private boolean hasMinRowCount(RowCounter.Counts counts) {
+    return counts.isCleared || counts.writtenRowCount + counts.deletedRowCount >= minRowCount;
   }
 
   private String formatRecord(
@@ -198,12 +223,17 @@ public final class LogDumpCommand implements Callable<Integer> {
             .put("details", describeRecord(record));
     var tablesJson = json.putObject("tables");
     tables.forEach(
-        (name, counts) ->
-            tablesJson
-                .putObject(name)
-                .put("written", counts.writtenRowCount)
-                .put("deleted", counts.deletedRowCount)
-                .put("cleared", counts.isCleared));
+        (name, counts) -> {
+          var tableJson =
+              tablesJson
+                  .putObject(name)
+                  .put("written", counts.writtenRowCount)
+                  .put("deleted", counts.deletedRowCount)
+                  .put("cleared", counts.isCleared);
+          if (!counts.possibleNames.isEmpty()) {
+            counts.possibleNames.forEach(tableJson.putArray("possibleNames")::add);
+          }
+        });
     return json.toString();
   }
 
@@ -217,6 +247,10 @@ public final class LogDumpCommand implements Callable<Integer> {
         (name, counts) ->
             text.append("; ")
                 .append(name)
+                .append(
+                    counts.possibleNames.isEmpty()
+                        ? ""
+                        : " (possibly " + String.join(", ", counts.possibleNames) + ")")
                 .append(counts.isCleared ? " cleared" : "")
                 .append(counts.writtenRowCount > 0 ? " written=" + counts.writtenRowCount : "")
                 .append(counts.deletedRowCount > 0 ? " deleted=" + counts.deletedRowCount : ""));

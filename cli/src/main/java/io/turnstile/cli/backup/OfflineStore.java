@@ -10,13 +10,13 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
-import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.storage.ClosedShards;
 import io.turnstile.storage.ShardedStore;
 import io.turnstile.storage.Store;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -74,9 +74,30 @@ final class OfflineStore implements AutoCloseable {
     return store;
   }
 
+  /**
+   * Deletes the stored hashes of all old files, so that each is read before it is reused. Damage
+   * need not change a file's size or modification time.
+   */
+  void deleteSpareInventories() {
+    for (Path spareRoot : disk.listDirectory(shardsDirectory, "spare-\\d+")) {
+      for (Path directory : disk.listDirectory(spareRoot)) {
+        disk.listDirectory(directory, "INVENTORY.*").forEach(disk::deleteRecursively);
+      }
+    }
+  }
+
+  /** Checks the block checksums of the table files among {@code paths}. */
+  void verifyTableFiles(List<Path> paths) {
+    engineFactory.verifyTableFiles(
+        paths.stream()
+            .filter(path -> engineFactory.isTableFile(String.valueOf(path.getFileName())))
+            .toList());
+  }
+
   void checkNoShardIsLost() {
     if (lossReason.isDone()) {
-      throw new MalformedDataException(lossReason.join());
+      throw new CommandException(
+          ExitCode.FAILURE, "a shard of the output has failed: " + lossReason.join());
     }
   }
 
@@ -154,8 +175,10 @@ final class OfflineStore implements AutoCloseable {
     Path directory = BackupManifest.getShardDirectory(shardsDirectory, shardIndex);
     Cursor actual = ClosedShards.readCursor(engineFactory, directory);
     if (!actual.equals(expected)) {
-      throw new MalformedDataException(
-          "shardIndex=" + shardIndex + " has cursor=" + actual + "; expected " + expected);
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "cannot write directory=%s, whose disk has freeBytes=%d: the shard has cursor=%s; expected %s"
+              .formatted(directory, disk.getFreeBytes(directory), actual, expected));
     }
     return directory;
   }

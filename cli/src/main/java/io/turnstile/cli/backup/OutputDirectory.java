@@ -149,6 +149,10 @@ final class OutputDirectory {
           new CommandException(ExitCode.FAILURE, message);
       case RpcException _ -> new CommandException(ExitCode.CONNECTION_FAILURE, message);
       case MalformedDataException _ -> new CommandException(ExitCode.MISMATCH, message);
+      case ShardException e
+          when e.getKind() == ShardException.Kind.DAMAGED
+              || e.getKind() == ShardException.Kind.STALE ->
+          new CommandException(ExitCode.MISMATCH, "the backup is damaged: " + message);
       case ShardException _, StateFile.UnsupportedVersionException _ ->
           new CommandException(ExitCode.FAILURE, message);
       case RuntimeException e -> e;

@@ -8,7 +8,9 @@ import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Counts the rows that each commit changes in each table. It must see the commits in log order. */
@@ -20,6 +22,12 @@ final class RowCounter {
 
     /** Whether all rows were removed uncounted, as by {@code TRUNCATE} or {@code DROP}. */
     boolean isCleared;
+
+    /** Whether the relation was replaced or dropped before the archive read the catalog. */
+    boolean isUnnamed;
+
+    /** For an unnamed relation that is cleared: the catalog entries that the commit changes. */
+    Set<String> possibleNames = Set.of();
 
     private void addRow(boolean isDeletion) {
       deletedRowCount += isDeletion ? 1 : 0;
@@ -64,6 +72,12 @@ final class RowCounter {
       }
     }
     tables.remove("");
+    List<Counts> unnamed =
+        tables.values().stream().filter(counts -> counts.isUnnamed && counts.isCleared).toList();
+    if (!unnamed.isEmpty()) {
+      Set<String> changedNames = TableNames.listChangedNames(commit);
+      unnamed.forEach(counts -> counts.possibleNames = changedNames);
+    }
     return tables;
   }
 
@@ -81,8 +95,11 @@ final class RowCounter {
 
   private Counts getCounts(Map<String, Counts> tables, long relationId) {
     String systemName = relationId == Catalog.RELATION_ID ? "pg_catalog" : "";
-    return tables.computeIfAbsent(
-        Catalog.isUserRelation(relationId) ? tableNames.getName(relationId) : systemName,
-        _ -> new Counts());
+    Counts counts =
+        tables.computeIfAbsent(
+            Catalog.isUserRelation(relationId) ? tableNames.getName(relationId) : systemName,
+            _ -> new Counts());
+    counts.isUnnamed = Catalog.isUserRelation(relationId) && !tableNames.hasName(relationId);
+    return counts;
   }
 }

@@ -7,6 +7,7 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.snapshot.CopyProgress;
+import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.snapshot.fetch.ChunkScheduler;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ShardFetcher {
   private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration LEASE_RENEWAL_INTERVAL = Duration.ofSeconds(1);
   private static final long BUFFER_BYTES = 32 << 20;
 
   private final TransferContext transfer;
@@ -95,8 +98,44 @@ final class ShardFetcher {
             SnapshotProtocol.OPEN_SNAPSHOT,
             new SnapshotProtocol.OpenRequest(shardIndex, minimumPosition),
             OPEN_TIMEOUT)
-        .thenApplyAsync(
-            manifest -> PartialSnapshot.create(transfer.getDisk(), directory, manifest),
+        .thenCompose(
+            manifest -> {
+              CompletableFuture<Store.Checkpoint> checkpoint = fetchCheckpoint(manifest, directory);
+              renewLeaseUntil(manifest.snapshotId(), checkpoint);
+              return checkpoint;
+            })
+        .thenCompose(checkpoint -> store.installShard(shardIndex, checkpoint))
+        .thenRunAsync(
+            () -> transfer.getDisk().deleteRecursively(directory), transfer.syncWorkers());
+  }
+
+  /** The source deletes an unused snapshot, and hashing the old files can take any time. */
+  private void renewLeaseUntil(UUID snapshotId, CompletableFuture<?> end) {
+    var _ =
+        transfer
+            .loop()
+            .schedule(
+                LEASE_RENEWAL_INTERVAL,
+                () -> {
+                  if (!end.isDone()) {
+                    // The download detects a lost lease.
+                    var _ =
+                        transfer
+                            .network()
+                            .call(
+                                sourceAddress,
+                                SnapshotProtocol.RENEW_LEASE,
+                                snapshotId,
+                                ClusterConnection.CALL_TIMEOUT);
+                    renewLeaseUntil(snapshotId, end);
+                  }
+                });
+  }
+
+  private CompletableFuture<Store.Checkpoint> fetchCheckpoint(
+      SnapshotManifest manifest, Path directory) {
+    return CompletableFuture.supplyAsync(
+            () -> PartialSnapshot.create(transfer.getDisk(), directory, manifest),
             transfer.syncWorkers())
         .thenCompose(
             snapshot ->
@@ -106,10 +145,7 @@ final class ShardFetcher {
                         contents -> downloadSnapshot(snapshot, contents), transfer.loop())
                     .thenApplyAsync(
                         _ -> snapshot.prepareInstallation(transfer.getDisk()::rename),
-                        transfer.syncWorkers()))
-        .thenCompose(checkpoint -> store.installShard(shardIndex, checkpoint))
-        .thenRunAsync(
-            () -> transfer.getDisk().deleteRecursively(directory), transfer.syncWorkers());
+                        transfer.syncWorkers()));
   }
 
   private CompletableFuture<Void> downloadSnapshot(

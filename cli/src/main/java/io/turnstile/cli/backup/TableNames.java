@@ -12,7 +12,9 @@ import io.turnstile.transaction.snapshot.Keys;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -45,6 +47,27 @@ final class TableNames {
   String getName(long relationId) {
     String name = names.get(relationId);
     return name == null ? "relation-" + relationId : name;
+  }
+
+  boolean hasName(long relationId) {
+    return names.containsKey(relationId);
+  }
+
+  /** Returns the tables that {@code commit} redefines, and the catalog entries that it deletes. */
+  static Set<String> listChangedNames(LogRecord.Commit commit) {
+    Set<String> changedNames = new TreeSet<>();
+    for (Mutation mutation : commit.mutations()) {
+      if (Keys.getRelationId(mutation.key()) != Catalog.RELATION_ID) {
+        continue;
+      }
+      if (mutation.kind() == Mutation.Kind.DELETE) {
+        changedNames.add(Catalog.decodeName(mutation.key()));
+      } else if (mutation.kind() == Mutation.Kind.PUT
+          && Catalog.decodeEntry(mutation.value()) instanceof TableDefinition table) {
+        changedNames.add(table.name());
+      }
+    }
+    return changedNames;
   }
 
   void addCatalogWrites(LogRecord record) {

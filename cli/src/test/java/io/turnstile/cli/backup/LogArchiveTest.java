@@ -34,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LogArchiveTest {
   private static final Path DIRECTORY = Path.of("/archive");
   private static final int BATCH_COUNT = 60;
+  private static final LogRecord COMMIT =
+      new LogRecord.Commit(new LogKey(1, 1, LogPosition.ZERO), List.of());
   private static final ChangeLogConfiguration CONFIGURATION =
       new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 500, 1 << 20, 0);
 
@@ -80,6 +82,31 @@ final class LogArchiveTest {
     assertThatThrownBy(
             () -> replayRecords(last.getEndCursor(), LogPosition.MAX, LogArchive.getTime(last)))
         .hasMessageContaining("precedes the backup");
+  }
+
+  @Test
+  void refusesATimeThatACommitOfTheBackupHasReachedBeforeTheClockSteppedBack() {
+    List<Batch> added =
+        appendTimedBatches(List.of(COMMIT, COMMIT, COMMIT, COMMIT), 900, 500, 600, 1000);
+    assertThatThrownBy(
+            () ->
+                replayRecords(
+                    added.get(1).getEndCursor(),
+                    LogPosition.MAX,
+                    LogArchive.getTime(added.getFirst())))
+        .hasMessageContaining("precedes the backup");
+  }
+
+  @Test
+  void aBatchWithoutACommitDoesNotEndTheReplayAtItsTime() {
+    var barrier = new LogRecord.Barrier(1, false);
+    List<Batch> added = appendTimedBatches(List.of(barrier, COMMIT, barrier), 900, 500, 600);
+    Cursor backup = batches.getLast().getEndCursor();
+    assertThat(replayRecords(backup, LogPosition.MAX, LogArchive.getTime(added.getLast())))
+        .containsOnlyOnce(COMMIT);
+    assertThatThrownBy(
+            () -> replayRecords(backup, LogPosition.MAX, LogArchive.getTime(added.getFirst())))
+        .hasMessageContaining("ends earlier");
   }
 
   @Test
@@ -218,6 +245,19 @@ final class LogArchiveTest {
     assertThat(listSegments(archive)).hasSize(1);
     assertThatThrownBy(() -> archive.checkContains(batches.getFirst().getEndCursor()))
         .hasMessageContaining("use a later backup");
+  }
+
+  private List<Batch> appendTimedBatches(List<LogRecord> records, long... epochMicros) {
+    List<Batch> added = new ArrayList<>();
+    var builder = new BatchBuilder();
+    try (var log = archive.openLastPart(process, CONFIGURATION)) {
+      for (int index = 0; index < records.size(); index++) {
+        builder.addRecord(records.get(index));
+        added.add(builder.buildAndClear(1, log.getCommitPoint().cursor(), epochMicros[index]));
+        new LogCopier(log).appendBatch(added.getLast());
+      }
+    }
+    return added;
   }
 
   private Cursor getStart() {

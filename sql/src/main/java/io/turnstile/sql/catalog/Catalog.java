@@ -184,6 +184,12 @@ public final class Catalog {
     return key.toByteArray();
   }
 
+  /** Returns the name in the key of an entry. A name has no zero byte, so none is escaped. */
+  public static String decodeName(byte[] key) {
+    int start = encodeKey("").length - 1;
+    return new String(key, start, key.length - start - 1, StandardCharsets.UTF_8);
+  }
+
   public static CatalogEntry decodeEntry(byte[] value) {
     var input = new BinaryReader(value);
     int version = input.readUnsignedByte();
