@@ -126,3 +126,12 @@ INSERT INTO d (b, a) VALUES (nextval('s'), nextval('s')), (nextval('s'), nextval
 SELECT nextval('s'), setval('s', 1, false)
 UPDATE o SET n2 = nextval('s'), n1 = nextval('s') RETURNING *
 SELECT nextval('s'), setval('s', 1, false)
+-- A volatile key of GROUP BY inside other expressions.
+SELECT nextval('s') % 2 + 10, count(*) FROM o GROUP BY nextval('s') % 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') % 2, count(*) FROM o GROUP BY 1 HAVING nextval('s') % 2 = 0
+SELECT nextval('s'), setval('s', 1, false)
+SELECT k, -((id + nextval('s')) % 4) AS m, sum(id) FROM o WHERE id > 0 GROUP BY k, (id + nextval('s')) % 4 ORDER BY (id + nextval('s')) % 4 + 1
+SELECT nextval('s'), setval('s', 1, false)
+SELECT nextval('s') % 2 + 10, (SELECT nextval('s') % 2 + 100) > 0 FROM o GROUP BY nextval('s') % 2
+SELECT nextval('s'), setval('s', 1, false)

@@ -161,6 +161,9 @@ final class DataStatement implements SqlStatement {
             context,
             DeferredActions.create(plan.canRemoveReferencedKeys()));
     frame.setTicket(ticket);
+    if (properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE)) {
+      frame.getSequences().followOtherNodes();
+    }
     var result = new PlanResult(plan, frame, properties);
     if (!properties.effects().isEmpty()) {
       try {

@@ -260,4 +260,19 @@ class ConcurrentSchemaChangeTest {
     }
     assertThat(Long.parseLong(otherNode.query("SELECT nextval('s')"))).isGreaterThan(5_000_001);
   }
+
+  @Test
+  void newColumnConflictsWithAConcurrentViewOnItsTableOnly() {
+    database.query("CREATE TABLE u (id int)");
+    database.query("CREATE TABLE w (v int)");
+    try (Transaction transaction = otherNode.begin()) {
+      otherNode.query(transaction, "ALTER TABLE u ADD n int");
+      database.query("CREATE VIEW unrelated AS SELECT v FROM w");
+      assertThat(transaction.commit()).isCompletedWithValueMatching(Objects::nonNull);
+    }
+    assertSecondCommitFails(
+        "CREATE VIEW joined AS SELECT v FROM t JOIN u USING (id) JOIN w USING (v)",
+        "ALTER TABLE u ADD v int");
+    assertThat(database.tryExecute("ALTER TABLE u ADD v int").sqlState()).isEqualTo("0A000");
+  }
 }

@@ -61,6 +61,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
   public final AtomicInteger idlePeriodCount = new AtomicInteger();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
+
+  /** The scans that were closed before their end, whose reads a real transaction cannot stage. */
+  public final AtomicInteger partialScanCount = new AtomicInteger();
+
   volatile Duration connectedDuration = Duration.ofDays(1);
   public volatile Optional<String> notServingReason = Optional.empty();
 
@@ -275,6 +279,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
         @Override
         public void close() {
           openIteratorCount--;
+          if (!range.equals(passedRange.get())) {
+            partialScanCount.incrementAndGet();
+          }
         }
       };
     }

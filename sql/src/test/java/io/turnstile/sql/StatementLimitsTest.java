@@ -204,4 +204,15 @@ class StatementLimitsTest {
               .createFrame(transaction, database, services, null));
     }
   }
+
+  @Test
+  void lookupsInAUniqueIndexLeaveNoReadThatCannotBeStaged() {
+    database.query("CREATE TABLE shows (code int UNIQUE)");
+    database.query("CREATE TABLE bookings (code int REFERENCES shows (code))");
+    database.query("INSERT INTO shows VALUES (1), (2)");
+    database.getTransactionManager().partialScanCount.set(0);
+    database.query("INSERT INTO bookings VALUES (1), (2), (1)");
+    database.query("INSERT INTO shows VALUES (1), (2) ON CONFLICT DO NOTHING");
+    assertThat(database.getTransactionManager().partialScanCount).hasValue(0);
+  }
 }

@@ -13,6 +13,7 @@ import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   public static final long RELATION_ID = 1;
   private static final int FORMAT_VERSION = 3;
+
+  /** The last component of the key that changes with each new view on a relation. */
+  private static final long READERS_COMPONENT = 1;
+
   private static final Codec<Version1Entry> VERSION_1_CODEC = Codec.derive(Version1Entry.class);
   private static final Codec<CatalogEntry> ENTRY_CODEC = Codec.derive(CatalogEntry.class);
 
@@ -158,6 +163,37 @@ public final class Catalog {
     value.writeByte(FORMAT_VERSION);
     ENTRY_CODEC.write(entry, value);
     transaction.put(encodeKey(entry.name()), value.toByteArray());
+  }
+
+  /** Stores {@code sequence} with a new counter, and retires its present one. */
+  public void replaceCounter(
+      SequenceDefinition sequence,
+      SequenceDefinition.Origin origin,
+      SequenceDefinition.Parameters parameters) {
+    CounterAllocator.retireCounter(sequence.origin().counterId(), transaction);
+    putEntry(sequence.withValues(origin, parameters));
+  }
+
+  /**
+   * Makes the transactions conflict that have called {@link #trackNewReaders} for {@code relation}.
+   *
+   * @param version differs from that of every earlier call
+   */
+  public void recordNewReader(SchemaObject relation, long version) {
+    transaction.put(
+        encodeReadersKey(relation), ByteBuffer.allocate(Long.BYTES).putLong(version).array());
+  }
+
+  /** Makes this transaction conflict with the creation of a view that reads {@code relation}. */
+  public void trackNewReaders(SchemaObject relation) {
+    transaction.get(encodeReadersKey(relation));
+  }
+
+  private static byte[] encodeReadersKey(SchemaObject relation) {
+    BinaryWriter key = KeyLayout.startKey(CounterAllocator.RELATION_ID);
+    KeyLayout.writeInteger(key, relation.id());
+    KeyLayout.writeInteger(key, READERS_COMPONENT);
+    return key.toByteArray();
   }
 
   public void deleteEntry(String name) {

@@ -2,7 +2,10 @@ package io.turnstile.sql.catalog;
 
 import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.FunctionContext;
+import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * counter. Blocks grow with demand, and the next one is reserved before the current one ends.
  * Thread-safe.
  *
- * <p>A counter is never deleted: a transaction with an older snapshot can still use a dropped or
- * restarted sequence, and must not see its values repeat.
+ * <p>A counter is never deleted: a transaction with an older snapshot can still use a dropped
+ * sequence, and must not see its values repeat. One that another replaces is retired instead.
  */
 public final class CounterAllocator {
   static final long RELATION_ID = 2;
@@ -32,6 +36,12 @@ public final class CounterAllocator {
   private static final long INITIAL_BLOCK_SIZE = 32;
   private static final long MAX_BLOCK_SIZE = 1 << 20;
   private static final int MAX_CACHED_COUNTER_COUNT = 10_000;
+
+  /** The last component of the key that marks a counter as retired. */
+  private static final long RETIREMENT_COMPONENT = 0;
+
+  /** Unused blocks are lost, so one takes at most this fraction of the remaining numbers. */
+  private static final long REMAINDER_DIVISOR = 256;
 
   /** A block that is used up faster than this is followed by a larger one. */
   private static final long GROWTH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -65,21 +75,22 @@ public final class CounterAllocator {
 
   /** Returns an ID for a table, index or counter. IDs are never reused. */
   public long allocateObjectId(FunctionContext context) {
-    return FIRST_OBJECT_ID + allocate(OBJECT_ID_COUNTER, 0, context);
+    return FIRST_OBJECT_ID + allocate(OBJECT_ID_COUNTER, 0, Long.MAX_VALUE, context);
   }
 
   public long allocateRowId(FunctionContext context) {
-    return allocate(ROW_ID_COUNTER, 0, context);
+    return allocate(ROW_ID_COUNTER, 0, Long.MAX_VALUE, context);
   }
 
   /**
    * Returns an unused number of the counter, counted from 0.
    *
    * @param cacheSize the least block size; 0 for the default, and 1 for cluster-wide order
+   * @param usableCount how many numbers the caller can use; it must refuse later ones itself
    */
-  public long allocate(long counterId, long cacheSize, FunctionContext context) {
+  public long allocate(long counterId, long cacheSize, long usableCount, FunctionContext context) {
     if (cacheSize == 1) {
-      return context.await(reserveBlock(counterId, 1)).start();
+      return context.await(reserveBlock(counterId, _ -> 1)).start();
     }
     Counter counter = getCounter(counterId);
     while (true) {
@@ -92,10 +103,16 @@ public final class CounterAllocator {
           if (!nextBlock.isCompletedExceptionally()) {
             counter.next = nextBlock.resultNow().start();
             counter.end = nextBlock.resultNow().end();
+            counter.blockSize = counter.end - counter.next;
           }
         }
         if (counter.nextBlock == null && counter.end - counter.next <= counter.blockSize / 2) {
-          counter.nextBlock = reserveBlock(counterId, chooseBlockSize(counter, cacheSize));
+          long size = chooseBlockSize(counter, cacheSize);
+          long minSize = Math.clamp(cacheSize, 1, size);
+          counter.nextBlock =
+              reserveBlock(
+                  counterId,
+                  start -> Math.clamp((usableCount - start) / REMAINDER_DIVISOR, minSize, size));
         }
         if (counter.next < counter.end) {
           return counter.next++;
@@ -107,6 +124,60 @@ public final class CounterAllocator {
       // The copy keeps one session's cancellation from reaching the others.
       context.await(awaitedBlock.copy());
     }
+  }
+
+  /** Waits until this node's pending reservation for the counter, if any, has ended. */
+  public void awaitReservation(long counterId, FunctionContext context) {
+    Counter counter = getCounter(counterId);
+    CompletableFuture<Block> nextBlock;
+    counter.lock.lock();
+    try {
+      nextBlock = counter.nextBlock;
+    } finally {
+      counter.lock.unlock();
+    }
+    if (nextBlock != null) {
+      context.await(nextBlock.handle((_, _) -> true));
+    }
+  }
+
+  /** Makes this node's next number follow every number that another node has reserved so far. */
+  public void discardOvertakenBlocks(long counterId, FunctionContext context) {
+    awaitReservation(counterId, context);
+    long ownStart = fetchReservedCount(counterId, context);
+    Counter counter = getCounter(counterId);
+    counter.lock.lock();
+    try {
+      CompletableFuture<Block> nextBlock = counter.nextBlock;
+      if (nextBlock != null
+          && nextBlock.state() == Future.State.SUCCESS
+          && nextBlock.resultNow().end() >= ownStart) {
+        ownStart = nextBlock.resultNow().start();
+      } else {
+        counter.nextBlock = null;
+      }
+      if (counter.end < ownStart) {
+        counter.next = counter.end;
+      }
+    } finally {
+      counter.lock.unlock();
+    }
+  }
+
+  /**
+   * Returns the present count of reserved numbers. Reservations are transactions of their own, so
+   * the caller's snapshot can lack even those of its own calls.
+   */
+  public long fetchReservedCount(long counterId, FunctionContext context) {
+    return context.await(runAsync(transaction -> readReservedCount(counterId, transaction::get)));
+  }
+
+  /**
+   * Makes reservations fail once {@code transaction}, which replaces the counter, has committed. An
+   * older snapshot would otherwise continue it, and repeat the values of its successor.
+   */
+  public static void retireCounter(long counterId, Transaction transaction) {
+    transaction.put(encodeRetirementKey(counterId), new byte[0]);
   }
 
   /**
@@ -165,19 +236,27 @@ public final class CounterAllocator {
     return counter.blockSize;
   }
 
-  private CompletableFuture<Block> reserveBlock(long counterId, long size) {
+  /** {@code sizeByStart} returns the size of the block, given its first number. */
+  private CompletableFuture<Block> reserveBlock(long counterId, LongUnaryOperator sizeByStart) {
     byte[] key = encodeKey(counterId);
+    return runAsync(
+        transaction -> {
+          if (transaction.get(encodeRetirementKey(counterId)) != null) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "a concurrent transaction has changed the sequence")
+                .withHint("Retry the transaction.");
+          }
+          long start = readReservedCount(counterId, transaction::get);
+          long end = start + sizeByStart.applyAsLong(start);
+          transaction.put(key, ByteBuffer.allocate(Long.BYTES).putLong(end).array());
+          return new Block(start, end);
+        });
+  }
+
+  private <T> CompletableFuture<T> runAsync(Function<Transaction, T> body) {
     return CompletableFuture.supplyAsync(
-        () ->
-            InternalTransactions.run(
-                transactionManager,
-                transaction -> {
-                  long start = readReservedCount(counterId, transaction::get);
-                  transaction.put(
-                      key, ByteBuffer.allocate(Long.BYTES).putLong(start + size).array());
-                  return new Block(start, start + size);
-                }),
-        Thread::startVirtualThread);
+        () -> InternalTransactions.run(transactionManager, body), Thread::startVirtualThread);
   }
 
   /**
@@ -193,6 +272,13 @@ public final class CounterAllocator {
   private static byte[] encodeKey(long counterId) {
     BinaryWriter key = KeyLayout.startKey(RELATION_ID);
     KeyLayout.writeInteger(key, counterId);
+    return key.toByteArray();
+  }
+
+  private static byte[] encodeRetirementKey(long counterId) {
+    BinaryWriter key = KeyLayout.startKey(RELATION_ID);
+    KeyLayout.writeInteger(key, counterId);
+    KeyLayout.writeInteger(key, RETIREMENT_COMPONENT);
     return key.toByteArray();
   }
 }

@@ -95,6 +95,14 @@ public record SequenceDefinition(
             * parameters.increment;
   }
 
+  /** Returns how many of the counter's units have a value, or a little less if that overflows. */
+  public long getUsableCount() {
+    long maxStepCount = getMaxStepCount();
+    return maxStepCount < 0 || maxStepCount == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : maxStepCount + (origin.isUsed ? 0 : 1);
+  }
+
   /** Returns the unsigned number of increments from the first value to the limit. */
   private long getMaxStepCount() {
     return parameters.increment > 0

@@ -69,6 +69,10 @@ public final class SchemaEditor {
 
   /** Returns how many numbers of a counter any node can have used. */
   long countUsedNumbers(long counterId) {
+    // The snapshot must include the reservations for this transaction's own calls. The read is
+    // tracked, so that a later reservation makes the commit conflict.
+    services.counters().awaitReservation(counterId, context);
+    context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
     return services
         .counters()
         .releaseBlocks(counterId, CounterAllocator.readReservedCount(counterId, transaction::get));

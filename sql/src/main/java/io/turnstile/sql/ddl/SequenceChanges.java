@@ -74,10 +74,10 @@ final class SequenceChanges {
 
   void restartSequence(String name) {
     SequenceDefinition sequence = catalog.getSequence(name);
-    putSequence(
-        sequence.withValues(
-            new Origin(editor.allocateId(), sequence.parameters().startValue(), false),
-            sequence.parameters()));
+    replaceCounter(
+        sequence,
+        new Origin(editor.allocateId(), sequence.parameters().startValue(), false),
+        sequence.parameters());
   }
 
   /**
@@ -103,7 +103,12 @@ final class SequenceChanges {
               sequence.origin().isUsed() || reservedCount > 0);
       requireWithinLimits("the last used or reserved", origin.firstValue(), parameters);
     }
-    putSequence(sequence.withValues(origin, parameters));
+    replaceCounter(sequence, origin, parameters);
+  }
+
+  private void replaceCounter(SequenceDefinition sequence, Origin origin, Parameters parameters) {
+    requireWithinLimits("RESTART", origin.firstValue(), parameters);
+    catalog.replaceCounter(sequence, origin, parameters);
   }
 
   private void putSequence(SequenceDefinition sequence) {

@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnType;
+import io.turnstile.sql.catalog.SchemaObject;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.SchemaStatement.CreateView;
@@ -59,6 +60,12 @@ final class ViewChanges {
             columns,
             query.dependencies(),
             old == null ? List.of() : old.comments());
+    long version = editor.allocateId();
+    for (ViewDefinition.Dependency dependency : view.dependencies()) {
+      if (catalog.findEntry(dependency.name()) instanceof SchemaObject relation) {
+        catalog.recordNewReader(relation, version);
+      }
+    }
     if (old == null) {
       catalog.putEntry(view);
     } else {
@@ -83,8 +90,10 @@ final class ViewChanges {
    */
   void preserveReaders(String name, Runnable change) {
     Map<String, ViewAnalyzer.Result> oldQueries = new TreeMap<>();
-    // A concurrently created view has resolved text, so this scan need not conflict with every
-    // schema change.
+    // A tracked scan would conflict with every schema change, and not only with a new reader.
+    if (catalog.findEntry(name) instanceof SchemaObject relation) {
+      catalog.trackNewReaders(relation);
+    }
     for (CatalogEntry entry : catalog.inspectEntries()) {
       if (!(entry instanceof ViewDefinition view) || view.findDependency(name).isEmpty()) {
         continue;

@@ -1,10 +1,8 @@
 package io.turnstile.sql.executor;
 
-import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.type.SqlType;
-import io.turnstile.transaction.Transaction;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +18,12 @@ public record SequenceScan(SequenceDefinition sequence, int[] slots) implements 
           new SqlType.Field("is_called", SqlType.BOOL));
 
   /** Returns the values of {@link #COLUMNS}. Like {@code nextval}, the read is not validated. */
-  public static @Nullable Object[] readRow(Transaction transaction, SequenceDefinition sequence) {
+  public static @Nullable Object[] readRow(Frame frame, SequenceDefinition sequence) {
     long reservedCount =
-        CounterAllocator.readReservedCount(
-            sequence.origin().counterId(), transaction::getUntracked);
+        frame
+            .getServices()
+            .counters()
+            .fetchReservedCount(sequence.origin().counterId(), frame.getContext());
     return new Object[] {
       sequence.getLastValue(reservedCount), 0L, sequence.origin().isUsed() || reservedCount > 0
     };
@@ -31,8 +31,7 @@ public record SequenceScan(SequenceDefinition sequence, int[] slots) implements 
 
   @Override
   public RowCursor open(Frame frame) {
-    return RowCursor.ofRows(
-        frame, slots, Collections.singletonList(readRow(frame.getTransaction(), sequence)));
+    return RowCursor.ofRows(frame, slots, Collections.singletonList(readRow(frame, sequence)));
   }
 
   @Override

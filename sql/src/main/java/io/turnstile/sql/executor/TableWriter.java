@@ -8,6 +8,8 @@ import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.type.OutputStyle;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ public final class TableWriter {
   public static final int MAX_KEY_BYTES = 8 << 10;
 
   private static final byte[] EMPTY_VALUE = new byte[0];
+  private static final List<OutputStyle> INTERVAL_STYLES =
+      List.of(OutputStyle.CANONICAL, new OutputStyle(ZoneOffset.UTC, true));
 
   /** A {@code CHECK} constraint over the constraint slots. */
   public record BoundCheck(String name, Expression condition) {}
@@ -28,9 +32,14 @@ public final class TableWriter {
    * An index, and the condition over the constraint slots that its rows fulfil.
    *
    * @param expressions the values of its hidden columns, by their indexes
+   * @param dependsOnIntervalStyle whether an earlier release can have written entries in any style,
+   *     and left some without a row. New entries have the default style.
    */
   public record BoundIndex(
-      IndexCodec codec, Expression predicate, Map<Integer, Expression> expressions) {}
+      IndexCodec codec,
+      Expression predicate,
+      Map<Integer, Expression> expressions,
+      boolean dependsOnIntervalStyle) {}
 
   private final TableDefinition table;
   private final RowCodec codec;
@@ -178,7 +187,11 @@ public final class TableWriter {
 
   private void addIndexEntry(Frame frame, BoundIndex index, @Nullable Object[] row) {
     IndexDefinition definition = index.codec.getDefinition();
-    if (definition.isUnique() && findConflictingRow(frame, index, row) != null) {
+    if (definition.isUnique()
+        && (index.dependsOnIntervalStyle
+                ? findRowInAnyStyle(frame, index, row, codec.getPrimaryIndex().encodeKey(row))
+                : findConflictingRow(frame, index, row))
+            != null) {
       throw createUniqueViolation(frame, index, row);
     }
     putIndexEntry(frame, index, row);
@@ -192,12 +205,18 @@ public final class TableWriter {
   /** Returns {@code row}, or a copy with the values of the index's expressions. */
   private @Nullable Object[] addExpressionValues(
       Frame frame, BoundIndex index, @Nullable Object[] row) {
+    return addExpressionValues(frame, index, row, OutputStyle.CANONICAL);
+  }
+
+  private @Nullable Object[] addExpressionValues(
+      Frame frame, BoundIndex index, @Nullable Object[] row, OutputStyle style) {
     if (index.expressions.isEmpty()) {
       return row;
     }
     @Nullable Object[] result = row.clone();
     index.expressions.forEach(
-        (columnIndex, expression) -> result[columnIndex] = evaluateOnRow(frame, expression, row));
+        (columnIndex, expression) ->
+            result[columnIndex] = evaluateForIndex(frame, index, expression, row, style));
     return result;
   }
 
@@ -212,10 +231,10 @@ public final class TableWriter {
 
   /** Returns the key of the row that {@code row} would duplicate in a unique index, or null. */
   byte @Nullable [] findConflictingRow(Frame frame, BoundIndex index, @Nullable Object[] row) {
-    byte[] prefix =
-        isIndexed(frame, index, row)
-            ? index.codec.encodeUniquePrefix(addExpressionValues(frame, index, row))
-            : null;
+    if (index.dependsOnIntervalStyle) {
+      return findRowInAnyStyle(frame, index, row, null);
+    }
+    byte[] prefix = encodeUniquePrefix(frame, index, row, OutputStyle.CANONICAL);
     if (prefix == null) {
       return null;
     }
@@ -224,6 +243,37 @@ public final class TableWriter {
     }
     byte[] entry = frame.getWrites().findKey(prefix);
     return entry == null ? null : index.codec.getRowKey(entry);
+  }
+
+  private byte @Nullable [] encodeUniquePrefix(
+      Frame frame, BoundIndex index, @Nullable Object[] row, OutputStyle style) {
+    return isIndexed(frame, index, row)
+        ? index.codec.encodeUniquePrefix(addExpressionValues(frame, index, row, style))
+        : null;
+  }
+
+  /** Like {@link #findConflictingRow}, but trusts no entry, and skips the row at {@code ownKey}. */
+  private byte @Nullable [] findRowInAnyStyle(
+      Frame frame, BoundIndex index, @Nullable Object[] row, byte @Nullable [] ownKey) {
+    byte[] canonicalPrefix = encodeUniquePrefix(frame, index, row, OutputStyle.CANONICAL);
+    if (canonicalPrefix == null) {
+      return null;
+    }
+    for (OutputStyle style : INTERVAL_STYLES) {
+      byte[] prefix = encodeUniquePrefix(frame, index, row, style);
+      for (byte[] entry : prefix == null ? List.<byte[]>of() : frame.getWrites().listKeys(prefix)) {
+        byte[] key = index.codec.getRowKey(entry);
+        byte[] value = Arrays.equals(key, ownKey) ? null : frame.getWrites().get(key);
+        if (value != null
+            && Arrays.equals(
+                canonicalPrefix,
+                encodeUniquePrefix(
+                    frame, index, codec.decodeRow(key, value), OutputStyle.CANONICAL))) {
+          return key;
+        }
+      }
+    }
+    return null;
   }
 
   private void requireUnusedKey(Frame frame, byte[] key, @Nullable Object[] row) {
@@ -248,7 +298,26 @@ public final class TableWriter {
 
   private boolean isIndexed(Frame frame, BoundIndex index, @Nullable Object[] row) {
     return index.codec.getDefinition().predicate().isEmpty()
-        || (evaluateOnRow(frame, index.predicate, row) instanceof Boolean result && result);
+        || (evaluateForIndex(frame, index, index.predicate, row, OutputStyle.CANONICAL)
+                instanceof Boolean result
+            && result);
+  }
+
+  private @Nullable Object evaluateForIndex(
+      Frame frame,
+      BoundIndex index,
+      Expression expression,
+      @Nullable Object[] row,
+      OutputStyle style) {
+    if (!index.dependsOnIntervalStyle) {
+      return evaluateOnRow(frame, expression, row);
+    }
+    frame.setOutputStyle(style);
+    try {
+      return evaluateOnRow(frame, expression, row);
+    } finally {
+      frame.resetOutputStyle();
+    }
   }
 
   private @Nullable Object evaluateOnRow(

@@ -2,6 +2,8 @@ package io.turnstile.sql.expression;
 
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.executor.SkipLockedQueue;
+import io.turnstile.sql.function.FunctionContext;
+import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.transaction.Transaction;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -35,6 +37,7 @@ public final class Frame implements AutoCloseable {
   private final WriteBuffer writes;
   private final PoolAccount memory;
   private final DeferredActions deferredActions;
+  private FunctionContext functionContext;
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
@@ -57,6 +60,7 @@ public final class Frame implements AutoCloseable {
     this.slots = new Object[slotCount];
     this.transaction = transaction;
     this.context = context;
+    this.functionContext = context;
     this.services = services;
     this.memory = new PoolAccount(services.memoryPool(), MEMORY_UNIT_BYTES);
     this.writes = new WriteBuffer(transaction, context, shouldDeferWrites, this::reserveMemory);
@@ -73,6 +77,20 @@ public final class Frame implements AutoCloseable {
 
   public ExecutionContext getContext() {
     return context;
+  }
+
+  /** Returns the context of functions and casts, which {@link #setOutputStyle} affects. */
+  public FunctionContext getFunctionContext() {
+    return functionContext;
+  }
+
+  /** Replaces the session's style until {@link #resetOutputStyle}. */
+  public void setOutputStyle(OutputStyle style) {
+    functionContext = new FixedStyleContext(context, style);
+  }
+
+  public void resetOutputStyle() {
+    functionContext = context;
   }
 
   public EngineServices getServices() {

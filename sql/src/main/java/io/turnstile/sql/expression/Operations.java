@@ -27,7 +27,7 @@ public final class Operations {
       for (Object argument : arguments) {
         Limits.reserveForCopy(0, argument);
       }
-      return frame.reserveForResult(this, function.invoke(frame.getContext(), arguments));
+      return frame.reserveForResult(this, function.invoke(frame.getFunctionContext(), arguments));
     }
 
     @Override
@@ -83,7 +83,7 @@ public final class Operations {
         return null;
       }
       Limits.reserveForCopy(0, value);
-      value = cast.apply(value, frame.getContext().getOutputStyle());
+      value = cast.apply(value, frame.getFunctionContext().getOutputStyle());
       return frame.reserveForResult(
           this,
           typeModifier == TypeModifiers.NONE

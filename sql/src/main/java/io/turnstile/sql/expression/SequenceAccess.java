@@ -12,7 +12,9 @@ import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.transaction.Transaction;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence functions of one statement. */
@@ -22,6 +24,8 @@ public final class SequenceAccess {
   private final CounterAllocator counters;
   private final ExecutionContext context;
   private final Map<String, SequenceDefinition> sequencesByArgument = new HashMap<>();
+  private final Set<Long> followingCounterIds = new HashSet<>();
+  private boolean shouldFollowOtherNodes;
 
   SequenceAccess(Transaction transaction, CounterAllocator counters, ExecutionContext context) {
 
@@ -30,12 +34,26 @@ public final class SequenceAccess {
     this.context = context;
   }
 
+  /**
+   * Makes {@code nextval} continue after the blocks of the other nodes, so that {@code setval('s',
+   * nextval('s') + n)} does not move a sequence below their values.
+   */
+  public void followOtherNodes() {
+    shouldFollowOtherNodes = true;
+  }
+
   public Long getNextValue(String argument) {
     SequenceDefinition sequence = getSequence(argument);
+    if (shouldFollowOtherNodes && followingCounterIds.add(sequence.origin().counterId())) {
+      counters.discardOvertakenBlocks(sequence.origin().counterId(), context);
+    }
     Long value =
         sequence.getValue(
             counters.allocate(
-                sequence.origin().counterId(), sequence.parameters().getMinBlockSize(), context));
+                sequence.origin().counterId(),
+                sequence.parameters().getMinBlockSize(),
+                sequence.getUsableCount(),
+                context));
     context.getSequenceValues().recordNextValue(sequence, value);
     return value;
   }
@@ -67,7 +85,7 @@ public final class SequenceAccess {
               .formatted(value, sequence.name(), parameters.minValue(), parameters.maxValue()));
     }
     var origin = new SequenceDefinition.Origin(counters.allocateObjectId(context), value, isUsed);
-    catalog.putEntry(sequence.withValues(origin, parameters));
+    catalog.replaceCounter(sequence, origin, parameters);
     sequencesByArgument.clear();
     if (isUsed) {
       context.getSequenceValues().recordValue(sequence.id(), value);

@@ -6,7 +6,9 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -62,24 +64,34 @@ public final class WriteBuffer {
     return pending.containsKey(key);
   }
 
-  /** Returns a key that begins with {@code prefix}, or null. */
+  /** Returns a key that begins with {@code prefix}, which few keys do, or null. */
   public byte @Nullable [] findKey(byte[] prefix) {
+    List<byte[]> keys = listKeys(prefix);
+    return keys.isEmpty() ? null : keys.getFirst();
+  }
+
+  /**
+   * Returns the keys that begin with {@code prefix}. The scan reaches the end of its range, because
+   * a large statement must keep the read of any other scan in memory.
+   */
+  public List<byte[]> listKeys(byte[] prefix) {
     KeyRange range = KeyRange.ofPrefix(prefix);
+    List<byte[]> keys = new ArrayList<>();
     if (!pending.isEmpty()) {
       for (var entry : pending.subMap(range.start(), range.end()).entrySet()) {
         if (entry.getValue().isPresent()) {
-          return entry.getKey();
+          keys.add(entry.getKey());
         }
       }
     }
     try (KeyValueIterator iterator = transaction.scan(range, false)) {
       while (iterator.advance()) {
         if (!isPending(iterator.getKey())) {
-          return iterator.getKey();
+          keys.add(iterator.getKey());
         }
       }
     }
-    return null;
+    return keys;
   }
 
   public void put(byte[] key, byte[] value) {

@@ -74,6 +74,9 @@ final class FunctionCallParser {
     if (name.equals("nextval") || name.equals("setval")) {
       tokens.getEffects().add(Parser.Effect.SEQUENCE);
     }
+    if (name.equals("setval")) {
+      tokens.getEffects().add(Parser.Effect.SET_SEQUENCE_VALUE);
+    }
     if (name.equals("set_config")
         || name.equals("pg_cancel_backend")
         || name.equals("pg_terminate_backend")

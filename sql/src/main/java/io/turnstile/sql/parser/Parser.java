@@ -17,6 +17,8 @@ public final class Parser {
     SESSION,
     /** Calls {@code nextval} or {@code setval}. */
     SEQUENCE,
+    /** Calls {@code setval}. */
+    SET_SEQUENCE_VALUE,
     LOCK,
     SKIP_LOCKED
   }

@@ -75,6 +75,7 @@ final class AccessPath implements ScanPath {
       boolean hasLimit) {
     return source.getTable().indexes().stream()
         .filter(index -> index.isPublished() && isPredicateImplied(state, source, index, conjuncts))
+        .filter(index -> !source.dependsOnIntervalStyle(index))
         .map(index -> new AccessPath(state, source, index, conjuncts, order))
         .min(Comparator.comparingDouble(path -> path.getWeightedCost(hasLimit)))
         .orElseThrow();

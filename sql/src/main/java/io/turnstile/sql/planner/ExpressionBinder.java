@@ -100,6 +100,9 @@ record ExpressionBinder(
   Expression bind(ExpressionSyntax syntax) {
     state.countNodes(1);
     Expression expression = bindNode(syntax);
+    if (aggregates != null) {
+      expression = state.replaceVolatileGroupKey(scope, expression);
+    }
     TypeAnnotator annotator = state.getTypeAnnotator();
     return annotator == null ? expression : annotator.recordBinding(syntax, expression);
   }

@@ -24,7 +24,20 @@ final class Immutability {
           default -> true;
         };
     return isOwnOperationImmutable
+        && !printsIntervals(expression)
         && expression.operands().stream().allMatch(Immutability::isImmutable);
+  }
+
+  static boolean dependsOnIntervalStyle(Expression expression) {
+    return printsIntervals(expression)
+        || expression.operands().stream().anyMatch(Immutability::dependsOnIntervalStyle);
+  }
+
+  private static boolean printsIntervals(Expression expression) {
+    return (expression instanceof Operations.Call || expression instanceof Operations.Conversion)
+        && expression.type().getScalarType().getCategory() == SqlType.Category.STRING
+        && expression.operands().stream()
+            .anyMatch(operand -> operand.type().getScalarType() == SqlType.INTERVAL);
   }
 
   /** A label can be renamed. An {@code ENUM_LABEL} is a parameter, which no index can contain. */

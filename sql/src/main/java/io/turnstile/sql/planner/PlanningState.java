@@ -47,6 +47,9 @@ final class PlanningState {
   /** A planned query, with the enclosing queries' slots that it reads. */
   record Captured<T>(T result, BitSet outerSlots, boolean isVolatile) {}
 
+  /** A volatile key, and the column into which it is computed. */
+  record VolatileKey(Expression expression, Leaves.Column column) {}
+
   private final Catalog catalog;
   private final SqlType[] parameterTypes;
   private final int nodeLimit;
@@ -63,6 +66,8 @@ final class PlanningState {
   private final Set<String> sequenceNames = new HashSet<>();
   private final SequencedMap<Integer, Expression> foldedConstants = new LinkedHashMap<>();
   private final IdentityHashMap<PlanNode, Relation.JoinTree> joinTrees = new IdentityHashMap<>();
+  private final IdentityHashMap<Scope, List<VolatileKey>> volatileGroupKeys =
+      new IdentityHashMap<>();
   private boolean canRemoveReferencedKeys;
   private BitSet capturedSlots = new BitSet();
   private @Nullable ViewAnalyzer viewAnalyzer;
@@ -239,6 +244,23 @@ final class PlanningState {
 
   int[] retainUsed(BitSet slots) {
     return slots.stream().filter(usedSlots::get).toArray();
+  }
+
+  /**
+   * Makes the clauses that follow the grouping in {@code scope} read the columns of {@code keys}.
+   */
+  void putVolatileGroupKeys(Scope scope, List<VolatileKey> keys) {
+    volatileGroupKeys.put(scope, keys);
+  }
+
+  /** Returns the column of the key that {@code expression} repeats, or else {@code expression}. */
+  Expression replaceVolatileGroupKey(Scope scope, Expression expression) {
+    for (VolatileKey key : volatileGroupKeys.getOrDefault(scope, List.of())) {
+      if (isEquivalent(key.expression, expression)) {
+        return key.column;
+      }
+    }
+    return expression;
   }
 
   void recordVolatileCall() {

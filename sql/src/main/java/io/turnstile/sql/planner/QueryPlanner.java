@@ -94,12 +94,13 @@ final class QueryPlanner {
     if (query.body() instanceof Select select) {
       planner =
           new SelectPlanner(
-              state,
-              query,
-              select,
-              fromBinder.bindList(select.from()),
-              scope,
-              fromBinder.getSubqueryAliases());
+                  state,
+                  query,
+                  select,
+                  fromBinder.bindList(select.from()),
+                  scope,
+                  fromBinder.getSubqueryAliases())
+              .shareVolatileGroupKeys();
     } else if (query.locking() != null) {
       throw SqlException.createUnsupported("FOR UPDATE with VALUES or a set operation");
     } else {

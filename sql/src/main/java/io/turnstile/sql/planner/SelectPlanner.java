@@ -50,6 +50,7 @@ final class SelectPlanner {
   private final Query query;
   private final Select select;
   private final Scope scope;
+  private final JoinTree fromTree;
   private final JoinTree tree;
   private final List<Aggregation.Aggregate> aggregates = new ArrayList<>();
   private final Map<Integer, FunctionScan.SetFunction> setFunctions = new LinkedHashMap<>();
@@ -62,6 +63,9 @@ final class SelectPlanner {
   private final List<Expression> distinctKeys = new ArrayList<>();
   private final int[] lockedKeySlots;
 
+  /** The keys that {@link #shareVolatileGroupKeys} has replaced with columns. */
+  private final List<PlanningState.VolatileKey> sharedGroupKeys = new ArrayList<>();
+
   SelectPlanner(
       PlanningState state,
       Query query,
@@ -69,18 +73,29 @@ final class SelectPlanner {
       FromBinder.From from,
       Scope outerScope,
       List<String> subqueryAliases) {
+    this(state, query, select, from.tree(), outerScope.enter(from.namespace()), subqueryAliases);
+  }
+
+  private SelectPlanner(
+      PlanningState state,
+      Query query,
+      Select select,
+      JoinTree fromTree,
+      Scope scope,
+      List<String> subqueryAliases) {
     this.state = state;
+    this.fromTree = fromTree;
     this.coercions = new Coercions(state);
     this.query = query;
     this.select = select;
-    scope = outerScope.enter(from.namespace());
+    this.scope = scope;
     windows = new WindowPlanner(state, select.windows());
     outputBinder =
         new ExpressionBinder(state, scope, "SELECT", false, aggregates, setFunctions, windows);
     outputs = SelectList.bind(outputBinder, select.items());
     tree =
-        from.tree()
-            .filter(ExpressionBinder.create(state, scope, "WHERE").bindConjuncts(select.where()));
+        fromTree.filter(
+            ExpressionBinder.create(state, scope, "WHERE").bindConjuncts(select.where()));
     having = outputBinder.withAggregatesOnly("HAVING").bindConjuncts(select.having());
     for (SortItem item : query.orderBy()) {
       sortKeys.add(
@@ -91,6 +106,40 @@ final class SelectPlanner {
     bindDistinct();
     lockedKeySlots =
         query.locking() == null ? new int[0] : bindLocking(query.locking(), subqueryAliases);
+  }
+
+  /**
+   * Returns this planner, unless a volatile key of {@code GROUP BY} recurs inside an expression or
+   * in {@code HAVING}. Then binds the clauses again, so that they read the key's value for the
+   * group.
+   */
+  SelectPlanner shareVolatileGroupKeys() {
+    List<Expression> volatileKeys = groupKeys.stream().filter(Expression::isVolatile).toList();
+    if (volatileKeys.isEmpty()
+        || state.getViewAnalyzer().isPresent()
+        || Stream.concat(
+                having.stream(),
+                listFinalExpressions().stream()
+                    .flatMap(expression -> expression.operands().stream()))
+            .noneMatch(expression -> containsAnyKey(expression, volatileKeys))) {
+      return this;
+    }
+    List<PlanningState.VolatileKey> keys = new ArrayList<>();
+    for (Expression key : volatileKeys) {
+      if (keys.stream().noneMatch(other -> state.isEquivalent(other.expression(), key))) {
+        keys.add(new PlanningState.VolatileKey(key, state.allocateColumn(key, key.format())));
+      }
+    }
+    state.putVolatileGroupKeys(scope, keys);
+    var planner = new SelectPlanner(state, query, select, fromTree, scope, List.of());
+    planner.groupKeys.replaceAll(key -> state.replaceVolatileGroupKey(scope, key));
+    planner.sharedGroupKeys.addAll(keys);
+    return planner;
+  }
+
+  private boolean containsAnyKey(Expression expression, List<Expression> keys) {
+    return containsEquivalent(keys, expression)
+        || expression.operands().stream().anyMatch(operand -> containsAnyKey(operand, keys));
   }
 
   SelectList getOutputs() {
@@ -332,7 +381,11 @@ final class SelectPlanner {
   }
 
   private PlanNode buildAggregation() {
-    PlanNode input = projectVolatileKeys(planAggregationInput(), List.copyOf(groupKeys));
+    PlanNode input = planAggregationInput();
+    for (PlanningState.VolatileKey key : sharedGroupKeys) {
+      input = new Projection(input, List.of(key.expression()), new int[] {key.column().slot()});
+    }
+    input = projectVolatileKeys(input, List.copyOf(groupKeys));
     List<Expression> laterExpressions = listFinalExpressions();
     laterExpressions.addAll(having);
     laterExpressions.forEach(new GroupingValidator(state, tree, groupKeys)::validate);

@@ -135,7 +135,8 @@ public final class TablePlanner {
                                 i ->
                                     table.columns().get(i).kind()
                                         == ColumnDefinition.Kind.INDEX_EXPRESSION)
-                            .collect(Collectors.toUnmodifiableMap(i -> i, source::bindIndexKey))))
+                            .collect(Collectors.toUnmodifiableMap(i -> i, source::bindIndexKey)),
+                        source.dependsOnIntervalStyle(index)))
             .toList();
     return new TableWriter(
         table,

@@ -1,6 +1,7 @@
 package io.turnstile.sql.planner;
 
 import io.turnstile.sql.catalog.ColumnDefinition;
+import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.executor.TableScan;
@@ -10,6 +11,7 @@ import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Statement;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One mention of a table, with a slot for each column and one for the row's key. */
 final class TableSource implements Relation {
@@ -78,6 +80,17 @@ final class TableSource implements Relation {
             .resolveUnknown(
                 bindStoredExpression(column.expression().orElseThrow(), "index expressions"))
         : getColumn(columnIndex);
+  }
+
+  /**
+   * Returns whether the entries of {@code index} depend on the {@code IntervalStyle} of the
+   * sessions that wrote them. Releases up to 0.3.0 accepted such an index.
+   */
+  boolean dependsOnIntervalStyle(IndexDefinition index) {
+    return Stream.concat(
+            index.columnIndexes().stream().map(this::bindIndexKey),
+            index.predicate().stream().map(text -> bindStoredCondition(text, "index predicates")))
+        .anyMatch(Immutability::dependsOnIntervalStyle);
   }
 
   ExpressionBinder createStoredTextBinder(String clauseName) {

@@ -145,7 +145,7 @@ public final class CatalogFunctions {
                     catalog,
                     ((ObjectReference) Objects.requireNonNull(arguments.values()[0])).oid(),
                     SequenceDefinition.class)
-                .map(sequence -> SequenceScan.readRow(catalog.getTransaction(), sequence))
+                .map(sequence -> SequenceScan.readRow(catalog.getFrame(), sequence))
                 .map(row -> Objects.equals(row[2], true) ? row[0] : null));
   }
 

@@ -171,6 +171,10 @@ public final class SystemCatalog {
         });
   }
 
+  Frame getFrame() {
+    return frame;
+  }
+
   ExecutionContext getContext() {
     return frame.getContext();
   }

@@ -1,0 +1,84 @@
+package io.turnstile.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SequenceTest {
+  private final TestDatabase database = new TestDatabase();
+  private final TestDatabase otherNode = new TestDatabase(database.getTransactionManager());
+
+  private static List<Long> parseValues(String rows) {
+    return Arrays.stream(rows.split(";")).map(Long::valueOf).toList();
+  }
+
+  private static List<Long> takeValues(TestDatabase node, int count) {
+    return parseValues(node.query("SELECT nextval('s') FROM generate_series(1, " + count + ")"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 17, 100})
+  void alterContinuesAfterTheValuesOfItsOwnTransaction(int count) {
+    database.query("CREATE SEQUENCE s");
+    try (Transaction transaction = database.begin()) {
+      database.query(transaction, "SELECT nextval('s') FROM generate_series(1, " + count + ")");
+      assertThat(Long.parseLong(database.query(transaction, "SELECT last_value FROM s")))
+          .isGreaterThanOrEqualTo(count);
+      database.query(transaction, "ALTER SEQUENCE s INCREMENT 2");
+      assertThat(database.query(transaction, "SELECT nextval('s')"))
+          .isEqualTo(Integer.toString(count + 2));
+      transaction.commit().join();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER SEQUENCE s CACHE 10", "SELECT setval('s', 40)"})
+  void writerWithAnOlderSnapshotDoesNotContinueAReplacedCounter(String change) {
+    database.query("CREATE SEQUENCE s");
+    database.query("CREATE TABLE invoices (number bigint DEFAULT nextval('s'))");
+    List<Long> values = new ArrayList<>(takeValues(otherNode, 1));
+    try (Transaction earlier = database.begin()) {
+      otherNode.query(change);
+      values.addAll(takeValues(otherNode, 200));
+      values.addAll(
+          parseValues(
+              database.query(
+                  earlier,
+                  "INSERT INTO invoices SELECT FROM generate_series(1, 50) RETURNING number")));
+      assertThat(values).hasSize(251).doesNotHaveDuplicates();
+      earlier.commit().join();
+    }
+  }
+
+  @Test
+  void setvalFromNextvalStaysAboveTheValuesOfOtherNodes() {
+    database.query("CREATE SEQUENCE s");
+    takeValues(database, 1);
+    assertThat(database.query("SELECT setval('s', nextval('s') + 99)")).isEqualTo("101");
+    takeValues(database, 1);
+    long otherValue = takeValues(otherNode, 500).getLast();
+    assertThat(Long.parseLong(database.query("SELECT setval('s', nextval('s') + 99)")))
+        .isGreaterThan(otherValue + 99);
+  }
+
+  @Test
+  void nodeLeavesMostOfABoundedSequenceToTheOthers() {
+    database.query("CREATE SEQUENCE s AS smallint");
+    takeValues(database, 30_000);
+    assertThat(takeValues(otherNode, 2_000)).hasSize(2_000);
+  }
+
+  @Test
+  void nodesTogetherUseEveryValueOfASmallSequence() {
+    database.query("CREATE SEQUENCE s MAXVALUE 20");
+    assertThat(takeValues(database, 10)).startsWith(1L);
+    assertThat(takeValues(otherNode, 10)).endsWith(20L);
+    assertThat(database.tryExecute("SELECT nextval('s')").sqlState()).isEqualTo("2200H");
+  }
+}
