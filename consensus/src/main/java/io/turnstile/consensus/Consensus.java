@@ -79,4 +79,12 @@ public interface Consensus {
    * RefusedException} if it is the last voter.
    */
   CompletableFuture<Void> demoteVoter(int nodeId);
+
+  /**
+   * Like {@link #demoteVoter}, but also completes if the node keeps its vote, because no change of
+   * voters can remove it now.
+   */
+  default CompletableFuture<Void> demoteVoterIfPossible(int nodeId) {
+    return demoteVoter(nodeId);
+  }
 }

@@ -67,10 +67,13 @@ final class RecoveryGateTest {
     int holderId = cluster.getFollowerIds().getLast();
     Runnable restoreDisk = cluster.backUpDisk(restoredId);
     cluster.isTailEnabled = false;
-    cluster.isolate(List.of(deposed.nodeId));
+    // The leader is cut off at the moment at which it appends the removal.
+    cluster.requestFilter = (_, _, _) -> deposed.log.getState().voters().size() == 2;
     var _ = deposed.consensus.demoteVoter(holderId);
     cluster.waitUntil(
         "the removal", () -> deposed.consensus.getStatus().voterNodeIds().size() == 2);
+    cluster.heal();
+    cluster.isolate(List.of(deposed.nodeId));
     TestNode leader = cluster.waitForLeader(List.of(restoredId, holderId));
     Cursor end = cluster.tryCommitValue(leader, 100, Duration.ofSeconds(5)).orElseThrow();
     cluster.stopNode(restoredId);

@@ -23,6 +23,9 @@ final class ControlProtocol {
 
     record SetLiveness(long term, int nodeId, LogPosition incarnation, boolean isLive)
         implements Command {}
+
+    /** Like {@link SetServing} with false, but demotes a voter only if that is possible now. */
+    record StartRepair(int nodeId, LogPosition incarnation) implements Command {}
   }
 
   /**

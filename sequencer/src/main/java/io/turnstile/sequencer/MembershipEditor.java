@@ -92,7 +92,15 @@ final class MembershipEditor {
               cursor -> response.complete(new Response.Committed(cursor, Optional.empty())));
       case Command.StartNode start -> enqueueEdit(() -> startNode(start, viewPosition, response));
       case Command.SetServing change ->
-          enqueueEdit(() -> setServing(change, viewPosition, response));
+          enqueueEdit(() -> setServing(change, /* mayKeepVote= */ false, viewPosition, response));
+      case Command.StartRepair repair ->
+          enqueueEdit(
+              () ->
+                  setServing(
+                      new Command.SetServing(repair.nodeId(), repair.incarnation(), false),
+                      /* mayKeepVote= */ true,
+                      viewPosition,
+                      response));
       case Command.SetLiveness change -> enqueueEdit(() -> setLiveness(change, response));
       case Command.RemoveNode removal -> enqueueEdit(() -> removeNode(removal, response));
     }
@@ -193,7 +201,10 @@ final class MembershipEditor {
   }
 
   private void setServing(
-      Command.SetServing change, LogPosition viewPosition, CompletableFuture<Response> response) {
+      Command.SetServing change,
+      boolean mayKeepVote,
+      LogPosition viewPosition,
+      CompletableFuture<Response> response) {
     Optional<String> fencingReason =
         findFencingReason(change.nodeId(), change.incarnation().value());
     if (fencingReason.isPresent()) {
@@ -206,6 +217,14 @@ final class MembershipEditor {
     } else if (change.isServing()) {
       setServingSince(member, member.servingSince().or(() -> Optional.of(getNextPosition())));
       respondAfterCommit(response);
+    } else if (mayKeepVote) {
+      setServingSince(member, Optional.empty());
+      commitCallbacks.add(
+          (_, _) ->
+              eventLoop.onCompletion(
+                  consensus.demoteVoterIfPossible(member.nodeId()),
+                  _ -> enqueueEdit(() -> respondAfterCommit(response)),
+                  _ -> respondUnavailable(response)));
     } else if (isIrreplaceable(member)) {
       rejectLastVoter(member, response);
     } else {
@@ -228,7 +247,9 @@ final class MembershipEditor {
       rejectLastVoter(member, response);
     } else if (!member.isLeaving() && member.servingSince().isPresent() && !hasOtherCopy(member)) {
       reject(response, "nodeId=" + nodeId + " is the last node that serves a complete copy");
-    } else if (!member.isLeaving() && isNeededForMajority(member)) {
+    } else if (isNeededForMajority(member)) {
+      // An earlier attempt can have come before the other voter was known to be down.
+      setLeaving(nodeId, false);
       reject(
           response,
           "without nodeId="

@@ -64,6 +64,11 @@ public final class RemoteSequencerClient implements SequencerClient {
   }
 
   @Override
+  public CompletableFuture<Void> withdrawForRepair(int nodeId, LogPosition incarnation) {
+    return execute(new Command.StartRepair(nodeId, incarnation));
+  }
+
+  @Override
   public CompletableFuture<Void> setLiveness(
       long term, int nodeId, LogPosition incarnation, boolean isLive) {
     return execute(new Command.SetLiveness(term, nodeId, incarnation, isLive));

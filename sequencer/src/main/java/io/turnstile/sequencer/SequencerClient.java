@@ -48,7 +48,13 @@ public interface SequencerClient {
   CompletableFuture<Void> withdrawFromService(int nodeId, LogPosition incarnation);
 
   /**
-   * Publishes whether that incarnation of the node answers the sequencer of {@code term}. Has no
+   * Publishes that the node must copy some shards again. Its log is intact, so it keeps its vote if
+   * the other nodes cannot do without it.
+   */
+  CompletableFuture<Void> withdrawForRepair(int nodeId, LogPosition incarnation);
+
+  /**
+   * * Publishes whether that incarnation of the node answers the sequencer of {@code term}. Has no
    * effect in a later term, because a sequencer that was cut off sees every member as down.
    */
   CompletableFuture<Void> setLiveness(

@@ -106,6 +106,17 @@ public final class SnapshotProtocol {
   public static final RpcMethod<OpenRequest, SnapshotManifest> OPEN_SNAPSHOT =
       RpcMethod.of(
           "copy.openSnapshot", TrafficClass.CONTROL, OpenRequest.class, SnapshotManifest.class);
+
+  /**
+   * Like {@link #OPEN_SNAPSHOT}, but a node that does not serve answers too, for an intact shard.
+   */
+  public static final RpcMethod<OpenRequest, SnapshotManifest> OPEN_REPAIR_SNAPSHOT =
+      RpcMethod.of(
+          "copy.openRepairSnapshot",
+          TrafficClass.CONTROL,
+          OpenRequest.class,
+          SnapshotManifest.class);
+
   public static final RpcMethod<Claim, Grant> CLAIM_CHUNKS =
       RpcMethod.of("copy.claimChunks", TrafficClass.CONTROL, Claim.class, Grant.class);
 

@@ -171,6 +171,10 @@ final class Applier {
         : barriers.getDigests(position, shards.getFirst().getState().shardCount());
   }
 
+  Optional<Long> findShardDigest(int shardIndex, Cursor barrier) {
+    return barriers.findShardDigest(shardIndex, barrier);
+  }
+
   Optional<ReadView> acquireBarrierView(LogPosition position) {
     return barriers.acquireView(position);
   }

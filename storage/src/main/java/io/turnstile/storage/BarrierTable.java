@@ -86,6 +86,12 @@ final class BarrierTable {
                 new Store.Digests(entry.cursor(), List.copyOf(entry.digestByShard().values())));
   }
 
+  Optional<Long> findShardDigest(int shardIndex, Cursor barrier) {
+    return Optional.ofNullable(digestEntries.get(barrier.position()))
+        .filter(entry -> entry.cursor().equals(barrier))
+        .map(entry -> entry.digestByShard().get(shardIndex));
+  }
+
   Optional<ReadView> acquireView(LogPosition position) {
     return Optional.ofNullable(snapshotEntries.get(position))
         .map(entry -> entry.snapshot)

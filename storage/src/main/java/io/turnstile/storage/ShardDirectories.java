@@ -102,13 +102,14 @@ final class ShardDirectories {
     }
   }
 
-  /** Removes a shard's spare files at once, and frees their space in the background. */
+  /** Durably removes a shard's spare files, and frees their space in the background. */
   void deleteSpareFiles(int shardIndex) {
     Path spareRoot = getSpareRoot(shardIndex);
     if (disk.exists(spareRoot)) {
       Path deletedDirectory =
           rootDirectory.resolve("deleted-" + context.environment().generateUuid());
       disk.rename(spareRoot, deletedDirectory);
+      disk.syncDirectory(rootDirectory);
       deleteInBackground(List.of(deletedDirectory));
     }
   }

@@ -42,7 +42,12 @@ public final class ShardedStore implements Store, AutoCloseable {
   /** A shard with a second device error within this time is copied again instead of reopened. */
   private static final Duration MIN_REOPEN_INTERVAL = Duration.ofMinutes(1);
 
+  private static final Duration LOST_SHARD_RETRY_INTERVAL = Duration.ofSeconds(5);
+
   private record OpenArguments(int shardCount, Listener listener) {}
+
+  /** {@code pin} keeps the log from which the shard continues, should its errors end. */
+  private record LostShard(ChangeLog.Pin pin, long lastAttemptNanos) {}
 
   private record FailedShard(Shard shard, ShardException failure) {
     void close() {
@@ -68,6 +73,9 @@ public final class ShardedStore implements Store, AutoCloseable {
 
   /** The shards that are detached and still open. The first operation on one closes it. */
   private final Map<Integer, FailedShard> failedShards = new TreeMap<>();
+
+  /** The closed shards that {@link #tryReopenShard} may open. */
+  private final Map<Integer, LostShard> lostShards = new TreeMap<>();
 
   private @Nullable OpenArguments openArguments;
   private volatile boolean isServing;
@@ -152,7 +160,13 @@ public final class ShardedStore implements Store, AutoCloseable {
               try {
                 return checkpoints.createCheckpoint(shard, directory);
               } catch (ShardException e) {
-                applier.reportFailure(shard, e);
+                if (e.getKind() == ShardException.Kind.DAMAGED) {
+                  // Reads may not need the file, and this may be the only copy.
+                  shard.getInventory().suspectFiles(e::mentionsFile);
+                  reportDamage(shardIndex, String.valueOf(e.getMessage()));
+                } else {
+                  applier.reportFailure(shard, e);
+                }
                 throw e;
               }
             },
@@ -255,6 +269,32 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Boolean> tryReopenShard(int shardIndex) {
+    return callOnEventLoop(() -> enqueueOperation(shardIndex, () -> reopenLostShard(shardIndex)));
+  }
+
+  @Override
+  public Optional<Cursor> findShardCursor(int shardIndex) {
+    return applier.getShards().stream()
+        .filter(shard -> shard.getIndex() == shardIndex && shard.isCursorConfirmed())
+        .findAny()
+        .map(Shard::getCursor);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Long>> getShardDigest(int shardIndex, Cursor cursor) {
+    return callOnEventLoop(() -> applier.waitForShard(shardIndex, cursor.position()))
+        .thenRunAsync(
+            () -> {
+              if (!(changeLog.read(cursor, 0) instanceof ChangeLog.ReadResult.Batches)) {
+                throw new IllegalStateException("the change log does not contain cursor=" + cursor);
+              }
+            },
+            workers)
+        .thenApplyAsync(_ -> applier.findShardDigest(shardIndex, cursor), eventLoop);
+  }
+
+  @Override
   public CompletableFuture<Void> setServing(boolean shouldServe) {
     return CompletableFuture.runAsync(
             () -> {
@@ -350,6 +390,7 @@ public final class ShardedStore implements Store, AutoCloseable {
                             result::complete,
                             result::completeExceptionally));
           } else {
+            allowReopen(shardIndex, shardFailure);
             reportLostShard(shardIndex, String.valueOf(failure.getMessage()));
             result.complete(null);
           }
@@ -357,7 +398,46 @@ public final class ShardedStore implements Store, AutoCloseable {
     return result;
   }
 
+  private void allowReopen(int shardIndex, ShardException failure) {
+    if (failure.getKind() != ShardException.Kind.STALE) {
+      lostShards.computeIfAbsent(
+          shardIndex,
+          _ ->
+              new LostShard(
+                  changeLog.createPin(LogPosition.ZERO),
+                  environment.getClock().getMonotonicNanos()));
+    }
+  }
+
+  private void forbidReopen(int shardIndex) {
+    Optional.ofNullable(lostShards.remove(shardIndex)).ifPresent(lost -> lost.pin().cancel());
+  }
+
+  private CompletableFuture<Boolean> reopenLostShard(int shardIndex) {
+    LostShard lost = lostShards.get(shardIndex);
+    long nowNanos = environment.getClock().getMonotonicNanos();
+    if (lost == null || nowNanos - lost.lastAttemptNanos() < LOST_SHARD_RETRY_INTERVAL.toNanos()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    lostShards.put(shardIndex, new LostShard(lost.pin(), nowNanos));
+    int shardCount = getOpenArguments().shardCount();
+    return CompletableFuture.supplyAsync(
+            () -> loader.recoverShard(shardIndex, shardCount, /* shouldVerify= */ true), workers)
+        .exceptionally(
+            failure -> {
+              logger.warn("shardIndex={} cannot be reopened: {}", shardIndex, failure.getMessage());
+              return Optional.empty();
+            })
+        .thenApplyAsync(
+            shard -> {
+              shard.ifPresent(this::attachShard);
+              return shard.isPresent();
+            },
+            eventLoop);
+  }
+
   private void attachShard(Shard shard) {
+    forbidReopen(shard.getIndex());
     shard.getEngine().setServing(isServing);
     applier.attachShard(shard);
   }
@@ -366,6 +446,7 @@ public final class ShardedStore implements Store, AutoCloseable {
     Optional<Shard> shard = applier.detachShard(shardIndex);
     Optional<FailedShard> failedShard = Optional.ofNullable(failedShards.remove(shardIndex));
     applier.resetPublishedPosition();
+    forbidReopen(shardIndex);
     return runOnWorker(
         () -> {
           shard.ifPresent(Shard::close);
@@ -391,6 +472,7 @@ public final class ShardedStore implements Store, AutoCloseable {
               return shouldReopen ? reopenShard(failedShard) : runOnWorker(failedShard::close);
             });
     if (!shouldReopen) {
+      allowReopen(shardIndex, failure);
       reportLostShard(shardIndex, String.valueOf(failure.getMessage()));
     }
   }

@@ -109,6 +109,22 @@ public interface Store {
    */
   CompletableFuture<Void> discardShard(int shardIndex);
 
+  /**
+   * Opens a lost shard again, if it was lost to an error in its files, has not been discarded, and
+   * its suspected files pass verification now. Returns whether it is open. Attempts are several
+   * seconds apart; an earlier call returns false.
+   */
+  CompletableFuture<Boolean> tryReopenShard(int shardIndex);
+
+  /** Returns the cursor of an open shard, once the change log is known to contain it. */
+  Optional<Cursor> findShardCursor(int shardIndex);
+
+  /**
+   * Completes when one shard has applied {@code cursor}, with its digest there if that is a recent
+   * barrier. Fails if the shard is not open, or the change log does not contain {@code cursor}.
+   */
+  CompletableFuture<Optional<Long>> getShardDigest(int shardIndex, Cursor cursor);
+
   /** Like {@link #discardShard}, but deletes the files, for a shard whose contents are wrong. */
   CompletableFuture<Void> deleteShard(int shardIndex);
 

@@ -63,6 +63,39 @@ final class StoreFaultTest {
   }
 
   @Test
+  void checkpointRewritesAMissingOptionsFile() throws Exception {
+    var _ = createCheckpoint(0);
+    try (var paths =
+        Files.newDirectoryStream(source.directory.resolve("shards/shard-0"), "OPTIONS-*")) {
+      for (Path path : paths) {
+        Files.deleteIfExists(path);
+      }
+    }
+
+    assertThat(createCheckpoint(0).files()).anyMatch(file -> file.name().startsWith("OPTIONS-"));
+    assertThat(source.lostShards).isEmpty();
+  }
+
+  @Test
+  void damageInACheckpointLeavesTheShardOpen() {
+    var reportedShardIndex = new CompletableFuture<Integer>();
+    source.store.addDamageListener((shardIndex, _) -> reportedShardIndex.complete(shardIndex));
+    source.faults.setHook(
+        (_, methodName) -> {
+          if (methodName.equals("createCheckpoint")) {
+            throw new ShardException(ShardException.Kind.DAMAGED, "a file is missing");
+          }
+        });
+
+    assertThatThrownBy(() -> createCheckpoint(2)).hasMessageContaining("a file is missing");
+
+    assertThat(getResult(reportedShardIndex)).isEqualTo(2);
+    history.addRandomBatches(5);
+    source.checkContents(history);
+    assertThat(source.lostShards).isEmpty();
+  }
+
+  @Test
   void syncsTheLogThroughCopiedShardsBeforeServing() {
     try (StoreFixture joiner = createJoiner(history.getInitialCursor())) {
       installAllShards(joiner);

@@ -206,6 +206,20 @@ public final class Leader {
     return result;
   }
 
+  /** Sends a request to each follower, and returns the round for {@link #hasConfirmedRound}. */
+  public long startConfirmationRound() {
+    long round = ++confirmationRound;
+    sendToFollowers(false);
+    return round;
+  }
+
+  /** Returns whether the node is this one, or has answered a request of {@code round} or later. */
+  public boolean hasConfirmedRound(int nodeId, long round) {
+    FollowerReplicator replicator = replicators.get(nodeId);
+    return nodeId == node.getNodeId()
+        || (replicator != null && replicator.getConfirmedRound() >= round);
+  }
+
   /** Completes with a committed entry that is newer than this call. */
   public CompletableFuture<EntryId> commitFence() {
     if (!isAccepting()) {

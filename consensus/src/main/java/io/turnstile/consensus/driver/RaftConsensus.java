@@ -222,6 +222,13 @@ public final class RaftConsensus implements Consensus {
         .orElseGet(RaftConsensus::failAsFollower);
   }
 
+  @Override
+  public CompletableFuture<Void> demoteVoterIfPossible(int nodeId) {
+    return findVoterManager()
+        .map(manager -> manager.demoteVoterIfPossible(nodeId))
+        .orElseGet(RaftConsensus::failAsFollower);
+  }
+
   /** Hands the leadership to another serving voter, if this node leads and one is available. */
   public CompletableFuture<Void> transferLeadership() {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);

@@ -8,6 +8,7 @@ import io.turnstile.consensus.voters.VoterPlanner.Change;
 import io.turnstile.consensus.voters.VoterPlanner.Condition;
 import io.turnstile.consensus.voters.VoterPlanner.Node;
 import io.turnstile.consensus.voters.VoterPlanner.Pool;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,9 +38,23 @@ public final class VoterManager {
   private static final Duration LEARNER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(30);
 
+  /** The voters that would remain must answer {@code round} before {@code nodeId} is removed. */
+  private record RemovalCheck(int nodeId, long round) {}
+
   private final RaftNode node;
   private final Leader leader;
   private final Map<Integer, CompletableFuture<Void>> pendingDemotions = new TreeMap<>();
+
+  /** The pending demotions that end without a change if none is possible. */
+  private final Set<Integer> optionalDemotionNodeIds = new TreeSet<>();
+
+  /** The pending demotions of members that have been seen leaving. */
+  private final Set<Integer> leavingNodeIds = new TreeSet<>();
+
+  /**
+   * The end of the log at each demotion. A node that serves again after it is no longer excluded.
+   */
+  private final Map<Integer, LogPosition> demotionPositions = new TreeMap<>();
 
   /** When a node was demoted or failed its promotion. It is then no candidate for a while. */
   private final Map<Integer, Long> exclusionTicks = new TreeMap<>();
@@ -47,6 +63,7 @@ public final class VoterManager {
   private final Map<Integer, Long> candidateTicks = new TreeMap<>();
 
   private long lastPlanTick;
+  private @Nullable RemovalCheck removalCheck;
 
   public VoterManager(RaftNode node, Leader leader) {
     this.node = node;
@@ -59,10 +76,22 @@ public final class VoterManager {
 
   /** See {@link Consensus#demoteVoter}. */
   public CompletableFuture<Void> demoteVoter(int nodeId) {
+    optionalDemotionNodeIds.remove(nodeId);
+    demotionPositions.put(nodeId, node.getLog().getState().last().position());
     exclusionTicks.put(nodeId, node.getTick());
     return leader.isVoterOrLearner(nodeId)
         ? pendingDemotions.computeIfAbsent(nodeId, _ -> new CompletableFuture<>())
         : CompletableFuture.completedFuture(null);
+  }
+
+  /** See {@link Consensus#demoteVoterIfPossible}. */
+  public CompletableFuture<Void> demoteVoterIfPossible(int nodeId) {
+    boolean isOptional = !isDemoting(nodeId) || optionalDemotionNodeIds.contains(nodeId);
+    CompletableFuture<Void> demotion = demoteVoter(nodeId);
+    if (isOptional && isDemoting(nodeId)) {
+      optionalDemotionNodeIds.add(nodeId);
+    }
+    return demotion;
   }
 
   public boolean isDemoting(int nodeId) {
@@ -76,9 +105,15 @@ public final class VoterManager {
     }
     lastPlanTick = node.getTick();
     exclusionTicks.values().removeIf(tick -> node.hasElapsed(tick, EXCLUSION_PERIOD));
+    endExclusionsOfRepairedNodes(membership);
     for (int nodeId : List.copyOf(pendingDemotions.keySet())) {
       if (!leader.isVoterOrLearner(nodeId)) {
         completeDemotion(nodeId);
+      } else if (membership.findMember(nodeId).filter(Member::isLeaving).isPresent()) {
+        leavingNodeIds.add(nodeId);
+      } else if (leavingNodeIds.contains(nodeId)) {
+        // The removal was refused. A request that has another reason is repeated.
+        removeDemotion(nodeId).completeExceptionally(new Consensus.NotLeaderException());
       }
     }
     if (leader.canChangeVoters()) {
@@ -89,15 +124,57 @@ public final class VoterManager {
   public void failDemotions() {
     List<CompletableFuture<Void>> results = List.copyOf(pendingDemotions.values());
     pendingDemotions.clear();
+    optionalDemotionNodeIds.clear();
+    leavingNodeIds.clear();
     results.forEach(result -> result.completeExceptionally(new Consensus.NotLeaderException()));
   }
 
   private void completeDemotion(int nodeId) {
-    Objects.requireNonNull(pendingDemotions.remove(nodeId)).complete(null);
+    removeDemotion(nodeId).complete(null);
+  }
+
+  private CompletableFuture<Void> removeDemotion(int nodeId) {
+    optionalDemotionNodeIds.remove(nodeId);
+    leavingNodeIds.remove(nodeId);
+    return Objects.requireNonNull(pendingDemotions.remove(nodeId));
+  }
+
+  private void endExclusionsOfRepairedNodes(Membership membership) {
+    demotionPositions.keySet().retainAll(exclusionTicks.keySet());
+    for (int nodeId : List.copyOf(demotionPositions.keySet())) {
+      LogPosition demotionPosition = Objects.requireNonNull(demotionPositions.get(nodeId));
+      if (membership
+          .findMember(nodeId)
+          .flatMap(Member::servingSince)
+          .filter(position -> position.isAfter(demotionPosition))
+          .isPresent()) {
+        demotionPositions.remove(nodeId);
+        exclusionTicks.remove(nodeId);
+      }
+    }
+  }
+
+  /**
+   * A voter counts as responding for a second after its death, and a change that leaves no live
+   * majority stops all elections. So the remaining voters first answer a new request.
+   */
+  private void continueRemoval(int nodeId, @Nullable RemovalCheck check) {
+    List<Voter> remaining =
+        leader.getCommittedVoters().stream().filter(voter -> voter.nodeId() != nodeId).toList();
+    if (check == null || check.nodeId() != nodeId) {
+      removalCheck = new RemovalCheck(nodeId, leader.startConfirmationRound());
+    } else if (Quorums.hasMajority(
+        remaining, other -> leader.hasConfirmedRound(other, check.round()))) {
+      changeVoters(remaining);
+    } else {
+      removalCheck = check;
+    }
   }
 
   private void planChange(Membership membership) {
     int leaderNodeId = node.getNodeId();
+    RemovalCheck previousCheck = removalCheck;
+    removalCheck = null;
     List<Voter> current = leader.getCommittedVoters();
     if (describeVoter(leaderNodeId, membership).condition().compareTo(Condition.DEMOTED) <= 0) {
       var _ =
@@ -113,12 +190,14 @@ public final class VoterManager {
     switch (VoterPlanner.planChange(leaderNodeId, voters, pool).orElse(null)) {
       case Change.Add(int nodeId) ->
           continuePromotion(Voter.of(membership.findMember(nodeId).orElseThrow()));
-      case Change.Remove(int nodeId) ->
-          changeVoters(current.stream().filter(voter -> voter.nodeId() != nodeId).toList());
+      case Change.Remove(int nodeId) -> continueRemoval(nodeId, previousCheck);
       case null -> {
         leader.stopLearner();
-        if (voters.size() == 1 && pendingDemotions.containsKey(leaderNodeId)) {
-          Objects.requireNonNull(pendingDemotions.remove(leaderNodeId))
+
+        if (voters.size() == 1
+            && pendingDemotions.containsKey(leaderNodeId)
+            && !optionalDemotionNodeIds.contains(leaderNodeId)) {
+          removeDemotion(leaderNodeId)
               .completeExceptionally(
                   new Consensus.RefusedException("nodeId=" + leaderNodeId + " is the last voter"));
         }
@@ -127,6 +206,7 @@ public final class VoterManager {
               .filter(voter -> voter.condition() == Condition.DEMOTED)
               .forEach(voter -> completeDemotion(voter.nodeId()));
         }
+        List.copyOf(optionalDemotionNodeIds).forEach(this::completeDemotion);
       }
     }
   }

@@ -18,6 +18,7 @@ import io.turnstile.snapshot.fetch.PartialSnapshot;
 import io.turnstile.storage.ShardException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,8 @@ final class ShardCopy {
       SourceSelector sources,
       ChunkScheduler scheduler,
       ChunkRelay relay,
-      FileReuse reuse) {}
+      FileReuse reuse,
+      ShardVerification verification) {}
 
   private enum State {
     /** Opens a snapshot, and finds the local files. */
@@ -75,6 +77,7 @@ final class ShardCopy {
   private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
 
   private int installationFailureCount;
+  private boolean isCancelled;
   private State state = State.PREPARING;
 
   ShardCopy(Services services, int shardIndex, Runnable onInstalled) {
@@ -89,7 +92,12 @@ final class ShardCopy {
 
   void start() {
     steps.runStep(
-        "open a snapshot of shardIndex=" + shardIndex, this::openSnapshot, this::createSnapshot);
+        "open a snapshot of shardIndex=" + shardIndex,
+        () ->
+            openSnapshot()
+                .thenApply(Optional::of)
+                .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop()),
+        manifest -> manifest.ifPresentOrElse(this::createSnapshot, this::finishReopening));
   }
 
   void resume(PartialSnapshot partial) {
@@ -127,6 +135,7 @@ final class ShardCopy {
 
   /** Completes when the copy no longer touches the store. */
   CompletableFuture<?> cancel() {
+    isCancelled = true;
     abandonSnapshot();
     pin.cancel();
     return lastOperation.handle((_, _) -> true);
@@ -147,6 +156,41 @@ final class ShardCopy {
               }
               return manifest;
             });
+  }
+
+  /**
+   * The errors that lost the shard can have hit all nodes, and have ended. Completes empty if it is
+   * open again.
+   */
+  private CompletableFuture<Optional<SnapshotManifest>> reopenIfNoSource(Throwable failure) {
+    if (isCancelled
+        || !(Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    state = State.INSTALLING;
+    CompletableFuture<Boolean> reopening = context.store().tryReopenShard(shardIndex);
+    lastOperation = reopening;
+    return reopening.thenComposeAsync(
+        isOpen -> {
+          if (isOpen) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          state = State.PREPARING;
+          return CompletableFuture.failedFuture(failure);
+        },
+        transfer.loop());
+  }
+
+  private void finishReopening() {
+    if (state == State.LOST_WHILE_INSTALLING) {
+      restart("the store lost it after it was reopened");
+      return;
+    }
+    logger.info(
+        "Reopened shardIndex={}, whose files are intact and which no other node offers",
+        shardIndex);
+    pin.cancel();
+    onInstalled.run();
   }
 
   private void createSnapshot(SnapshotManifest manifest) {
@@ -208,7 +252,7 @@ final class ShardCopy {
 
     steps.runStep(
         "replace the snapshot of shardIndex=" + shardIndex,
-        services.sources()::findAvailableSource,
+        () -> services.sources().findAvailableSource(shardIndex),
         _ ->
             steps.runStep(
                 "check the lease",
@@ -228,9 +272,13 @@ final class ShardCopy {
     steps.cancelSteps();
     state = State.INSTALLING;
     SnapshotManifest manifest = complete.getManifest();
+    services.verification().markUnverified(List.of(shardIndex));
     CompletableFuture<Void> installation =
-        CompletableFuture.supplyAsync(
-                complete.getSnapshot()::prepareInstallation, transfer.syncWorkers())
+        services
+            .verification()
+            .saveStatuses()
+            .thenApplyAsync(
+                _ -> complete.getSnapshot().prepareInstallation(), transfer.syncWorkers())
             .thenCompose(
                 checkpoint -> context.store().installShard(manifest.shardIndex(), checkpoint))
             .thenRunAsync(complete.getSnapshot()::markInstalled, transfer.syncWorkers());

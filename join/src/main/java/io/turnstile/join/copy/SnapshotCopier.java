@@ -90,6 +90,7 @@ public final class SnapshotCopier {
       EventLoop loop,
       JoinProgress progress,
       BooleanSupplier isReady,
+      PeerShards peerShards,
       Store.Listener damageListener) {
     transfer =
         TransferContext.create(
@@ -103,7 +104,7 @@ public final class SnapshotCopier {
             node.changeLog(),
             node.store(),
             node.membershipView());
-    sources = new SourceSelector(context);
+    sources = new SourceSelector(context, peerShards);
 
     localLimits = new LocalLimits(context);
     services =
@@ -113,12 +114,13 @@ public final class SnapshotCopier {
             sources,
             new ChunkScheduler(transfer, new JoiningNode()),
             new ChunkRelay(context),
-            new FileReuse(transfer, node.store()));
+            new FileReuse(transfer, node.store()),
+            peerShards.getVerification());
     steps = new StepRunner(loop, _ -> false);
     startupPin = node.changeLog().createPin(LogPosition.ZERO);
     lastCheckNanos = transfer.getNowNanos() - CHECK_PERIOD.toNanos();
     lastRetentionNanos = transfer.getNowNanos() - RETENTION_PERIOD.toNanos();
-    source = new SnapshotSource(context, isReady, damageListener);
+    source = new SnapshotSource(context, isReady, peerShards::canOfferShard, damageListener);
     source.start();
   }
 

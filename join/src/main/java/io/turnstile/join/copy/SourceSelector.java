@@ -13,6 +13,7 @@ import io.turnstile.snapshot.TransferContext;
 import io.turnstile.storage.FileSample;
 import io.turnstile.transport.RpcException;
 import io.turnstile.transport.RpcMethod;
+import java.io.Serial;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,6 +37,15 @@ final class SourceSelector {
   /** Where a joiner's log and its cyclic order of shards begin. */
   record StartingPoint(Cursor logStart, int firstShardIndex) {}
 
+  /** No node offers the shard at present. */
+  static final class NoSourceException extends IllegalStateException {
+    @Serial private static final long serialVersionUID = 1;
+
+    NoSourceException() {
+      super("no serving node is available as a source");
+    }
+  }
+
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
 
   /** Long, because nodes that are known to be down are not asked. */
@@ -53,6 +63,7 @@ final class SourceSelector {
 
   private final CopyContext context;
   private final TransferContext transfer;
+  private final PeerShards peerShards;
   private final Map<Integer, Long> lastFailureNanos = new HashMap<>();
 
   /** The nodes that have been asked to keep this node's log, whose pins must keep moving. */
@@ -64,7 +75,8 @@ final class SourceSelector {
   /** Nodes that began to serve after this position were joining together with this one. */
   private LogPosition cohortPosition = new LogPosition(Long.MAX_VALUE);
 
-  SourceSelector(CopyContext context) {
+  SourceSelector(CopyContext context, PeerShards peerShards) {
+    this.peerShards = peerShards;
     this.context = context;
     transfer = context.transfer();
   }
@@ -156,11 +168,64 @@ final class SourceSelector {
             transfer.loop())
         .thenCompose(sources -> findReadySource(sources, 0))
         .thenCompose(
-            source -> callSource(source, SnapshotProtocol.OPEN_SNAPSHOT, request, OPEN_TIMEOUT));
+            source -> callSource(source, SnapshotProtocol.OPEN_SNAPSHOT, request, OPEN_TIMEOUT))
+        .exceptionallyComposeAsync(
+            failure ->
+                Futures.unwrapFailure(failure) instanceof NoSourceException
+                    ? openRepairSnapshot(request)
+                    : CompletableFuture.failedFuture(failure),
+            transfer.loop());
   }
 
-  /** Fails unless some serving node offers snapshots. */
-  CompletableFuture<Boolean> findAvailableSource() {
+  /** Fails unless some node offers a snapshot of the shard. */
+  CompletableFuture<Boolean> findAvailableSource(int shardIndex) {
+    return findServingSource()
+        .exceptionallyComposeAsync(
+            _ -> findRepairSource(shardIndex).thenApply(_ -> true), transfer.loop());
+  }
+
+  private CompletableFuture<SnapshotManifest> openRepairSnapshot(
+      SnapshotProtocol.OpenRequest request) {
+    return findRepairSource(request.shardIndex())
+        .thenCompose(
+            source ->
+                transfer
+                    .network()
+                    .call(
+                        source.getPeerAddress(),
+                        SnapshotProtocol.OPEN_REPAIR_SNAPSHOT,
+                        request,
+                        OPEN_TIMEOUT))
+        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(createNoSourceFailure()));
+  }
+
+  /**
+   * Finds a member that does not serve, but whose shard is intact and has applied this node's log.
+   * The choice is random, because a copy can have damage that its node has not found.
+   */
+  private CompletableFuture<Member> findRepairSource(int shardIndex) {
+    // Otherwise all joiners would query each other whenever their sources are briefly unavailable.
+    if (peerShards.getVerification().areAllUnverified()
+        && context.listOtherServingMembers().findAny().isPresent()) {
+      return CompletableFuture.failedFuture(createNoSourceFailure());
+    }
+    return peerShards
+        .findTrustedCopies(List.of(shardIndex), context.changeLog().getBounds().orElseThrow().end())
+        .thenApply(
+            copies -> {
+              List<Member> sources =
+                  copies.getFirst().stream()
+                      .flatMap(copy -> context.getMembership().findMember(copy.nodeId()).stream())
+                      .filter(member -> !member.isServing())
+                      .toList();
+              if (sources.isEmpty()) {
+                throw createNoSourceFailure();
+              }
+              return sources.get(transfer.environment().getRandom().nextInt(sources.size()));
+            });
+  }
+
+  private CompletableFuture<Boolean> findServingSource() {
     var answer = new CompletableFuture<Boolean>();
     var _ =
         Futures.collectAll(
@@ -341,6 +406,6 @@ final class SourceSelector {
   }
 
   private static IllegalStateException createNoSourceFailure() {
-    return new IllegalStateException("no serving node is available as a source");
+    return new NoSourceException();
   }
 }

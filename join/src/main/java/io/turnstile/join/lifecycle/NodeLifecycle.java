@@ -4,6 +4,8 @@ import io.turnstile.join.JoinProgress;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.StepRunner;
+import io.turnstile.join.copy.PeerShards;
+import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.join.copy.SnapshotCopier;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -75,6 +77,7 @@ public final class NodeLifecycle {
   private final Executor identityWorker;
   private final StepRunner steps;
   private final IdentityResolver resolver;
+  private final ShardVerification verification;
   private final ReadyBarrier readyBarrier;
   private final JoinProgress progress;
   private final SnapshotCopier copier;
@@ -128,10 +131,25 @@ public final class NodeLifecycle {
     logSkipper = new LogSkipper(loop, listener, this::stopLogReaders);
     rejoinPlanner = new RejoinPlanner(node, limits, progress);
     planningSteps = new StepRunner(loop, _ -> false);
-    readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress);
+    verification =
+        new ShardVerification(
+            environment.getDisk(),
+            configuration.dataDirectory(),
+            resolver.getStore(),
+            loop,
+            identityWorker);
+    var peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
+    readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress, peerShards);
     copier =
         new SnapshotCopier(
-            node, configuration, limits, loop, progress, listener::isReady, this::handleShardLost);
+            node,
+            configuration,
+            limits,
+            loop,
+            progress,
+            listener::isReady,
+            peerShards,
+            this::handleShardLost);
   }
 
   public void start() {
@@ -280,6 +298,9 @@ public final class NodeLifecycle {
     runSteps(
         () -> {
           hasStartedLog = true;
+          if (machine.getShardCount() > 0) {
+            verification.markUnverified(machine.listMissingShardIndexes());
+          }
           startTail();
           handleEvent(new Event.LogStarted());
         },
@@ -370,18 +391,26 @@ public final class NodeLifecycle {
     int shardCount = getMembership().shardCount();
     Store.Listener storeListener =
         (shardIndex, reason) -> loop.execute(() -> handleShardLost(shardIndex, reason));
-    steps.runStep(
-        "open the shards",
-        () -> node.store().open(shardCount, getIdentity().hasUnverifiedShards(), storeListener),
-        absentShardIndexes -> handleEvent(new Event.StoreOpened(shardCount, absentShardIndexes)));
+    runSteps(
+        () ->
+            steps.runStep(
+                "open the shards",
+                () ->
+                    node.store()
+                        .open(shardCount, getIdentity().hasUnverifiedShards(), storeListener),
+                absentShardIndexes -> {
+                  verification.markUnverified(absentShardIndexes);
+                  handleEvent(new Event.StoreOpened(shardCount, absentShardIndexes));
+                }),
+        new Step("read which shards are verified", () -> verification.loadStatuses(shardCount)));
   }
 
   /** Shards that are being copied already continue. */
   private void copyShards() {
     runSteps(
         () -> copier.copyShards(machine.listMissingShardIndexes(), this::handleShardInstalled),
-        new Step("withdraw from service", getAnnouncer()::withdrawIfInService),
-        createIdentityStep(getIdentity().withUnverifiedShards(true)),
+        new Step("withdraw from service", getAnnouncer()::withdrawForRepair),
+        new Step("record the unverified shards", verification::saveStatuses),
         new Step("disable reads", () -> node.store().setServing(false)),
         new Step("receive the tail", this::waitUntilTailContinues));
   }
@@ -408,7 +437,9 @@ public final class NodeLifecycle {
         "compare digests",
         () -> readyBarrier.findMismatchedShards(getIdentity().nodeId()),
         mismatchedShardIndexes -> {
+          verification.markUnverified(mismatchedShardIndexes);
           if (mismatchedShardIndexes.isEmpty()) {
+            verification.markAllVerified();
             handleEvent(new Event.DigestsMatched());
           }
           mismatchedShardIndexes.forEach(
@@ -529,6 +560,23 @@ public final class NodeLifecycle {
 
   private Membership getMembership() {
     return node.membershipView().getMembership().orElseThrow();
+  }
+
+  private final class LocalShardStates implements PeerShards.LocalShards {
+    @Override
+    public int getNodeId() {
+      return progress.getNodeId();
+    }
+
+    @Override
+    public boolean isFollowingLog() {
+      return machine.getState().getPhase().compareTo(Phase.COPYING) >= 0;
+    }
+
+    @Override
+    public boolean isMissing(int shardIndex) {
+      return machine.listMissingShardIndexes().contains(shardIndex);
+    }
   }
 
   private final class IdentityObserver implements IdentityResolver.Observer {

@@ -1,6 +1,8 @@
 package io.turnstile.join.lifecycle;
 
 import io.turnstile.join.JoinProgress;
+import io.turnstile.join.copy.PeerShards;
+import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -35,8 +37,15 @@ final class ReadyBarrier {
   private final EventLoop loop;
   private final Executor diskWorker;
   private final JoinProgress progress;
+  private final PeerShards peerShards;
 
-  ReadyBarrier(JoinDependencies node, EventLoop loop, Executor diskWorker, JoinProgress progress) {
+  ReadyBarrier(
+      JoinDependencies node,
+      EventLoop loop,
+      Executor diskWorker,
+      JoinProgress progress,
+      PeerShards peerShards) {
+    this.peerShards = peerShards;
     this.node = node;
     this.loop = loop;
     this.diskWorker = diskWorker;
@@ -88,9 +97,13 @@ final class ReadyBarrier {
 
   /**
    * Appends a barrier, and returns the indexes of the shards whose digests there differ from a
-   * serving peer's. Fails if no comparison was possible.
+   * serving peer's, or else from a trusted copy's. Fails if no comparison was possible.
    */
   CompletableFuture<List<Integer>> findMismatchedShards(int nodeId) {
+    if (peerShards.getVerification().areAllVerified()) {
+      // The lost shards were reopened, and none was copied.
+      return CompletableFuture.completedFuture(List.of());
+    }
     return node.sequencerClient()
         .appendBarrier(nodeId, false)
         .thenCompose(
@@ -98,7 +111,8 @@ final class ReadyBarrier {
                 node.store()
                     .getDigests(barrier.position())
                     .thenCombine(
-                        fetchPeerDigests(nodeId, barrier),
+                        fetchPeerDigests(nodeId, barrier)
+                            .exceptionallyComposeAsync(_ -> collectShardDigests(barrier), loop),
                         (local, peer) -> {
                           Store.Digests own =
                               local.orElseThrow(
@@ -117,6 +131,46 @@ final class ReadyBarrier {
                               .boxed()
                               .toList();
                         }));
+  }
+
+  /**
+   * Takes each unverified shard's digest from the members that have a trusted copy of that shard,
+   * and the others from this node.
+   */
+  private CompletableFuture<Store.Digests> collectShardDigests(Cursor barrier) {
+    ShardVerification verification = peerShards.getVerification();
+    int shardCount = node.membershipView().getMembership().orElseThrow().shardCount();
+    List<Integer> unverifiedIndexes =
+        IntStream.range(0, shardCount)
+            .filter(i -> verification.getStatus(i) != ShardVerification.Status.VERIFIED)
+            .boxed()
+            .toList();
+    return peerShards
+        .findTrustedCopies(unverifiedIndexes, barrier)
+        .thenCombine(
+            node.store().getDigests(barrier.position()),
+            (copies, local) -> {
+              List<Long> digests = new ArrayList<>(local.orElseThrow().shardDigests());
+              for (int i = 0; i < unverifiedIndexes.size(); i++) {
+                int shardIndex = unverifiedIndexes.get(i);
+                List<PeerShards.ShardReport> reports = copies.get(i);
+                List<Long> peerDigests =
+                    reports.stream()
+                        .flatMap(report -> report.digest().stream())
+                        .distinct()
+                        .toList();
+                // A copy of unknown status can confirm this one, but cannot condemn it.
+                if (peerDigests.size() != 1
+                    || (reports.getFirst().status() != ShardVerification.Status.VERIFIED
+                        && !peerDigests.contains(digests.get(shardIndex)))) {
+                  throw new IllegalStateException(
+                      "no serving peer returned digests at position=%s, and the trusted copies of shardIndex=%d have digests=%s"
+                          .formatted(barrier.position(), shardIndex, peerDigests));
+                }
+                digests.set(shardIndex, peerDigests.getFirst());
+              }
+              return new Store.Digests(barrier, digests);
+            });
   }
 
   /** Asks several peers at once and takes the first answer, so that a paused peer costs no time. */

@@ -36,14 +36,24 @@ final class ServiceAnnouncer {
 
   /** Needs no sequencer if the cluster already knows that this node neither serves nor votes. */
   CompletableFuture<Void> withdrawIfInService() {
-    boolean isInService =
-        !lastRequest.isDone()
-            || node.membershipView()
-                .getMembership()
-                .flatMap(view -> view.findMember(start.nodeId()))
-                .filter(member -> member.servingSince().isPresent() || member.isVoter())
-                .isPresent();
-    return isInService ? withdraw() : CompletableFuture.allOf();
+    return isInService() ? withdraw() : CompletableFuture.allOf();
+  }
+
+  /** Like {@link #withdrawIfInService}, for a node that keeps its log, and so may keep its vote. */
+  CompletableFuture<Void> withdrawForRepair() {
+    return isInService()
+        ? enqueue(
+            () -> node.sequencerClient().withdrawForRepair(start.nodeId(), start.incarnation()))
+        : CompletableFuture.allOf();
+  }
+
+  private boolean isInService() {
+    return !lastRequest.isDone()
+        || node.membershipView()
+            .getMembership()
+            .flatMap(view -> view.findMember(start.nodeId()))
+            .filter(member -> member.servingSince().isPresent() || member.isVoter())
+            .isPresent();
   }
 
   private CompletableFuture<Void> enqueue(Supplier<CompletableFuture<Void>> request) {

@@ -32,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ public final class SnapshotSource {
   private final CopyContext context;
   private final EventLoop loop;
   private final BooleanSupplier isReady;
+  private final IntPredicate canOfferShard;
   private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
 
@@ -54,10 +56,16 @@ public final class SnapshotSource {
   /**
    * Creates a source that has not started.
    *
+   * @param canOfferShard tells, on the event loop, whether a shard may be copied even if the node
+   *     does not serve
    * @param damageListener learns, on the event loop, of a shard that must be copied again
    */
   public SnapshotSource(
-      CopyContext context, BooleanSupplier isReady, Store.Listener damageListener) {
+      CopyContext context,
+      BooleanSupplier isReady,
+      IntPredicate canOfferShard,
+      Store.Listener damageListener) {
+    this.canOfferShard = canOfferShard;
     this.isReady = isReady;
     this.context = context;
     this.damageListener = damageListener;
@@ -91,7 +99,12 @@ public final class SnapshotSource {
           return new RpcMethod.Empty();
         });
     Network network = transfer.network();
-    network.register(SnapshotProtocol.OPEN_SNAPSHOT, loop, this::openSnapshot);
+    network.register(
+        SnapshotProtocol.OPEN_SNAPSHOT, loop, request -> openSnapshot(request, getAppliedCursor()));
+    network.register(
+        SnapshotProtocol.OPEN_REPAIR_SNAPSHOT,
+        loop,
+        request -> openSnapshot(request, getOfferedCursor(request.shardIndex())));
     network.register(
         SnapshotProtocol.COMPARE_FILES,
         loop,
@@ -145,8 +158,21 @@ public final class SnapshotSource {
         isReady.getAsBoolean());
   }
 
-  private CompletableFuture<SnapshotManifest> openSnapshot(OpenRequest request) {
-    Cursor appliedCursor = getAppliedCursor();
+  private Cursor getOfferedCursor(int shardIndex) {
+    return context
+        .store()
+        .findShardCursor(shardIndex)
+        .filter(_ -> canOfferShard.test(shardIndex) && !context.isDiskSpaceLow())
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "the node has no intact shardIndex="
+                        + shardIndex
+                        + ", or is low on disk space"));
+  }
+
+  private CompletableFuture<SnapshotManifest> openSnapshot(
+      OpenRequest request, Cursor appliedCursor) {
     SnapshotLease lease =
         leases.values().stream()
             .filter(candidate -> candidate.satisfies(request))
@@ -259,7 +285,7 @@ public final class SnapshotSource {
           reason);
     } else if (!VoterEligibility.canOtherMemberVote(
         context.getMembership(), context.localNode().getNodeId())) {
-      // A node gives up its vote before it copies a shard, which the last voter cannot do.
+      // The only voter would have to order all commits while its disk takes the copy.
       logger.error(
           "shardIndex={} is damaged, and no other node can vote during its repair; add one that can: {}",
           shardIndex,

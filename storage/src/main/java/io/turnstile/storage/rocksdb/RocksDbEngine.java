@@ -201,7 +201,16 @@ final class RocksDbEngine implements BaseEngine {
     return guard.call(
         () -> {
           try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(checkpointDirectory.toString());
+            try {
+              checkpoint.createCheckpoint(checkpointDirectory.toString());
+            } catch (RocksDBException e) {
+              if (!String.valueOf(e.getMessage()).contains("/OPTIONS-")) {
+                throw e;
+              }
+              // Only a checkpoint reads this file, and it holds no data.
+              shardOptions.rewriteOptionsFile(database);
+              checkpoint.createCheckpoint(checkpointDirectory.toString());
+            }
           }
           return readState(database, directory);
         });

@@ -95,6 +95,13 @@ final class ShardOptions {
     }
   }
 
+  synchronized void rewriteOptionsFile(RocksDB database) throws RocksDBException {
+    database.setOptions(
+        MutableColumnFamilyOptions.builder()
+            .setLevel0FileNumCompactionTrigger(compactionTrigger)
+            .build());
+  }
+
   void close() {
     openFiles.removeShard(directory);
   }

@@ -1,0 +1,149 @@
+package io.turnstile.join.copy;
+
+import io.turnstile.join.copy.ShardVerification.Status;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.Member;
+import io.turnstile.membership.JoinDependencies;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
+import io.turnstile.transport.RpcMethod;
+import io.turnstile.transport.TrafficClass;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the members from which a shard can be copied, or with which its digest can be compared,
+ * when none serves. Each can have lost another shard. Both sides of that query; confined to the
+ * lifecycle's event loop.
+ */
+public final class PeerShards {
+  /** What the lifecycle knows about this node's shards. */
+  public interface LocalShards {
+    int getNodeId();
+
+    /** Returns whether the store has been opened, and the change log is being continued. */
+    boolean isFollowingLog();
+
+    /** Returns whether the shard is absent, or is to be copied again. */
+    boolean isMissing(int shardIndex);
+  }
+
+  /**
+   * One member's copy of a shard.
+   *
+   * @param isCurrent whether it is intact, and has applied the cursor of the query
+   * @param digest its digest at that cursor, if that is a barrier
+   */
+  public record ShardReport(int nodeId, Status status, boolean isCurrent, Optional<Long> digest) {}
+
+  private record Query(int nodeId, Cursor cursor, List<Integer> shardIndexes) {}
+
+  private record Answer(List<ShardReport> reports) {}
+
+  private static final RpcMethod<Query, Answer> DESCRIBE_SHARDS =
+      RpcMethod.of("join.describeShards", TrafficClass.CONTROL, Query.class, Answer.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final JoinDependencies node;
+  private final EventLoop loop;
+  private final LocalShards localShards;
+  private final ShardVerification verification;
+
+  public PeerShards(
+      JoinDependencies node,
+      EventLoop loop,
+      LocalShards localShards,
+      ShardVerification verification) {
+    this.node = node;
+    this.loop = loop;
+    this.localShards = localShards;
+    this.verification = verification;
+    node.network().register(DESCRIBE_SHARDS, loop, this::describeShards);
+  }
+
+  public ShardVerification getVerification() {
+    return verification;
+  }
+
+  /**
+   * Returns, for each of {@code shardIndexes}, the other members' current copies that can be
+   * trusted. Those are the verified ones. Copies of unknown status count only if every member has
+   * answered and none has a verified one, even a closed one.
+   */
+  public CompletableFuture<List<List<ShardReport>>> findTrustedCopies(
+      List<Integer> shardIndexes, Cursor cursor) {
+    List<Member> peers =
+        node.membershipView().getMembership().orElseThrow().members().stream()
+            .filter(member -> member.nodeId() != localShards.getNodeId())
+            .toList();
+    return Futures.collectAll(
+            peers.stream()
+                .map(peer -> queryPeer(peer, new Query(peer.nodeId(), cursor, shardIndexes)))
+                .toList())
+        .thenApplyAsync(
+            answers -> {
+              boolean haveAllAnswered = answers.stream().allMatch(Optional::isPresent);
+              return IntStream.range(0, shardIndexes.size())
+                  .mapToObj(
+                      i ->
+                          answers.stream()
+                              .flatMap(Optional::stream)
+                              .map(answer -> answer.reports().get(i))
+                              .toList())
+                  .map(reports -> selectTrustedCopies(reports, haveAllAnswered))
+                  .toList();
+            },
+            loop);
+  }
+
+  /** Returns whether another node may copy the shard from this one. */
+  boolean canOfferShard(int shardIndex) {
+    return localShards.isFollowingLog()
+        && !localShards.isMissing(shardIndex)
+        && verification.getStatus(shardIndex) != Status.UNVERIFIED;
+  }
+
+  private static List<ShardReport> selectTrustedCopies(
+      List<ShardReport> reports, boolean haveAllAnswered) {
+    Status trustedStatus =
+        haveAllAnswered && reports.stream().noneMatch(report -> report.status() == Status.VERIFIED)
+            ? Status.UNKNOWN
+            : Status.VERIFIED;
+    return reports.stream()
+        .filter(report -> report.isCurrent() && report.status() == trustedStatus)
+        .toList();
+  }
+
+  private CompletableFuture<Optional<Answer>> queryPeer(Member peer, Query query) {
+    return node.network()
+        .call(peer.getPeerAddress(), DESCRIBE_SHARDS, query, CALL_TIMEOUT)
+        .handle((answer, _) -> Optional.ofNullable(answer));
+  }
+
+  private CompletableFuture<Answer> describeShards(Query query) {
+    if (query.nodeId() != localShards.getNodeId() || !localShards.isFollowingLog()) {
+      throw new IllegalStateException(
+          "this is not nodeId=" + query.nodeId() + ", or its shards do not follow the log");
+    }
+    return Futures.collectAll(
+            query.shardIndexes().stream()
+                .map(shardIndex -> describeShard(shardIndex, query.cursor()))
+                .toList())
+        .thenApply(Answer::new);
+  }
+
+  private CompletableFuture<ShardReport> describeShard(int shardIndex, Cursor cursor) {
+    int nodeId = localShards.getNodeId();
+    Status status = verification.getStatus(shardIndex);
+    var unusableCopy = new ShardReport(nodeId, status, false, Optional.empty());
+    return canOfferShard(shardIndex)
+        ? node.store()
+            .getShardDigest(shardIndex, cursor)
+            .thenApply(digest -> new ShardReport(nodeId, status, true, digest))
+            .exceptionally(_ -> unusableCopy)
+        : CompletableFuture.completedFuture(unusableCopy);
+  }
+}
