@@ -7,6 +7,8 @@ import io.turnstile.join.JoinStatus;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.server.verify.VerifyReport;
+import io.turnstile.server.verify.VerifyService;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
@@ -57,13 +59,14 @@ final class RepairSimulationTest {
   void mutualRepairSurvivesPowerLoss(int diskChangeCount) {
     List<SimulatedNode> nodes = startNodes(3);
     damageOneShardOfEach(nodes);
+    List<?> processes = nodes.stream().map(SimulatedNode::getProcess).toList();
     for (SimulatedNode node : nodes) {
       simulation.runUntil(() -> getStatus(node).snapshotBytesReceived() > 0, TIMEOUT);
       var process = node.getProcess();
       process.crashAfterDiskChanges(
           diskChangeCount, () -> node.restartAfterExit(process, /* losesPower= */ true));
     }
-    List<?> processes = nodes.stream().map(SimulatedNode::getProcess).toList();
+
     waitUntil(
         () ->
             nodes.stream()
@@ -216,6 +219,96 @@ final class RepairSimulationTest {
     followers.getLast().startProcess();
     waitUntilAllServeAndCommit();
     assertThat(simulation.pollUntil(() -> countVoters() != 3, Duration.ofSeconds(10))).isFalse();
+  }
+
+  @Test
+  void verifyWithoutAMajorityAlertsAllNodesUntilAllMatch() {
+    List<SimulatedNode> nodes = startNodes(2);
+    alterContents(nodes.getFirst());
+    List<VerifyService> services =
+        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
+
+    var _ = runVerify(nodes.getFirst(), services.getFirst());
+    assertThat(services).allMatch(VerifyService::hasMismatch);
+
+    nodes.getLast().killProcess();
+    var _ = runVerify(nodes.getFirst(), services.getFirst());
+    assertThat(services.getFirst().hasMismatch()).isTrue();
+  }
+
+  @Test
+  void verdictSurvivesARestartOfTheCoordinatorAndOfItsNode() {
+    SimulatedNode altered = startNodes(3).getLast();
+    cluster.addNodes(1, 1);
+    List<SimulatedNode> nodes = cluster.getNodes();
+    alterContents(altered);
+    List<VerifyService> services =
+        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
+    SimulatedNode coordinator = nodes.getFirst();
+    nodes.getLast().getProcess().setPaused(true);
+    CompletableFuture<VerifyReport> report =
+        coordinator.runCommand(_ -> services.getFirst().verifyCluster(TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(report).isNotDone();
+    altered.killProcess();
+    nodes.getLast().getProcess().setPaused(false);
+    waitUntil(report::isDone);
+    assertThat(report.resultNow().countNodes(VerifyReport.Outcome.DIFFERS)).isOne();
+
+    coordinator.killProcess();
+    coordinator.startProcess();
+    var _ = startVerifyService(coordinator);
+    altered.startProcess();
+    VerifyService alteredService = startVerifyService(altered);
+
+    waitUntil(() -> alteredService.hasMismatch() && getStatus(altered).copyRestartCount() > 0);
+    altered.setContentsAltered(false);
+    waitUntilAllServeAndCommit();
+  }
+
+  @Test
+  void nodeIsAWitnessFromAVerificationUntilItsNextCopy() {
+    List<SimulatedNode> nodes = startNodes(3);
+    SimulatedNode copy = nodes.getLast();
+    assertThat(nodes).filteredOn(RepairSimulationTest::isWitness).containsExactly(nodes.getFirst());
+    List<VerifyService> services =
+        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(runVerify(copy, services.getLast()).isConsistent()).isTrue();
+      assertThat(nodes).allMatch(RepairSimulationTest::isWitness);
+      var _ =
+          copy.runCommand(core -> core.getLifecycle().replaceShards(List.of(0), "it is damaged"));
+      waitUntil(() -> !copy.isServing());
+      waitUntilAllServeAndCommit();
+      assertThat(isWitness(copy)).isFalse();
+    }
+  }
+
+  private static boolean isWitness(SimulatedNode node) {
+    return node.getCore().getLifecycle().getWitnessMarker().isWitness();
+  }
+
+  private void alterContents(SimulatedNode node) {
+    node.killProcess();
+    node.setContentsAltered(true);
+    UnloggedRows.putRow(simulation, node, 1, new byte[] {(byte) 0xFE}, new byte[] {1});
+    node.startProcess();
+    waitUntilAllServeAndCommit();
+  }
+
+  private static VerifyService startVerifyService(SimulatedNode node) {
+    var service =
+        new VerifyService(
+            node.getProcess(), node.getNetwork(), node.getCore(), SimulatedNode.DATA_DIRECTORY);
+    service.start();
+    return service;
+  }
+
+  private VerifyReport runVerify(SimulatedNode node, VerifyService service) {
+    CompletableFuture<VerifyReport> report = node.runCommand(_ -> service.verifyCluster(TIMEOUT));
+    waitUntil(report::isDone);
+    return report.resultNow();
   }
 
   private List<SimulatedNode> startNodes(int nodeCount) {

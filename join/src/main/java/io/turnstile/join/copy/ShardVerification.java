@@ -34,6 +34,7 @@ public final class ShardVerification {
 
   private final StateFile<Contents> file;
   private final IdentityStore identity;
+  private final WitnessMarker witnessMarker;
   private final Executor loop;
   private final Executor serialWorker;
 
@@ -44,7 +45,12 @@ public final class ShardVerification {
   private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
 
   public ShardVerification(
-      Disk disk, Path dataDirectory, IdentityStore identity, Executor loop, Executor serialWorker) {
+      Disk disk,
+      Path dataDirectory,
+      IdentityStore identity,
+      WitnessMarker witnessMarker,
+      Executor loop,
+      Executor serialWorker) {
     file =
         new StateFile<>(
             disk,
@@ -52,6 +58,7 @@ public final class ShardVerification {
             FORMAT_VERSION,
             Codec.derive(Contents.class));
     this.identity = identity;
+    this.witnessMarker = witnessMarker;
     this.loop = loop;
     this.serialWorker = serialWorker;
   }
@@ -89,6 +96,7 @@ public final class ShardVerification {
   /** The caller makes this durable, by clearing the identity's flag. */
   public void markAllVerified() {
     Collections.fill(statuses, Status.VERIFIED);
+    writtenStatuses = List.of();
   }
 
   /** Completes when no shard that is unverified now can count as verified after a restart. */
@@ -99,7 +107,14 @@ public final class ShardVerification {
     if (!statuses.equals(writtenStatuses) || lastWrite.state() == Future.State.FAILED) {
       var contents = new Contents(List.copyOf(statuses));
       writtenStatuses = contents.statuses();
-      lastWrite = CompletableFuture.runAsync(() -> file.write(contents), serialWorker);
+      lastWrite =
+          CompletableFuture.runAsync(
+              () -> {
+                witnessMarker.deleteMarker();
+                // This also syncs the directory.
+                file.write(contents);
+              },
+              serialWorker);
     }
     return lastWrite.thenComposeAsync(
         _ ->

@@ -7,6 +7,7 @@ import io.turnstile.join.StepRunner;
 import io.turnstile.join.copy.PeerShards;
 import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.join.copy.SnapshotCopier;
+import io.turnstile.join.copy.WitnessMarker;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
@@ -77,6 +78,7 @@ public final class NodeLifecycle {
   private final Executor identityWorker;
   private final StepRunner steps;
   private final IdentityResolver resolver;
+  private final WitnessMarker witnessMarker;
   private final ShardVerification verification;
   private final ReadyBarrier readyBarrier;
   private final JoinProgress progress;
@@ -131,11 +133,15 @@ public final class NodeLifecycle {
     logSkipper = new LogSkipper(loop, listener, this::stopLogReaders);
     rejoinPlanner = new RejoinPlanner(node, limits, progress);
     planningSteps = new StepRunner(loop, _ -> false);
+    witnessMarker =
+        new WitnessMarker(
+            environment.getDisk(), configuration.dataDirectory(), identityWorker, progress);
     verification =
         new ShardVerification(
             environment.getDisk(),
             configuration.dataDirectory(),
             resolver.getStore(),
+            witnessMarker,
             loop,
             identityWorker);
     var peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
@@ -159,6 +165,10 @@ public final class NodeLifecycle {
   /** Returns the current progress, on any thread. */
   public JoinStatus getStatus() {
     return progress.getStatus();
+  }
+
+  public WitnessMarker getWitnessMarker() {
+    return witnessMarker;
   }
 
   /** Replaces {@code --max-copy-rate}; empty means no limit. Callable on any thread. */
@@ -231,8 +241,25 @@ public final class NodeLifecycle {
       case State.CatchingUp _ -> catchUp();
       case State.CheckingDigests _ -> checkDigests();
       case State.Announcing _ -> announceServing();
-      case State.Serving _ -> hasStartedLog = false;
+      case State.Serving _ -> {
+        hasStartedLog = false;
+        confirmContentsIfEmpty();
+      }
     }
+  }
+
+  /** A shard's digest is zero until its first mutation. */
+  private void confirmContentsIfEmpty() {
+    var position = new LogPosition(getStatus().barrierPosition());
+    steps.runStep(
+        "read the digests",
+        () -> node.store().getDigests(position),
+        digests -> {
+          if (digests.isPresent()
+              && digests.get().shardDigests().stream().allMatch(digest -> digest == 0)) {
+            var _ = witnessMarker.confirmContents(position);
+          }
+        });
   }
 
   private void publishPhase(Phase phase) {

@@ -4,10 +4,13 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
+import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.StateFile;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyReport.Scan;
@@ -21,12 +24,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,8 +43,20 @@ import org.slf4j.LoggerFactory;
 public final class VerifyService {
   private record ScanRequest(int nodeId, LogPosition barrierPosition, long timeoutMillis) {}
 
-  /** Tells a node whether it differed, and which shards it must copy again. */
-  private record Verdict(int nodeId, boolean hasMismatch, List<Integer> wrongShardIndexes) {}
+  /**
+   * Tells a node that its contents are right, or that they may be wrong and which shards it must
+   * copy again.
+   *
+   * @param matchingNodeIds the nodes that have the right contents of those shards
+   */
+  private record Verdict(
+      int nodeId,
+      LogPosition barrierPosition,
+      boolean hasMismatch,
+      List<Integer> wrongShardIndexes,
+      List<Integer> matchingNodeIds) {}
+
+  private record PendingVerdicts(List<Verdict> verdicts) {}
 
   private static final RpcMethod<ScanRequest, Scan> SCAN =
       RpcMethod.of("verify.scan", TrafficClass.CONTROL, ScanRequest.class, Scan.class);
@@ -65,6 +83,19 @@ public final class VerifyService {
   /** Exists while {@link #hasMismatch}, so that a restart does not clear the alert. */
   private final Path mismatchFile;
 
+  /** By node ID, the mismatches that their nodes have not acknowledged. Owned by the loop. */
+  private final Map<Integer, Verdict> pendingVerdicts = new TreeMap<>();
+
+  /** Holds {@link #pendingVerdicts}, so that a coordinator that restarts continues to send them. */
+  private final StateFile<PendingVerdicts> verdictsFile;
+
+  /**
+   * The last verdict whose shards were deleted. Its repetition must not delete their new copies.
+   */
+  private @Nullable Verdict executedVerdict;
+
+  private CompletableFuture<?> lastDeletion = CompletableFuture.allOf();
+
   private volatile boolean hasMismatch;
 
   public VerifyService(
@@ -72,6 +103,9 @@ public final class VerifyService {
     loop = environment.createEventLoop("verify-report");
     disk = environment.getDisk();
     mismatchFile = dataDirectory.resolve("verify-mismatch");
+    verdictsFile =
+        new StateFile<>(
+            disk, dataDirectory.resolve("verify-verdicts"), 1, Codec.derive(PendingVerdicts.class));
     hasMismatch = disk.exists(mismatchFile);
     this.clock = environment.getClock();
     this.network = network;
@@ -87,9 +121,10 @@ public final class VerifyService {
     network.register(SCAN, Runnable::run, this::scanLocally);
     network.register(PING, Runnable::run, CompletableFuture::completedFuture);
     network.register(REPORT, loop, this::applyVerdict);
+    loop.execute(this::resumeVerdicts);
   }
 
-  /** Returns whether this node differed in the last verification . */
+  /** Returns whether a verification has put this node in doubt, and none has confirmed it since. */
   public boolean hasMismatch() {
     return hasMismatch;
   }
@@ -110,7 +145,7 @@ public final class VerifyService {
                 .map(member -> scanMember(member, position, timeout))
                 .toList())
         .thenApply(scans -> VerifyReport.compare(position.value(), scans))
-        .thenCompose(report -> publishOutcomes(view, report).thenApply(_ -> report));
+        .thenComposeAsync(report -> publishOutcomes(view, report).thenApply(_ -> report), loop);
   }
 
   /** Pings first, so that an unresponsive member costs seconds instead of the scan's timeout. */
@@ -126,10 +161,17 @@ public final class VerifyService {
   }
 
   private CompletableFuture<?> publishOutcomes(Membership view, VerifyReport report) {
-    boolean isConclusive =
-        report.isConclusive(
-            view.members().stream().filter(Member::isVoter).map(Member::nodeId).toList());
-    var calls = new ArrayList<CompletableFuture<RpcMethod.Empty>>();
+    List<Integer> voterNodeIds =
+        view.members().stream().filter(Member::isVoter).map(Member::nodeId).toList();
+    boolean isConclusive = report.isConclusive(voterNodeIds);
+    // Without a majority, the matching nodes can be the wrong ones.
+    boolean areAllInDoubt = !isConclusive && report.countNodes(Outcome.DIFFERS) > 0;
+    List<Integer> matchingNodeIds =
+        report.nodes().stream()
+            .filter(node -> node.outcome() == Outcome.MATCHES)
+            .map(VerifyReport.NodeResult::nodeId)
+            .toList();
+    List<Verdict> verdicts = new ArrayList<>();
     for (VerifyReport.NodeResult node : report.nodes()) {
       if (node.outcome() == Outcome.DIFFERS) {
         logger.error(
@@ -139,37 +181,91 @@ public final class VerifyService {
             report.barrierPosition(),
             isConclusive ? "it copies them again" : "no majority shows which contents are right");
       }
-      if (node.outcome() != Outcome.NOT_VERIFIED) {
-        calls.add(
-            sendVerdict(
-                new Verdict(
-                    node.nodeId(),
-                    node.outcome() == Outcome.DIFFERS,
-                    isConclusive ? node.differingShards() : List.of())));
+      boolean isInDoubt = areAllInDoubt || node.outcome() == Outcome.DIFFERS;
+      if (node.outcome() != Outcome.NOT_VERIFIED
+          && (isInDoubt || report.confirmsMatchingNodes(voterNodeIds))) {
+        verdicts.add(
+            new Verdict(
+                node.nodeId(),
+                new LogPosition(report.barrierPosition()),
+                isInDoubt,
+                isConclusive ? node.differingShards() : List.of(),
+                matchingNodeIds));
       }
     }
-    return Futures.collectAll(calls).exceptionally(_ -> List.of());
+    for (Verdict verdict : verdicts) {
+      if (verdict.hasMismatch()) {
+        pendingVerdicts.put(verdict.nodeId(), verdict);
+      } else {
+        pendingVerdicts.remove(verdict.nodeId());
+      }
+    }
+    saveVerdicts();
+    return Futures.collectAll(verdicts.stream().map(this::sendVerdict).toList())
+        .exceptionally(_ -> List.of());
   }
 
-  /** Returns the first attempt. A member with wrong shards is called until it has deleted them. */
+  private void resumeVerdicts() {
+    try {
+      verdictsFile
+          .read()
+          .ifPresent(
+              stored ->
+                  stored
+                      .verdicts()
+                      .forEach(verdict -> pendingVerdicts.put(verdict.nodeId(), verdict)));
+    } catch (MalformedDataException | UncheckedIOException e) {
+      logger.error("Cannot read file={}; run verify again: {}", verdictsFile.path(), e.toString());
+    }
+    List.copyOf(pendingVerdicts.values()).forEach(this::resendVerdict);
+  }
+
+  private void saveVerdicts() {
+    try {
+      if (pendingVerdicts.isEmpty()) {
+        disk.deleteRecursively(verdictsFile.path());
+      } else {
+        verdictsFile.write(new PendingVerdicts(List.copyOf(pendingVerdicts.values())));
+      }
+    } catch (UncheckedIOException e) {
+      logger.warn("Cannot update file={}: {}", verdictsFile.path(), e.toString());
+    }
+  }
+
+  private void resendVerdict(Verdict verdict) {
+    if (verdict.equals(pendingVerdicts.get(verdict.nodeId()))) {
+      var _ = sendVerdict(verdict);
+    }
+  }
+
+  /**
+   * Returns the first attempt. A mismatch is sent until its node has acted on it, or has been
+   * removed.
+   */
   private CompletableFuture<RpcMethod.Empty> sendVerdict(Verdict verdict) {
     CompletableFuture<RpcMethod.Empty> call =
         core.getMembershipView()
             .getMembership()
-            .flatMap(view -> view.findMember(verdict.nodeId()))
-            .map(member -> network.call(member.getPeerAddress(), REPORT, verdict, RESPONSE_TIMEOUT))
-            .orElseGet(() -> CompletableFuture.completedFuture(new RpcMethod.Empty()));
-    if (!verdict.wrongShardIndexes().isEmpty()) {
-      loop.onCompletion(
-          call,
-          _ -> {},
-          _ ->
-              loop.schedule(
-                  RETRY_DELAY,
-                  () -> {
-                    var _ = sendVerdict(verdict);
-                  }));
-    }
+            .map(
+                view ->
+                    view.findMember(verdict.nodeId())
+                        .map(
+                            member ->
+                                network.call(
+                                    member.getPeerAddress(), REPORT, verdict, RESPONSE_TIMEOUT))
+                        .orElseGet(() -> CompletableFuture.completedFuture(new RpcMethod.Empty())))
+            .orElseGet(
+                () ->
+                    CompletableFuture.failedFuture(
+                        new IllegalStateException("the node has no view")));
+    loop.onCompletion(
+        call,
+        _ -> {
+          if (pendingVerdicts.remove(verdict.nodeId(), verdict)) {
+            saveVerdicts();
+          }
+        },
+        _ -> loop.schedule(RETRY_DELAY, () -> resendVerdict(verdict)));
     return call;
   }
 
@@ -179,20 +275,48 @@ public final class VerifyService {
           "the verdict is for nodeId=" + verdict.nodeId() + "; expected " + getNodeId());
     }
     // The deletion comes first, because it also works on a full disk.
-    CompletableFuture<?> deletion =
-        core.getLifecycle()
-            .replaceShards(verdict.wrongShardIndexes(), "it differs from the majority in verify");
+    CompletableFuture<?> result =
+        verdict.hasMismatch()
+            ? deleteWrongShards(verdict)
+            : core.getLifecycle().getWitnessMarker().confirmContents(verdict.barrierPosition());
     hasMismatch = verdict.hasMismatch();
     try {
-      if (hasMismatch) {
-        disk.writeAtomically(mismatchFile, new byte[0]);
-      } else {
+      if (!hasMismatch) {
         disk.deleteRecursively(mismatchFile);
+      } else if (!disk.exists(mismatchFile)) {
+        disk.writeAtomically(mismatchFile, new byte[0]);
       }
     } catch (UncheckedIOException e) {
       logger.warn("Cannot update file={}: {}", mismatchFile, e.toString());
     }
-    return deletion.thenApply(_ -> new RpcMethod.Empty());
+    return result.thenApply(_ -> new RpcMethod.Empty());
+  }
+
+  /**
+   * A verdict can be late. It fails until a matching node serves, and deletes nothing if all have
+   * been removed.
+   */
+  private CompletableFuture<?> deleteWrongShards(Verdict verdict) {
+    if (verdict.equals(executedVerdict) && !lastDeletion.isCompletedExceptionally()) {
+      return lastDeletion;
+    }
+    Membership view = core.getMembershipView().getMembership().orElseThrow();
+    List<Member> sources =
+        verdict.matchingNodeIds().stream()
+            .flatMap(nodeId -> view.findMember(nodeId).stream())
+            .toList();
+    if (verdict.wrongShardIndexes().isEmpty() || sources.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    if (sources.stream().noneMatch(Member::isServing)) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("none of nodeIds=" + verdict.matchingNodeIds() + " serves"));
+    }
+    executedVerdict = verdict;
+    lastDeletion =
+        core.getLifecycle()
+            .replaceShards(verdict.wrongShardIndexes(), "it differs from the majority in verify");
+    return lastDeletion;
   }
 
   private CompletableFuture<Scan> scanLocally(ScanRequest request) {
@@ -220,7 +344,14 @@ public final class VerifyService {
                                 "no snapshot is retained at barrierPosition="
                                     + request.barrierPosition())),
                     isCancelled))
-        .thenApply(shards -> new Scan(request.nodeId(), shards, ""));
+        .thenApplyAsync(
+            shards ->
+                new Scan(
+                    request.nodeId(),
+                    core.getLifecycle().getWitnessMarker().isWitness(),
+                    shards,
+                    ""),
+            scanPool);
   }
 
   private CompletableFuture<List<ShardSummary>> summarizeShards(

@@ -64,6 +64,52 @@ final class VerifyReportTest {
     assertThat(report.isConclusive(List.of(1))).isFalse();
   }
 
+  @Test
+  void replicaBreaksNoTieBetweenVoters() {
+    var report =
+        VerifyReport.compare(
+            7, List.of(createScan(1, SEATS), createScan(2, ORDERS), createScan(3, ORDERS)));
+    assertThat(report.isConclusive(List.of(1, 2))).isFalse();
+  }
+
+  @Test
+  void copiesOutvoteNoWitness() {
+    var report =
+        VerifyReport.compare(
+            7,
+            List.of(
+                createWitnessScan(1, SEATS), createWitnessScan(2, ORDERS), createScan(3, ORDERS)));
+    assertThat(report.isConclusive(List.of(1, 2, 3))).isFalse();
+  }
+
+  @Test
+  void twoWitnessesOutvoteAnyNumberOfCopies() {
+    var report =
+        VerifyReport.compare(
+            7,
+            List.of(
+                createWitnessScan(1, SEATS),
+                createWitnessScan(2, SEATS),
+                createWitnessScan(3, ORDERS),
+                createScan(4, ORDERS),
+                createScan(5, ORDERS)));
+    assertThat(report.isConclusive(List.of(1, 2, 3, 4, 5))).isTrue();
+    assertThat(report.nodes())
+        .filteredOn(node -> node.outcome() == Outcome.DIFFERS)
+        .extracting(NodeResult::nodeId)
+        .containsExactly(3, 4, 5);
+  }
+
+  @Test
+  void allNodesDifferInATie() {
+    var report = VerifyReport.compare(7, List.of(createScan(1, SEATS), createScan(2, ORDERS)));
+    assertThat(report.countNodes(Outcome.DIFFERS)).isEqualTo(2);
+  }
+
+  private static Scan createWitnessScan(int nodeId, ShardSummary secondShard) {
+    return new Scan(nodeId, true, List.of(ORDERS, secondShard), "");
+  }
+
   private static Scan createScan(int nodeId, ShardSummary secondShard) {
     return new Scan(nodeId, List.of(ORDERS, secondShard), "");
   }
