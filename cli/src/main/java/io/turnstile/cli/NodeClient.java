@@ -4,6 +4,7 @@ import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.transport.Address;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
@@ -125,7 +126,9 @@ public final class NodeClient implements AutoCloseable {
     }
     if (response.statusCode() != 200) {
       throw new CommandException(
-          ExitCode.FAILURE,
+          response.statusCode() == HttpURLConnection.HTTP_GATEWAY_TIMEOUT
+              ? ExitCode.TIMEOUT
+              : ExitCode.FAILURE,
           request.uri() + " answered " + response.statusCode() + ": " + response.body().strip());
     }
     return JSON.readValue(response.body(), responseType);

@@ -22,6 +22,7 @@ final class WireClient implements AutoCloseable {
   private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
   private long cancellationKey;
   private String lastError = "";
+  private int lastTableOid;
 
   WireClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -97,6 +98,11 @@ final class WireClient implements AutoCloseable {
     return lastError;
   }
 
+  /** Returns the table of the first column in the last RowDescription. */
+  int getLastTableOid() {
+    return lastTableOid;
+  }
+
   long getCancellationKey() {
     return cancellationKey;
   }
@@ -121,6 +127,13 @@ final class WireClient implements AutoCloseable {
         return summary.add("closed").toString();
       }
       ByteBuffer body = ByteBuffer.wrap(input.readNBytes(input.readInt() - 4));
+      if (type == 'T' && body.getShort(0) > 0) {
+        int nameEnd = Short.BYTES;
+        while (body.get(nameEnd) != 0) {
+          nameEnd++;
+        }
+        lastTableOid = body.getInt(nameEnd + 1);
+      }
       if (type == 'E') {
         lastError = StandardCharsets.UTF_8.decode(body.duplicate()).toString();
       }

@@ -1,0 +1,41 @@
+package io.turnstile.pgwire;
+
+import static io.turnstile.testing.KnownIssue.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.transaction.TransactionException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs, each with the reply that it should give. */
+final class KnownProtocolIssuesTest extends ServerTestBase {
+  /** pgjdbc's {@code ResultSet.updateRow} needs it to find the column. */
+  @Test
+  void rowDescriptionNamesTheTable() throws IOException {
+    assertThat(client.query("SELECT total FROM items")).isEqualTo("T D:10 C:SELECT 1 Z:I");
+    expectFailure(() -> assertThat(client.getLastTableOid()).isNotZero());
+  }
+
+  @Test
+  void cursorSurvivesTheTimeoutOfAnotherStatement() throws IOException {
+    client.query(
+        "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT pg_sleep(0.1) FROM generate_series(1, 20)");
+    client.query("SAVEPOINT s; SET LOCAL statement_timeout = 500; INSERT INTO items VALUES (2, 0)");
+    assertThat(client.query("ROLLBACK TO s")).isEqualTo("C:ROLLBACK Z:T");
+    String reply = client.query("COMMIT");
+    expectFailure(() -> assertThat(reply).isEqualTo("C:COMMIT Z:I"));
+  }
+
+  @Test
+  void chainedTransactionIsRetried() throws IOException {
+    replica.commitFailures.addAll(
+        List.of(Optional.empty(), Optional.of(TransactionException.Reason.CONFLICT)));
+    String reply =
+        client.query(
+            "BEGIN; UPDATE items SET total = 1; COMMIT AND CHAIN; UPDATE items SET total = 2; COMMIT");
+    assertThat(replica.commitFailures).isEmpty();
+    expectFailure(() -> assertThat(reply).endsWith("C:COMMIT Z:I"));
+  }
+}
