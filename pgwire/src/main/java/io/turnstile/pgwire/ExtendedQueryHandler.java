@@ -1,15 +1,18 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.StatementDescription;
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
 import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,7 @@ final class ExtendedQueryHandler {
   private final MessageWriter writer;
   private final RetryingExecutor executor;
   private final RowSender rowSender;
+  private final MemoryBudget budget;
   private final NamedObjects<Statement> statements;
   private final NamedObjects<BoundStatement> portals;
   private final Runnable portalCleanup;
@@ -79,6 +83,7 @@ final class ExtendedQueryHandler {
     this.session = session;
     this.writer = writer;
     this.executor = executor;
+    this.budget = budget;
     rowSender = new RowSender(session, writer, executor);
     statements =
         new NamedObjects<>(
@@ -109,7 +114,8 @@ final class ExtendedQueryHandler {
             command,
             oids,
             message.estimateHeapBytes() * HEAP_BYTES_PER_STATEMENT_BYTE
-                + command.estimateHeapBytes());
+                + command.estimateHeapBytes()
+                + command.getDescription().estimateHeapBytes());
     addStatement(name, statement);
     executor.addUndoAction(() -> statement.isReplaceable = true);
     writer.writeEmpty(MessageWriter.Type.PARSE_COMPLETE);
@@ -132,7 +138,8 @@ final class ExtendedQueryHandler {
             statement.command,
             parameters,
             resultFormats,
-            message.estimateHeapBytes(),
+            message.estimateHeapBytes()
+                + Arrays.stream(parameters).mapToLong(MemoryPool::estimateExpansionBytes).sum(),
             session.getLastSavepointNumber());
     portals.add(portalName, bound, SqlState.DUPLICATE_CURSOR);
     executor.addUndoAction(portalCleanup);
@@ -287,13 +294,26 @@ final class ExtendedQueryHandler {
               + " parameters, but the prepared statement requires "
               + types.size());
     }
-    for (int index = 0; index < values.length; index++) {
-      try {
+    // The portal takes over the charge for the values.
+    long valueBytes = 0;
+    long reservedBytes = 0;
+    int index = 0;
+    try {
+      for (; index < values.length; index++) {
         values[index] =
             ParameterTypes.readValue(
                 reader, types.get(index), formats.isBinary(index), session.getTimeZone());
-      } catch (SqlException exception) {
-        throw exception.withContext("parameter $" + (index + 1));
+        valueBytes += MemoryPool.estimateExpansionBytes(values[index]);
+        if (valueBytes - reservedBytes > LargeAllocations.MIN_RESERVED_BYTES) {
+          Reservations.reserve(budget, valueBytes - reservedBytes, "parameters");
+          reservedBytes = valueBytes;
+        }
+      }
+    } catch (SqlException exception) {
+      throw exception.withContext("parameter $" + (index + 1));
+    } finally {
+      if (reservedBytes > 0) {
+        budget.release(reservedBytes);
       }
     }
     return values;

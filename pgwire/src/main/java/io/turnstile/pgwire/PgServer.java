@@ -31,12 +31,18 @@ public final class PgServer implements AutoCloseable {
   /** Sockets beyond the connection limit, for authentication, refusals and cancel requests. */
   private static final int EXTRA_SOCKET_COUNT = 1024;
 
+  /**
+   * Several times what the deepest statement that the planner accepts needs. An overflow could
+   * leave a class uninitialized or a lock held. Only the pages that a thread touches take memory.
+   */
+  private static final long CONNECTION_STACK_BYTES = 32 << 20;
+
   private final ServerContext context;
   private final int maxSocketCount;
   private final ServerSocketChannel listener = ServerSocketChannel.open();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final ThreadFactory connectionThreads =
-      Thread.ofPlatform().name("sql-", 0).daemon().factory();
+      Thread.ofPlatform().name("sql-", 0).stackSize(CONNECTION_STACK_BYTES).daemon().factory();
   private final Thread acceptor =
       Thread.ofPlatform().name("client-accept").daemon().unstarted(this::acceptConnections);
   private final ScheduledExecutorService monitor =

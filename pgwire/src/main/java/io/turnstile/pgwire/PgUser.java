@@ -51,14 +51,23 @@ public record PgUser(String name, Role role, ScramVerifier verifier) {
     }
     if (QUOTE_OR_INVISIBLE.matcher(fields[0]).find()) {
       throw new IllegalArgumentException(
-          "name=" + fields[0] + " has a quotation mark or an invisible character; remove it");
+          describeField("name", fields[0])
+              + " has a quotation mark or an invisible character; remove it");
     }
     Role role =
         Role.findByName(fields[1])
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
-                        "role=" + fields[1] + " is not admin, read-write or read-only"));
+                        describeField("role", fields[1])
+                            + " is not admin, read-write or read-only"));
     return new PgUser(fields[0], role, ScramVerifier.parse(fields[2]));
+  }
+
+  /** Errors are logged, and a verifier can be in any field of a malformed line. */
+  private static String describeField(String fieldName, String value) {
+    return value.contains("$") || value.contains(":")
+        ? fieldName + ", which resembles a verifier,"
+        : fieldName + "=" + value;
   }
 }

@@ -140,7 +140,7 @@ final class RetryingExecutor {
   private void runAttempt(List<Runnable> attempt) {
     try {
       for (Runnable step : attempt) {
-        step.run();
+        session.runCancellably(step);
       }
       flushIfFull();
     } catch (SqlException exception) {

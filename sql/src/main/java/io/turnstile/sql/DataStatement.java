@@ -225,8 +225,16 @@ final class DataStatement implements SqlStatement {
             deferredActions);
     @Nullable Object[] slots = frame.getSlots();
     System.arraycopy(parameters, 0, slots, 0, parameters.length);
-    plan.bindLiterals(literals, literalZone != null ? literalZone : context.getTimeZone(), slots);
-    frame.reserveMemory(tokenCount * Lexer.RETAINED_BYTES_PER_TOKEN);
+    try {
+      plan.bindLiterals(literals, literalZone != null ? literalZone : context.getTimeZone(), frame);
+      frame.reserveMemory(
+          Math.max(
+              tokenCount * Lexer.RETAINED_BYTES_PER_TOKEN,
+              plan.heapBytes() - PlanResult.SHARED_PLAN_BYTES));
+    } catch (RuntimeException e) {
+      frame.close();
+      throw e;
+    }
     return frame;
   }
 

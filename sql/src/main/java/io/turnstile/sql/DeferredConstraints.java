@@ -28,11 +28,13 @@ public final class DeferredConstraints {
 
   private static final long ALLOWANCE_BYTES = 16 << 10;
   private static final long VIOLATION_BYTES = 64;
+  private static final long MODE_BYTES = 48;
 
   private final PoolAccount memory;
   private @Nullable Node lastViolation;
   private @Nullable Boolean areAllDeferred;
   private Map<String, Boolean> isDeferredByName = Map.of();
+  private boolean areModesCharged;
 
   public DeferredConstraints(MemoryPool pool) {
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
@@ -52,6 +54,7 @@ public final class DeferredConstraints {
         names.isEmpty() ? new HashMap<>() : new HashMap<>(isDeferredByName);
     names.forEach(name -> modes.put(name, isDeferred));
     isDeferredByName = modes;
+    areModesCharged = false;
     areAllDeferred = names.isEmpty() ? Boolean.valueOf(isDeferred) : areAllDeferred;
   }
 
@@ -93,6 +96,10 @@ public final class DeferredConstraints {
 
   /** Returns an action that restores the present state, until {@link #clear}. */
   public Runnable saveState() {
+    if (!areModesCharged) {
+      memory.reserve(MODE_BYTES * isDeferredByName.size());
+      areModesCharged = true;
+    }
     Node savedViolation = lastViolation;
     Boolean savedMode = areAllDeferred;
     Map<String, Boolean> savedModes = isDeferredByName;

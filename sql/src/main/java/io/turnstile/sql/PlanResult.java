@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a plan, computed as they are fetched unless {@link #materialize} buffers them. */
 final class PlanResult implements StatementResult {
+  /**
+   * This much of a plan is not charged to a running statement, because the cache usually has it.
+   */
+  static final long SHARED_PLAN_BYTES = 256 << 10;
+
   private final StatementPlan plan;
   private final Frame frame;
   private final Parser.Properties properties;
@@ -105,7 +110,7 @@ final class PlanResult implements StatementResult {
 
   @Override
   public void endMemoryAllowance() {
-    frame.endMemoryAllowance();
+    frame.endMemoryAllowance(Math.min(plan.heapBytes(), SHARED_PLAN_BYTES));
   }
 
   private void closeCursor() {

@@ -23,7 +23,7 @@ final class StatementCache {
   /** Longer statements are mostly bulk inserts, which rarely repeat. */
   private static final int MAX_KEY_LENGTH = 16 << 10;
 
-  /** The cache is emptied when its keys and plans, weighed by their text, exceed this. */
+  /** The cache is emptied when its keys, weighed by their text, exceed this. */
   private static final long MAX_TOTAL_LENGTH = 1 << 20;
 
   /** Counts each token as this many characters, because a list of digits makes a large plan. */
@@ -31,8 +31,13 @@ final class StatementCache {
 
   private static final int MAX_PLANS_PER_ENTRY = 4;
 
+  /** All plans are dropped when they exceed this. It includes those of prepared statements. */
+  private static final long MAX_TOTAL_PLAN_BYTES = 32 << 20;
+
+  private static final long MAX_PLAN_BYTES = MAX_TOTAL_PLAN_BYTES / 2;
+
   /** What the statements with one normalized text have in common. */
-  static final class Entry {
+  final class Entry {
     private final Parser.Properties properties;
     private final List<SqlType> parameterTypes;
     private final long statementId;
@@ -76,10 +81,13 @@ final class StatementCache {
           memoryPool.runWithReservation(
               memoryAccount ->
                   StatementPlan.create(
-                      text, Lexer.tokenize(text, memoryAccount), parameterTypes, transaction));
-      if (text.length() <= MAX_KEY_LENGTH) {
-        plans =
-            Stream.concat(Stream.of(plan), candidates.stream()).limit(MAX_PLANS_PER_ENTRY).toList();
+                      text,
+                      Lexer.tokenize(text, memoryAccount),
+                      parameterTypes,
+                      transaction,
+                      memoryAccount));
+      if (text.length() <= MAX_KEY_LENGTH && plan.heapBytes() <= MAX_PLAN_BYTES) {
+        addPlan(this, plan);
       }
       return plan;
     }
@@ -89,6 +97,27 @@ final class StatementCache {
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final AtomicLong totalLength = new AtomicLong();
+
+  /** The entries that have plans, also those that only a prepared statement refers to. */
+  private final List<Entry> plannedEntries = new ArrayList<>();
+
+  private long totalPlanBytes;
+
+  private synchronized void addPlan(Entry entry, StatementPlan plan) {
+    if (totalPlanBytes + plan.heapBytes() > MAX_TOTAL_PLAN_BYTES) {
+      plannedEntries.forEach(planned -> planned.plans = List.of());
+      plannedEntries.clear();
+      totalPlanBytes = 0;
+    }
+    if (entry.plans.isEmpty()) {
+      plannedEntries.add(entry);
+    } else if (entry.plans.size() == MAX_PLANS_PER_ENTRY) {
+      totalPlanBytes -= entry.plans.getLast().heapBytes();
+    }
+    totalPlanBytes += plan.heapBytes();
+    entry.plans =
+        Stream.concat(Stream.of(plan), entry.plans.stream()).limit(MAX_PLANS_PER_ENTRY).toList();
+  }
 
   Entry getEntry(String text, List<Token> tokens, List<SqlType> declaredTypes) {
     var key = new Key(normalize(text, tokens), List.copyOf(declaredTypes));
@@ -126,7 +155,7 @@ final class StatementCache {
     return result == null ? text : result.append(text, offset, text.length()).toString();
   }
 
-  private static Entry createEntry(String text, List<Token> tokens, Key key) {
+  private Entry createEntry(String text, List<Token> tokens, Key key) {
     Parser.Properties properties = Parser.parseStatement(text, tokens).properties();
     List<SqlType> parameterTypes = new ArrayList<>(key.declaredTypes());
     while (parameterTypes.size() < properties.parameterCount()) {

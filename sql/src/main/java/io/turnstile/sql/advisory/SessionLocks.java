@@ -34,6 +34,9 @@ public final class SessionLocks implements AdvisoryLocks {
     void sendWarning(SqlState state, String message);
   }
 
+  /** An immutable list, whose tail the savepoints share. */
+  private record LockNode(Lock lock, @Nullable LockNode previous) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLocks.class);
   private static final int MAX_LOCK_COUNT = 1000;
   private static final long MIN_POLL_MILLIS = 2;
@@ -47,7 +50,7 @@ public final class SessionLocks implements AdvisoryLocks {
   /** This and the next are replaced on each change, so that saving them needs no copy. */
   private Map<Lock, Integer> sessionLockCounts = Map.of();
 
-  private Set<Lock> transactionLocks = Set.of();
+  private @Nullable LockNode transactionLocks;
 
   /** Other threads read this and the next, for {@code pg_locks}. */
   private volatile @Nullable LockLease lease;
@@ -77,11 +80,18 @@ public final class SessionLocks implements AdvisoryLocks {
     if (scope == Scope.SESSION) {
       sessionLockCounts = new HashMap<>(sessionLockCounts);
       sessionLockCounts.merge(lock, 1, Integer::sum);
-    } else {
-      transactionLocks = new HashSet<>(transactionLocks);
-      transactionLocks.add(lock);
+    } else if (!hasTransactionLock(lock)) {
+      transactionLocks = new LockNode(lock, transactionLocks);
     }
     return true;
+  }
+
+  private boolean hasTransactionLock(Lock lock) {
+    LockNode node = transactionLocks;
+    while (node != null && !node.lock.equals(lock)) {
+      node = node.previous;
+    }
+    return node != null;
   }
 
   private boolean acquire(LockLease current, Lock lock, boolean shouldWait) {
@@ -173,7 +183,7 @@ public final class SessionLocks implements AdvisoryLocks {
   /** Fails if the session believes that it holds a lock which another session can take. */
   public void requireNoLoss() {
     LockLease current = lease;
-    if (current != null && !(sessionLockCounts.isEmpty() && transactionLocks.isEmpty())) {
+    if (current != null && !(sessionLockCounts.isEmpty() && transactionLocks == null)) {
       current.renewIfExpired();
       if (current.hasEnded()) {
         throw createLossError();
@@ -198,7 +208,7 @@ public final class SessionLocks implements AdvisoryLocks {
   /** Returns an action that restores which locks are in use. */
   public Runnable saveState() {
     Map<Lock, Integer> savedCounts = sessionLockCounts;
-    Set<Lock> savedLocks = transactionLocks;
+    LockNode savedLocks = transactionLocks;
     return () -> {
       sessionLockCounts = savedCounts;
       transactionLocks = savedLocks;
@@ -209,12 +219,12 @@ public final class SessionLocks implements AdvisoryLocks {
    * Like {@link #saveState} for a savepoint, which does not affect the locks with session scope.
    */
   public Runnable saveTransactionLocks() {
-    Set<Lock> savedLocks = transactionLocks;
+    LockNode savedLocks = transactionLocks;
     return () -> transactionLocks = savedLocks;
   }
 
   public void endTransaction() {
-    transactionLocks = Set.of();
+    transactionLocks = null;
     releaseUnused();
   }
 
@@ -222,7 +232,9 @@ public final class SessionLocks implements AdvisoryLocks {
   public Set<Lock> findUnusedLocks() {
     Set<Lock> unused = new HashSet<>(lease == null ? Set.of() : lease.getLocks());
     unused.removeAll(sessionLockCounts.keySet());
-    unused.removeAll(transactionLocks);
+    for (LockNode node = transactionLocks; node != null; node = node.previous) {
+      unused.remove(node.lock);
+    }
     return unused;
   }
 

@@ -5,6 +5,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -15,6 +16,7 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
   public static final long RELATION_ID = 1;
+
+  /** The heap of a decoded entry, and of the codecs that a plan derives from it. */
+  private static final long DECODED_BYTES_PER_STORED_BYTE = 8;
+
   private static final int FORMAT_VERSION = 3;
 
   /** The last component of the key that changes with each new view on a relation. */
@@ -59,6 +65,17 @@ public final class Catalog {
   /** Returns the entries that were read through this object. */
   public List<Dependency> getDependencies() {
     return List.copyOf(dependencies.values());
+  }
+
+  /** Estimates the heap that a plan retains for {@link #getDependencies}. */
+  public long estimateDependencyBytes() {
+    return dependencies.values().stream()
+        .mapToLong(
+            dependency ->
+                DECODED_BYTES_PER_STORED_BYTE
+                    * (dependency.key.length
+                        + (dependency.value == null ? 0 : dependency.value.length)))
+        .sum();
   }
 
   public @Nullable CatalogEntry findEntry(String name) {
@@ -122,7 +139,7 @@ public final class Catalog {
 
   /** Returns all entries in the order of their names. */
   public List<CatalogEntry> listEntries() {
-    return scanEntries(true);
+    return decodeLazily(scanEntries(true), CatalogEntry.class);
   }
 
   /**
@@ -130,23 +147,43 @@ public final class Catalog {
    * either: a migration tool inspects the schema in one transaction while another changes it.
    */
   public List<CatalogEntry> inspectEntries() {
-    return scanEntries(!transaction.isSnapshotStrict());
+    return decodeLazily(scanEntries(!transaction.isSnapshotStrict()), CatalogEntry.class);
   }
 
-  private List<CatalogEntry> scanEntries(boolean isTracked) {
-    List<CatalogEntry> entries = new ArrayList<>();
+  /** A decoded entry takes many times its stored size, so the list holds none. */
+  private static <T> List<T> decodeLazily(List<byte[]> values, Class<T> type) {
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        return type.cast(decodeEntry(values.get(index)));
+      }
+
+      @Override
+      public int size() {
+        return values.size();
+      }
+    };
+  }
+
+  private List<byte[]> scanEntries(boolean isTracked) {
+    List<byte[]> entries = new ArrayList<>();
+    long sizeBytes = 0;
     KeyRange range = KeyRange.ofPrefix(KeyLayout.startKey(RELATION_ID).toByteArray());
     try (KeyValueIterator iterator =
         isTracked ? transaction.scan(range, false) : transaction.scanUntracked(range, false)) {
       while (iterator.advance()) {
-        entries.add(decodeEntry(iterator.getValue()));
+        entries.add(iterator.getValue());
+        sizeBytes += entries.getLast().length;
+        LargeAllocations.reserve(sizeBytes);
       }
     }
     return entries;
   }
 
   public <T> List<T> listEntries(Class<T> type) {
-    return listEntries().stream().filter(type::isInstance).map(type::cast).toList();
+    return decodeLazily(
+        scanEntries(true).stream().filter(value -> type.isInstance(decodeEntry(value))).toList(),
+        type);
   }
 
   public List<TableDefinition> listTables() {

@@ -21,6 +21,7 @@ import io.turnstile.sql.parser.SchemaStatement.SetNotNull;
 import io.turnstile.sql.parser.SchemaStatement.TableAction;
 import io.turnstile.sql.parser.SchemaStatement.ValidateConstraint;
 import io.turnstile.sql.planner.TablePlanner;
+import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -184,9 +185,12 @@ public final class OnlineSchemaChange {
       try {
         // The removal also follows a cancellation or a timeout.
         boolean isPublished =
-            InternalTransactions.run(
-                services.transactionManager(),
-                transaction -> removeUnlessPublished(createEditor(transaction), declaration));
+            CancellationChecks.callWithoutCheck(
+                () ->
+                    InternalTransactions.run(
+                        services.transactionManager(),
+                        transaction ->
+                            removeUnlessPublished(createEditor(transaction), declaration)));
         if (isPublished
             && e instanceof SqlException error
             && error.getState() == SqlState.SERIALIZATION_FAILURE) {

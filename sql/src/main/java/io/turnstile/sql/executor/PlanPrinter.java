@@ -1,6 +1,7 @@
 package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.type.Limits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Set;
 public final class PlanPrinter {
   private final List<String> lines = new ArrayList<>();
   private final Set<Integer> printedCacheSlots = new HashSet<>();
+
+  private long totalLength;
 
   private PlanPrinter() {}
 
@@ -49,5 +52,7 @@ public final class PlanPrinter {
 
   private void addLine(String text, int depth) {
     lines.add(depth == 0 ? text : "    ".repeat(depth - 1) + "  -> " + text);
+    totalLength += lines.getLast().length();
+    Limits.checkValueLength(totalLength);
   }
 }

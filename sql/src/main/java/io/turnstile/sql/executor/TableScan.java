@@ -67,6 +67,10 @@ public record TableScan(
         frame.countRow();
         if (iterator != null && iterator.advance()) {
           boolean hasRowValue = !isCovering && index.getDefinition().isPrimary();
+          if (isCovering && index.getDefinition().isPrimary()) {
+            // The iterator holds the row although no column of it is decoded.
+            frame.reserveForOwner(output, iterator.getValue().length);
+          }
           loadRow(iterator.getKey(), hasRowValue ? iterator.getValue() : null);
           return true;
         }

@@ -5,6 +5,7 @@ import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.transaction.Transaction;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -178,8 +179,8 @@ public final class Frame implements AutoCloseable {
   }
 
   /** Charges the whole statement to the pool, because its session's allowance serves another. */
-  public void endMemoryAllowance() {
-    memory.endAllowance(OPEN_CURSOR_BYTES);
+  public void endMemoryAllowance(long planBytes) {
+    memory.endAllowance(OPEN_CURSOR_BYTES + planBytes);
   }
 
   /**
@@ -205,7 +206,10 @@ public final class Frame implements AutoCloseable {
    * can retain while others are evaluated. Returns {@code result}.
    */
   public @Nullable Object reserveForResult(Expression expression, @Nullable Object result) {
-    if (result instanceof String || result instanceof byte[] || result instanceof List) {
+    if (result instanceof String
+        || result instanceof byte[]
+        || result instanceof List
+        || result instanceof BigDecimal) {
       reserveForOwner(expression, MemoryPool.estimateSizeBytes(result));
     }
     return result;

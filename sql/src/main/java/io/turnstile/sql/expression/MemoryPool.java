@@ -51,6 +51,11 @@ public final class MemoryPool {
     return budget;
   }
 
+  /** Estimates the heap size of a parsed value if it can far exceed its text; otherwise 0. */
+  public static long estimateExpansionBytes(@Nullable Object value) {
+    return value instanceof BigDecimal || value instanceof List ? estimateSizeBytes(value) : 0;
+  }
+
   /** Estimates the heap size of a value, a row or a list. */
   public static long estimateSizeBytes(@Nullable Object value) {
     return switch (value) {

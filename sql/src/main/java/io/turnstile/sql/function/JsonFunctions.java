@@ -170,7 +170,9 @@ final class JsonFunctions {
 
   private static Collection<?> getKeys(String document) {
     Object node = Json.parse(document);
-    return node instanceof Map<?, ?> members ? members.keySet() : toElements(node);
+    return node instanceof Map<?, ?> members
+        ? members.keySet()
+        : toElements(node).stream().filter(String.class::isInstance).collect(Collectors.toSet());
   }
 
   private static String concatenate(String leftText, String rightText) {

@@ -16,6 +16,8 @@ import java.util.List;
 
 /** {@code LIKE} and regular expression matching. Neither takes exponential time. */
 final class PatternOperators {
+  private static final int STEPS_PER_CANCELLATION_CHECK = 1 << 14;
+
   private PatternOperators() {}
 
   static void register(FunctionRegistry registry, Collation collation) {
@@ -80,7 +82,11 @@ final class PatternOperators {
     int patternIndex = 0;
     int retryTextIndex = 0;
     int retryPatternIndex = -1;
+    int stepCount = 0;
     while (textIndex < text.length()) {
+      if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
+        context.checkCancellation();
+      }
       int symbol = patternIndex < pattern.length() ? pattern.charAt(patternIndex++) : -1;
       boolean isEscaped = symbol == '\\';
       if (isEscaped) {
@@ -100,9 +106,7 @@ final class PatternOperators {
       } else if (retryPatternIndex < 0) {
         return false;
       } else {
-        if (textIndex - retryTextIndex > 64) {
-          context.checkCancellation();
-        }
+
         retryTextIndex = findRetryIndex(text, retryTextIndex, pattern, retryPatternIndex);
         textIndex = retryTextIndex;
         patternIndex = retryPatternIndex;

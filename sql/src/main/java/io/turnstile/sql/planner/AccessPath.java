@@ -17,6 +17,7 @@ import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.expression.Predicates.Comparison;
 import io.turnstile.sql.expression.Predicates.ComparisonOperator;
+import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -274,6 +275,7 @@ final class AccessPath implements ScanPath {
 
   @Override
   public boolean isServed(Expression condition) {
+    CancellationChecks.checkIfLong(indexConditions.size());
     return indexConditions.contains(condition)
         || (condition instanceof Comparison comparison
             && indexConditions.contains(comparison.commute()));

@@ -91,7 +91,7 @@ final class Coercions {
             case Leaves.Constant constant ->
                 new Leaves.Constant(
                     constant.value() instanceof String text
-                        ? type.parseText(text, ZoneOffset.UTC)
+                        ? state.countValue(type.parseText(text, ZoneOffset.UTC))
                         : null,
                     type);
             default -> null;

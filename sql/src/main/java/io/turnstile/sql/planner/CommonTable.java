@@ -9,7 +9,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 sealed interface CommonTable {
   /** A finished plan; a modification without {@code RETURNING} is not readable. */
   record Planned(
-      QueryPlan query, ResultCache cache, boolean isModification, AtomicInteger scanCount)
+      QueryPlan query,
+      ResultCache cache,
+      boolean isModification,
+      AtomicInteger scanCount,
+      int height)
       implements CommonTable {
     boolean isReadable() {
       return !isModification || !query.outputs().isEmpty();

@@ -102,7 +102,9 @@ final class CommonTablePlanner {
     query = rename(coercions.resolveUnknown(query), table);
     ResultCache cache = state.allocateCache(query.outerSlots());
     tables.put(
-        table.name(), new CommonTable.Planned(query, cache, isModification, new AtomicInteger()));
+        table.name(),
+        new CommonTable.Planned(
+            query, cache, isModification, new AtomicInteger(), state.getLastQueryHeight()));
     if (isModification) {
       state
           .getModifications()

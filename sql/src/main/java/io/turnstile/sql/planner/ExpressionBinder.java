@@ -99,7 +99,7 @@ record ExpressionBinder(
 
   Expression bind(ExpressionSyntax syntax) {
     state.countNodes(1);
-    Expression expression = bindNode(syntax);
+    Expression expression = state.planNested(1, () -> bindNode(syntax));
     if (aggregates != null) {
       expression = state.replaceVolatileGroupKey(scope, expression);
     }
@@ -188,7 +188,7 @@ record ExpressionBinder(
           default -> SqlType.UNKNOWN;
         };
     return isStored || literal.literalIndex() < 0
-        ? new Constant(type.parseText(literal.text(), ZoneOffset.UTC), type)
+        ? new Constant(state.countValue(type.parseText(literal.text(), ZoneOffset.UTC)), type)
         : state.bindLiteral(literal.literalIndex(), literal.text(), type);
   }
 

@@ -95,7 +95,7 @@ final class FromBinder {
       }
       case TableFunction function ->
           recordAlias(function.alias(), bindFunction(function, lateralScope));
-      case Join join -> bindJoin(join, scope, lateralNamespace);
+      case Join join -> state.planNested(1, () -> bindJoin(join, scope, lateralNamespace));
     };
   }
 

@@ -14,10 +14,14 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.expression.Predicates.Comparison;
 import io.turnstile.sql.planner.Relation.JoinTree;
+import io.turnstile.sql.type.CancellationChecks;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +92,7 @@ final class JoinPlanner {
     if (tree.relations().isEmpty()) {
       return new Result(Filter.of(ValuesScan.SINGLE_ROW, tree.conjuncts()), true);
     }
+    state.countChainedOperators(tree.relations().size());
     List<Conjunct> conjuncts =
         tree.conjuncts().stream()
             .filter(conjunct -> !conjunct.isVolatile())
@@ -135,7 +140,7 @@ final class JoinPlanner {
                 .orElse(null)) {
       steps.add(step);
       relations.remove(step.relation);
-      conjuncts.removeAll(step.conjuncts);
+      conjuncts.removeAll(createIdentitySet(step.conjuncts));
     }
     return steps;
   }
@@ -162,6 +167,7 @@ final class JoinPlanner {
   }
 
   private Step createStep(Relation relation, List<Conjunct> conjuncts, @Nullable Step previous) {
+    CancellationChecks.checkCancellation();
     double outerRowCount = previous == null ? 1 : previous.rowCount;
     List<Expression> conditions = conjuncts.stream().map(Conjunct::expression).toList();
     BitSet slots = relation.getSlots();
@@ -209,12 +215,13 @@ final class JoinPlanner {
             false,
             () -> {
               PlanNode input = Filter.of(localPath.createScan(), localConditions);
+              Set<Expression> appliedConditions = createIdentitySet(localConditions);
               PlanNode lookup =
                   createLookup(input, relation, hashConditions, state.allocateSlots(1));
               return Filter.of(
                   lookup,
                   conditions.stream()
-                      .filter(condition -> !localConditions.contains(condition))
+                      .filter(condition -> !appliedConditions.contains(condition))
                       .toList());
             });
       }
@@ -314,5 +321,11 @@ final class JoinPlanner {
 
   private static boolean isSubset(BitSet subset, BitSet superset) {
     return subset.stream().allMatch(superset::get);
+  }
+
+  private static <T> Set<T> createIdentitySet(List<T> elements) {
+    Set<T> result = Collections.newSetFromMap(new IdentityHashMap<>(elements.size()));
+    result.addAll(elements);
+    return result;
   }
 }

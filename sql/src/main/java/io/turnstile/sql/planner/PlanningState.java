@@ -11,6 +11,8 @@ import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.ResultCache;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlType;
 import java.time.ZoneOffset;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,16 @@ final class PlanningState {
   private static final int NODE_LIMIT_PER_TOKEN = 3;
 
   private static final int MAX_VIEW_DEPTH = 32;
+
+  /**
+   * Bounds the recursion of planning and execution, to which views, {@code WITH} queries and joins
+   * add without any nesting in the text. A level is an expression or an operator.
+   */
+  private static final int MAX_DEPTH = 5000;
+
+  private static final int QUERY_DEPTH = 4;
+  private static final long BYTES_PER_NODE = 64;
+  private static final long RESERVATION_UNIT_BYTES = 256 << 10;
 
   /** A planned query, with the enclosing queries' slots that it reads. */
   record Captured<T>(T result, BitSet outerSlots, boolean isVolatile) {}
@@ -77,12 +90,79 @@ final class PlanningState {
   private int slotCount;
   private int volatileCallCount;
   private int nodeCount;
+  private int depth;
+
+  /** The greatest depth within the query that is being planned. */
+  private int reachedDepth;
+
+  private int lastQueryHeight;
+  private long heapBytes;
+  private long reservedBytes;
+  private LongConsumer memoryAccount = _ -> {};
 
   PlanningState(Catalog catalog, List<SqlType> parameterTypes, int tokenCount) {
     this.catalog = catalog;
     this.nodeLimit = BASE_NODE_LIMIT + NODE_LIMIT_PER_TOKEN * tokenCount;
     this.parameterTypes = parameterTypes.toArray(SqlType[]::new);
     this.slotCount = parameterTypes.size();
+  }
+
+  /** Charges the plan to {@code account}, beyond the {@code prepaidBytes} that it already has. */
+  void setMemoryAccount(LongConsumer account, long prepaidBytes) {
+    memoryAccount = account;
+    reservedBytes = prepaidBytes + RESERVATION_UNIT_BYTES;
+  }
+
+  void countHeapBytes(long sizeBytes) {
+    heapBytes += sizeBytes;
+    if (heapBytes > reservedBytes) {
+      long growthBytes = heapBytes - reservedBytes + RESERVATION_UNIT_BYTES;
+      memoryAccount.accept(growthBytes);
+      reservedBytes += growthBytes;
+    }
+  }
+
+  /** Accounts for {@code value}, which the plan retains, and returns it. */
+  @Nullable Object countValue(@Nullable Object value) {
+    countHeapBytes(MemoryPool.estimateExpansionBytes(value));
+    return value;
+  }
+
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** Runs {@code planning}, which is {@code levelCount} levels below its caller. */
+  <T> T planNested(int levelCount, Supplier<T> planning) {
+    depth += levelCount;
+    try {
+      recordHeight(0);
+      return planning.get();
+    } finally {
+      depth -= levelCount;
+    }
+  }
+
+  /** Records that a plan of {@code height} levels runs below the current one. */
+  void recordHeight(int height) {
+    reachedDepth = Math.max(reachedDepth, depth + height);
+    if (reachedDepth > MAX_DEPTH) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement exceeds maxDepth="
+              + MAX_DEPTH
+              + " of expressions, joins, views and WITH queries");
+    }
+  }
+
+  /** Records a chain of operators above all that the current query has planned so far. */
+  void countChainedOperators(int operatorCount) {
+    recordHeight(reachedDepth - depth + operatorCount);
+  }
+
+  /** Returns the number of levels in the result of the last {@link #capture}. */
+  int getLastQueryHeight() {
+    return lastQueryHeight;
   }
 
   Catalog getCatalog() {
@@ -273,7 +353,11 @@ final class PlanningState {
     int firstSlot = slotCount;
     int previousCallCount = volatileCallCount;
     capturedSlots = new BitSet();
-    T result = planning.get();
+    int enclosingReachedDepth = reachedDepth;
+    reachedDepth = depth;
+    T result = planNested(QUERY_DEPTH, planning);
+    lastQueryHeight = reachedDepth - depth;
+    reachedDepth = Math.max(reachedDepth, enclosingReachedDepth);
     BitSet outerSlots = capturedSlots.get(0, firstSlot);
     capturedSlots = enclosingSlots;
     capturedSlots.or(outerSlots);
@@ -287,6 +371,8 @@ final class PlanningState {
           SqlState.STATEMENT_TOO_COMPLEX,
           "statement expands to more than " + nodeLimit + " expressions and columns");
     }
+    CancellationChecks.checkCancellation();
+    countHeapBytes(count * BYTES_PER_NODE);
   }
 
   Expression getParameter(int number) {
@@ -353,6 +439,7 @@ final class PlanningState {
 
   /** Returns whether two expressions compute the same value, and pins the literals compared. */
   boolean isEquivalent(Expression left, Expression right) {
+    CancellationChecks.checkCancellation();
     if (left.type() != right.type()) {
       return false;
     } else if (left instanceof Leaves.Column first && right instanceof Leaves.Column second) {

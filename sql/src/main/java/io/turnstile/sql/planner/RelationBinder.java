@@ -100,6 +100,7 @@ final class RelationBinder {
         }
         table.scanCount().incrementAndGet();
         QueryPlan query = table.query();
+        state.recordHeight(table.height());
         state.markUsed(query.outerSlots());
         if (table.isRecomputed()) {
           state.recordVolatileCall();

@@ -24,6 +24,7 @@ import io.turnstile.sql.parser.Statement.Select;
 import io.turnstile.sql.parser.Statement.SortItem;
 import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.sql.planner.Relation.JoinTree;
+import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -349,6 +350,7 @@ final class SelectPlanner {
         Column column = state.allocateColumn(output, output.format());
         outputs.expressions().set(i, column);
         node = new Projection(node, List.of(output), new int[] {column.slot()});
+        state.countChainedOperators(1);
       }
     }
     return node;
@@ -473,6 +475,7 @@ final class SelectPlanner {
   /** Unlike {@link List#indexOf}, distinguishes two calls that are written alike. */
   @SuppressWarnings("ReferenceEquality")
   private static int indexOfInstance(List<Expression> expressions, Expression expression) {
+    CancellationChecks.checkIfLong(expressions.size());
     return IntStream.range(0, expressions.size())
         .filter(i -> expressions.get(i) == expression)
         .findFirst()

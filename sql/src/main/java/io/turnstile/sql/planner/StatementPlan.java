@@ -8,7 +8,10 @@ import io.turnstile.sql.executor.PlanPrinter;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
 import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.Token;
@@ -17,8 +20,10 @@ import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.transaction.Transaction;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param literals the literals that each execution supplies
  * @param pinnedLiterals the literals whose values the plan depends on
  * @param dependencies the catalog entries that the plan was made from
+ * @param heapBytes an estimate of the heap that the plan retains
  */
 public record StatementPlan(
     QueryPlan query,
@@ -39,7 +45,8 @@ public record StatementPlan(
     List<Catalog.Dependency> dependencies,
     int slotCount,
     boolean shouldDeferWrites,
-    boolean canRemoveReferencedKeys) {
+    boolean canRemoveReferencedKeys,
+    long heapBytes) {
 
   /**
    * A literal with its value in the planned statement, or null if that depends on the time zone.
@@ -59,9 +66,14 @@ public record StatementPlan(
    * infer.
    */
   public static StatementPlan create(
-      String text, List<Token> tokens, List<SqlType> parameterTypes, Transaction transaction) {
+      String text,
+      List<Token> tokens,
+      List<SqlType> parameterTypes,
+      Transaction transaction,
+      LongConsumer memoryAccount) {
     Statement statement = Parser.parseStatement(text, tokens).statement();
     var state = new PlanningState(new Catalog(transaction), parameterTypes, tokens.size());
+    state.setMemoryAccount(memoryAccount, tokens.size() * Lexer.RETAINED_BYTES_PER_TOKEN);
     Statement planned =
         statement instanceof Statement.Explain explain ? explain.statement() : statement;
     QueryPlan query =
@@ -75,11 +87,17 @@ public record StatementPlan(
     } else if (!state.getFoldedConstants().isEmpty()) {
       query = query.withRoot(ConstantEvaluation.of(query.root(), state.getFoldedConstants()));
     }
+    List<PlannedLiteral> literals = new ArrayList<>();
+    for (Leaves.BoundLiteral literal : state.getLiterals()) {
+      literals.add(PlannedLiteral.of(literal));
+      state.countValue(literals.getLast().value);
+    }
+    state.countHeapBytes(2L * text.length() + state.getCatalog().estimateDependencyBytes());
     return new StatementPlan(
         query,
         modifications,
         new StatementDescription(state.getParameterTypes(), query.getColumns()),
-        state.getLiterals().stream().map(PlannedLiteral::of).toList(),
+        List.copyOf(literals),
         tokens.stream()
             .filter(token -> token.literalIndex() >= 0)
             .filter(
@@ -90,10 +108,12 @@ public record StatementPlan(
         state.getCatalog().getDependencies(),
         state.getSlotCount(),
         state.shouldDeferWrites(),
-        state.canRemoveReferencedKeys());
+        state.canRemoveReferencedKeys(),
+        state.getHeapBytes());
   }
 
   private static QueryPlan createExplanation(PlanningState state, List<String> lines) {
+    lines.forEach(line -> state.countHeapBytes(MemoryPool.estimateSizeBytes(line)));
     var column =
         new Leaves.Column(state.allocateSlots(1), SqlType.TEXT, TypeModifiers.NONE, "QUERY PLAN");
     List<List<Expression>> rows =
@@ -119,14 +139,17 @@ public record StatementPlan(
   }
 
   /** Stores the values of {@code literalTokens} in their slots, parsing only those that changed. */
-  public void bindLiterals(List<Token> literalTokens, ZoneId timeZone, @Nullable Object[] slots) {
+  public void bindLiterals(List<Token> literalTokens, ZoneId timeZone, Frame frame) {
+    @Nullable Object[] slots = frame.getSlots();
     for (PlannedLiteral planned : literals) {
       Leaves.BoundLiteral literal = planned.literal;
       String text = literalTokens.get(literal.literalIndex()).text();
-      slots[literal.slot()] =
-          planned.value != null && text.equals(literal.text())
-              ? planned.value
-              : literal.type().parseText(text, timeZone);
+      if (planned.value != null && text.equals(literal.text())) {
+        slots[literal.slot()] = planned.value;
+      } else {
+        slots[literal.slot()] = literal.type().parseText(text, timeZone);
+        frame.reserveMemory(MemoryPool.estimateExpansionBytes(slots[literal.slot()]));
+      }
     }
   }
 

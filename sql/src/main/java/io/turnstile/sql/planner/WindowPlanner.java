@@ -153,6 +153,7 @@ final class WindowPlanner {
 
   /** Adds an operator for each group; {@code laterSlots} are those that any later step reads. */
   PlanNode buildOperators(PlanNode input, BitSet laterSlots) {
+    state.countChainedOperators(groups.size());
     PlanNode node = input;
     for (Group group : groups) {
       node =

@@ -52,8 +52,8 @@ final class ConflictDescriber {
     }
     try (Transaction transaction = begun.resultNow()) {
       return findTableName(new Catalog(transaction), relationId);
-    } catch (TransactionException _) {
-      // The node has stopped serving. The client needs the conflict, with or without a name.
+    } catch (TransactionException | SqlException _) {
+      // The node has stopped serving, or has no memory. The client needs the conflict even so.
       return Optional.empty();
     }
   }

@@ -37,7 +37,10 @@ final class NamedStatements {
           "prepared statement \"" + name + "\" already exists");
     }
     long sizeBytes =
-        ENTRY_BYTES + MemoryPool.estimateSizeBytes(text) + statement.estimateHeapBytes();
+        ENTRY_BYTES
+            + MemoryPool.estimateSizeBytes(text)
+            + statement.estimateHeapBytes()
+            + description.estimateHeapBytes();
     memory.reserve(sizeBytes);
     previousEntriesByName.putIfAbsent(name, Optional.empty());
     entriesByName.put(name, new Entry(statement, description, sizeBytes));

@@ -10,6 +10,7 @@ import io.turnstile.sql.activity.SessionActivity;
 import io.turnstile.sql.activity.Signal;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
 import java.net.InetSocketAddress;
@@ -298,6 +299,14 @@ public final class Session implements AutoCloseable {
   /** Fails with {@code 57014} if the statement was canceled or has timed out. */
   public void throwIfInterrupted() {
     context.throwIfInterrupted();
+  }
+
+  /**
+   * Runs a part of the statement that {@link #startStatement} began; see {@link
+   * CancellationChecks}.
+   */
+  public void runCancellably(Runnable step) {
+    CancellationChecks.runWithCheck(context::checkCancellation, step);
   }
 
   /** Cancels the running statement. The request lasts until {@link #clearCancellation}. */

@@ -1,5 +1,6 @@
 package io.turnstile.sql.systemcatalog;
 
+import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.type.ObjectReference;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.ZeroBasedList;
@@ -24,12 +25,14 @@ final class Rows {
     }
   }
 
+  private final Frame frame;
   private final List<SystemRelation.Column> columns;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final @Nullable Object[] defaultValues;
   private final List<@Nullable Object[]> rows = new ArrayList<>();
 
-  Rows(SystemRelation.Table table) {
+  Rows(SystemRelation.Table table, Frame frame) {
+    this.frame = frame;
     columns = table.columns();
     defaultValues = new Object[columns.size()];
     for (SystemRelation.Column column : columns) {
@@ -40,6 +43,8 @@ final class Rows {
   }
 
   Row addRow() {
+    frame.countRow();
+    frame.reserveMemory((long) Long.BYTES * columns.size());
     var row = new Row();
     rows.add(row.values);
     return row;

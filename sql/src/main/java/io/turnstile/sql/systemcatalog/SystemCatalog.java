@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * The whole schema as one statement sees it, by OID and by name. Used by that statement's thread.
  */
 public final class SystemCatalog {
-  private static final int BYTES_PER_ATTRIBUTE = 256;
+  private static final int BYTES_PER_ATTRIBUTE = 320;
+  private static final int BYTES_PER_ENTRY = 512;
   private static final long FIRST_DERIVED_OID = 1L << 30;
 
   private final Frame frame;
@@ -69,6 +70,7 @@ public final class SystemCatalog {
 
   private void addEntry(CatalogEntry entry) {
     frame.countRow();
+    frame.reserveMemory(BYTES_PER_ENTRY);
     switch (entry) {
       case TableDefinition table -> {
         frame.reserveMemory((long) BYTES_PER_ATTRIBUTE * table.columns().size());
@@ -77,7 +79,12 @@ public final class SystemCatalog {
             .filter(index -> index.kind() != IndexDefinition.Kind.ROW_ID)
             .forEach(index -> addRelation(RelationEntry.ofIndex(table, index)));
       }
-      case ViewDefinition view -> addRelation(RelationEntry.ofView(view));
+      case ViewDefinition view -> {
+        frame.reserveMemory(
+            MemoryPool.estimateSizeBytes(view.queryText())
+                + (long) BYTES_PER_ATTRIBUTE * view.getColumnNames().size());
+        addRelation(RelationEntry.ofView(view));
+      }
       case SequenceDefinition sequence -> addRelation(RelationEntry.ofSequence(sequence));
       case EnumDefinition definition -> {
         enumsByName.put(definition.name(), definition);
@@ -274,9 +281,9 @@ public final class SystemCatalog {
     return rowsByTableName.computeIfAbsent(
         table.name().name(),
         name -> {
-          var rows = new Rows(table);
+          var rows = new Rows(table, frame);
           SystemTableScan.addRows(name, this, rows);
-          frame.reserveMemory((long) Long.BYTES * table.columns().size() * rows.toList().size());
+
           return rows.toList();
         });
   }

@@ -19,7 +19,14 @@ final class ElementCounter {
   /** Returns {@code element}, or fails with {@code 53200}. */
   <T extends @Nullable Object> T countElement(T element) {
     sizeBytes +=
-        ELEMENT_BYTES + (element instanceof BigDecimal number ? number.precision() / 2 : 0);
+        ELEMENT_BYTES
+            + switch (element) {
+              case BigDecimal number -> number.precision() / 2;
+              case String text -> text.length();
+              case byte[] bytes -> bytes.length;
+              case null, default -> 0;
+            };
+    CancellationChecks.checkIfLong(sizeBytes / ELEMENT_BYTES);
     if (sizeBytes > MAX_SIZE_BYTES) {
       throw new SqlException(
               SqlState.OUT_OF_MEMORY,

@@ -17,6 +17,7 @@ public final class Limits {
 
   /** Reserves the memory for building a value of {@code length}, or fails with {@code 53200}. */
   private static void reserveForValue(long length) {
+    CancellationChecks.checkIfLong(length);
     LargeAllocations.reserve(BUILDER_BYTES_PER_CHARACTER * length);
   }
 
@@ -26,6 +27,8 @@ public final class Limits {
       reserveForValue(prefixLength + text.length());
     } else if (value instanceof byte[] bytes) {
       reserveForValue(prefixLength + bytes.length);
+    } else {
+      CancellationChecks.checkIfLarge(value);
     }
   }
 

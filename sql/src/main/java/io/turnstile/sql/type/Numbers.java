@@ -37,6 +37,7 @@ public final class Numbers {
         || value.scale() > MAX_SCALE) {
       throw createNumericOverflow();
     }
+    CancellationChecks.checkIfLong((long) value.precision() - value.scale());
     return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
   }
 

@@ -11,6 +11,8 @@ final class ValueOrder {
   private ValueOrder() {}
 
   static int compare(SqlType type, Object left, Object right) {
+    CancellationChecks.checkIfLarge(left);
+    CancellationChecks.checkIfLarge(right);
     return switch (type.getKind()) {
       case INT2, INT4, INT8, OID, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           Long.compare((Long) left, (Long) right);
@@ -37,6 +39,7 @@ final class ValueOrder {
   }
 
   static Object normalize(SqlType type, Object value) {
+    CancellationChecks.checkIfLarge(value);
     return switch (type.getKind()) {
       case FLOAT4, FLOAT8 -> (Double) value + 0.0;
       case OBJECT_REFERENCE -> ((ObjectReference) value).oid();

@@ -25,6 +25,10 @@ record BufferVersion(RecordBuffer buffer, int endOffset, long writeNumber, byte[
     return endOffset == 0 ? RecordBuffer.NO_RECORD : buffer.findRecord(key, endOffset);
   }
 
+  boolean isPut(int offset) {
+    return BufferRecords.isPut(buffer.getRecords(), offset);
+  }
+
   /** Returns the value of the record at {@code offset}, or null for a delete. */
   byte @Nullable [] copyValue(int offset) {
     return BufferRecords.copyValue(buffer.getRecords(), offset);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Scans write buffers over an iterator of older data, which it owns. The newest record wins. */
@@ -56,8 +57,13 @@ final class BufferedIterator implements KeyValueIterator {
   private long skippedDeleteCount;
   private byte[] key = EMPTY;
 
-  /** Null if the current entry is that of {@code base}. */
-  private byte @Nullable [] value = EMPTY;
+  /**
+   * The buffer of the current entry, or null if that is the entry of {@code base}. The value is
+   * copied only on request, because a merge of all shards would otherwise hold one value of each.
+   */
+  private @Nullable BufferVersion valueBuffer;
+
+  private int valueOffset;
 
   /** {@code buffers} are in the order from newest to oldest. */
   BufferedIterator(
@@ -106,15 +112,16 @@ final class BufferedIterator implements KeyValueIterator {
       if (cursor == null || order > 0) {
         if (hasBaseEntry) {
           key = base.getKey();
-          value = null;
+          valueBuffer = null;
         }
         return hasBaseEntry;
       }
       key = cursor.key;
-      byte[] bufferedValue = cursor.buffer.copyValue(offset);
+
       skipBufferedKey();
-      if (bufferedValue != null) {
-        value = bufferedValue;
+      if (cursor.buffer.isPut(offset)) {
+        valueBuffer = cursor.buffer;
+        valueOffset = offset;
         return true;
       }
       skippedDeleteCount++;
@@ -128,7 +135,9 @@ final class BufferedIterator implements KeyValueIterator {
 
   @Override
   public byte[] getValue() {
-    return value == null ? base.getValue() : value;
+    return valueBuffer == null
+        ? base.getValue()
+        : Objects.requireNonNull(valueBuffer.copyValue(valueOffset));
   }
 
   @Override

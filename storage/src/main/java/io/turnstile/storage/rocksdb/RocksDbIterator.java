@@ -137,6 +137,8 @@ final class RocksDbIterator implements KeyValueIterator {
     skippedDeleteCount +=
         Math.max(0, counters.getInternalDeleteSkippedCount() - previousDeleteCount);
     if (!hasEntry) {
+      // A merge keeps an exhausted input open until all of its inputs end.
+      value = EMPTY;
       return false;
     }
     key = iterator.key();

@@ -8,6 +8,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.DiskFile;
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
@@ -619,6 +620,35 @@ final class RocksDbEngineTest {
     key[random.nextInt(Math.min(key.length, 17))] = (byte) (random.nextInt(3) * 0x7F);
     key[0] = (byte) (random.nextBoolean() ? 1 : 0xFE);
     return key;
+  }
+
+  @Test
+  void copiesABufferedValueOnlyOnRequest() {
+    byte[] value = new byte[LargeAllocations.MIN_RESERVED_BYTES];
+    engine.write(
+        List.of(new Mutation(Mutation.Kind.PUT, createNumberedKey(0, 1), value)), encodeState(1));
+    var copyCount = new AtomicInteger();
+    var account =
+        new LargeAllocations.Account() {
+          @Override
+          public void reserveAtLeast(long sizeBytes) {
+            copyCount.incrementAndGet();
+          }
+
+          @Override
+          public void release() {}
+        };
+    LargeAllocations.runWithAccount(
+        account,
+        () -> {
+          try (ShardEngine.Snapshot snapshot = engine.createSnapshot();
+              KeyValueIterator entries = snapshot.scan(ALL_KEYS, false)) {
+            assertThat(entries.advance()).isTrue();
+            assertThat(copyCount).hasValue(0);
+            assertThat(entries.getValue()).isEqualTo(value);
+            assertThat(copyCount).hasValue(1);
+          }
+        });
   }
 
   private static byte[] encodeState(int writeIndex) {
