@@ -110,6 +110,22 @@ final class SessionActivityTest {
   }
 
   @Test
+  void cycleOfAnAdvisoryAndARowLockFailsTheAdvisoryWaiter() throws Exception {
+    Connection rowHolder = connect(0, "writer");
+    Connection advisoryHolder = connect(1, "writer");
+    long rowHolderId = getProcessId(rowHolder);
+    // Otherwise the idle holder could lose its row lock before the cycle closes.
+    Queries.execute(rowHolder, "SET turnstile.idle_lock_timeout = '10min'");
+    Queries.execute(rowHolder, LOCK_SEAT);
+    Queries.execute(advisoryHolder, "SELECT pg_advisory_lock(9)");
+    Future<String> rowWait = startBlockedStatement(advisoryHolder, LOCK_SEAT, rowHolderId);
+    Queries.execute(rowHolder, "SET lock_timeout = '100s'");
+    assertThat(tryExecute(rowHolder, "SELECT pg_advisory_xact_lock(9)")).isEqualTo("40P01");
+    Queries.execute(rowHolder, "ROLLBACK");
+    assertThat(rowWait.get()).isEqualTo(SUCCESS);
+  }
+
+  @Test
   void userNeitherSeesNorSignalsTheSessionsOfOthers() throws Exception {
     Connection writer = connect(1, "writer");
     long writerId = getProcessId(writer);

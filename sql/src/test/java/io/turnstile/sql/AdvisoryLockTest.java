@@ -146,6 +146,18 @@ final class AdvisoryLockTest {
     assertThat(other.execute("TABLE versions").formatRows()).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_advisory_lock", "pg_try_advisory_lock"})
+  void callThatFailsWithAConflictHoldsNoLock(String function) {
+    other.execute("CREATE TABLE versions (version int)");
+    holder.execute("BEGIN; TABLE versions");
+    other.execute("INSERT INTO versions VALUES (1)");
+    assertThatThrownBy(() -> holder.execute("SELECT " + function + "(1)"))
+        .isInstanceOf(TransactionException.class);
+    holder.execute("ROLLBACK");
+    assertThat(isAvailable("1")).isTrue();
+  }
+
   @Test
   void waitEndsAtTheLockTimeout() {
     holder.execute("SELECT pg_advisory_lock(1)");

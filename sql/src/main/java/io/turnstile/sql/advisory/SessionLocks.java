@@ -2,6 +2,7 @@ package io.turnstile.sql.advisory;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.activity.ClusterActivity;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -32,6 +33,11 @@ public final class SessionLocks implements AdvisoryLocks {
     Optional<Duration> getLockTimeout();
 
     void sendWarning(SqlState state, String message);
+
+    /** See {@link ClusterActivity#findMixedCycle}. */
+    default List<ClusterActivity.Wait> findMixedCycle() {
+      return List.of();
+    }
   }
 
   /** An immutable list, whose tail the savepoints share. */
@@ -77,6 +83,10 @@ public final class SessionLocks implements AdvisoryLocks {
     } finally {
       awaitedLock = null;
     }
+    // Also if a failed call has left the lock stored, since that call did not move the snapshot.
+    if (!sessionLockCounts.containsKey(lock) && !transactionLocks.contains(lock)) {
+      grantCount++;
+    }
     if (scope == Scope.SESSION) {
       sessionLockCounts = new HashMap<>(sessionLockCounts);
       sessionLockCounts.merge(lock, 1, Integer::sum);
@@ -101,6 +111,8 @@ public final class SessionLocks implements AdvisoryLocks {
           "a session holds at most " + MAX_LOCK_COUNT + " advisory locks");
     }
     long startNanos = System.nanoTime();
+    Duration nextCycleCheck = DEADLOCK_CHECK_DELAY;
+    List<ClusterActivity.Wait> lastCycle = List.of();
     for (long pollMillis = MIN_POLL_MILLIS;
         ;
         pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS)) {
@@ -108,20 +120,26 @@ public final class SessionLocks implements AdvisoryLocks {
       boolean shouldRecordWait = shouldWait && waited.compareTo(DEADLOCK_CHECK_DELAY) > 0;
       switch (current.request(lock, shouldRecordWait)) {
         case GRANTED -> {
-          grantCount++;
           return true;
         }
         case REVOKED -> throw createLossError();
-        case DEADLOCK ->
-            throw new SqlException(
-                SqlState.DEADLOCK_DETECTED,
-                "deadlock detected while waiting for advisory lock " + lock.key());
+        case DEADLOCK -> throw createDeadlockError(lock);
         case BLOCKED -> {
           if (!shouldWait) {
             return false;
           }
           awaitedLock = lock;
           try {
+            if (waited.compareTo(nextCycleCheck) >= 0) {
+              // The nodes report at different times, so only a cycle that persists is real.
+              List<ClusterActivity.Wait> cycle = host.findMixedCycle();
+              if (!cycle.isEmpty() && cycle.equals(lastCycle)) {
+                throw createDeadlockError(lock);
+              }
+              lastCycle = cycle;
+              nextCycleCheck =
+                  Duration.ofNanos(System.nanoTime() - startNanos).plus(DEADLOCK_CHECK_DELAY);
+            }
             pause(waited, pollMillis);
           } catch (SqlException e) {
             current.endWait();
@@ -130,6 +148,12 @@ public final class SessionLocks implements AdvisoryLocks {
         }
       }
     }
+  }
+
+  private static SqlException createDeadlockError(Lock lock) {
+    return new SqlException(
+        SqlState.DEADLOCK_DETECTED,
+        "deadlock detected while waiting for advisory lock " + lock.key());
   }
 
   private void pause(Duration waited, long pollMillis) {
@@ -160,7 +184,7 @@ public final class SessionLocks implements AdvisoryLocks {
     sessionLockCounts = Map.of();
   }
 
-  /** Returns how many times a lock was taken from the cluster. */
+  /** Returns how many times the session was granted a lock that it was not using. */
   public long getGrantCount() {
     return grantCount;
   }
@@ -212,6 +236,20 @@ public final class SessionLocks implements AdvisoryLocks {
     return () -> {
       sessionLockCounts = savedCounts;
       transactionLocks = savedLocks;
+    };
+  }
+
+  /** Returns an action that undoes the later lock calls, but no unlock call. */
+  public Runnable saveLockCounts() {
+    Map<Lock, Integer> savedCounts = sessionLockCounts;
+    Set<Lock> savedLocks = transactionLocks;
+    return () -> {
+      Map<Lock, Integer> counts = new HashMap<>(sessionLockCounts);
+      counts.keySet().retainAll(savedCounts.keySet());
+      counts.replaceAll((lock, count) -> Math.min(count, savedCounts.getOrDefault(lock, count)));
+      sessionLockCounts = counts;
+      transactionLocks = new HashSet<>(transactionLocks);
+      transactionLocks.retainAll(savedLocks);
     };
   }
 

@@ -27,6 +27,7 @@ import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -308,7 +309,15 @@ final class CommandExecutor {
       SqlStatement statement, @Nullable Object[] parameters, boolean isLastStatement) {
     SessionLocks locks = context.getAdvisoryLocks();
     long grantCount = locks.getGrantCount();
-    StatementResult result = executeStatement(statement, parameters, isLastStatement);
+    // A client repeats a call that has failed with a conflict, and then unlocks only once.
+    Runnable undoLocks = locks.saveLockCounts();
+    StatementResult result;
+    try {
+      result = executeStatement(statement, parameters, isLastStatement);
+    } catch (TransactionException e) {
+      undoLocks.run();
+      throw e;
+    }
     try {
       if (locks.getGrantCount() > grantCount
           && !(isLastStatement && block.getStatus() == TransactionStatus.IMPLICIT)) {
@@ -317,6 +326,7 @@ final class CommandExecutor {
       }
       releaseUnusedAdvisoryLocks();
     } catch (RuntimeException e) {
+      undoLocks.run();
       result.close();
       throw e;
     }

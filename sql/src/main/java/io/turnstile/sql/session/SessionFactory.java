@@ -88,6 +88,7 @@ public final class SessionFactory {
             transactionManager,
             leaseMonitor);
     var storage = new StorageTransaction(transactionManager, context, settings);
+    context.setRowLockCheck(storage::hasWritesOrLocks);
     return new Session(
         this,
         engine,

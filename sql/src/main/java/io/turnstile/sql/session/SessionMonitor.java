@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /** One session's access to the sessions of all nodes. Used by that session's thread. */
 final class SessionMonitor implements ClusterSessions {
@@ -41,6 +42,18 @@ final class SessionMonitor implements ClusterSessions {
 
   @Override
   public ClusterActivity collectActivity() {
+    return collectActivity(
+        nodeId ->
+            context.sendWarning(
+                SqlState.WARNING,
+                "node %d did not answer, so its sessions and locks are missing".formatted(nodeId)));
+  }
+
+  List<ClusterActivity.Wait> findMixedCycle() {
+    return collectActivity(_ -> {}).findMixedCycle(processId);
+  }
+
+  private ClusterActivity collectActivity(IntConsumer onMissingNode) {
     SessionPeers peers = registry.getPeers();
     Map<Integer, CompletableFuture<NodeActivity>> requests = new TreeMap<>();
     peers.listOtherNodeIds().forEach(nodeId -> requests.put(nodeId, peers.requestActivity(nodeId)));
@@ -48,14 +61,7 @@ final class SessionMonitor implements ClusterSessions {
     List<NodeActivity> reports = new ArrayList<>();
     requests.forEach(
         (nodeId, request) ->
-            awaitAnswer(request)
-                .ifPresentOrElse(
-                    reports::add,
-                    () ->
-                        context.sendWarning(
-                            SqlState.WARNING,
-                            "node %d did not answer, so its sessions and locks are missing"
-                                .formatted(nodeId))));
+            awaitAnswer(request).ifPresentOrElse(reports::add, () -> onMissingNode.accept(nodeId)));
     return new ClusterActivity(reports);
   }
 

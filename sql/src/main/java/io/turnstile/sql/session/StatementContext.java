@@ -6,6 +6,7 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SessionSequenceValues;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.activity.ClusterActivity;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.expression.MemoryPool;
@@ -15,6 +16,7 @@ import io.turnstile.sql.type.Strings;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, deadline and cancellation of the running statement. Any thread may cancel. */
@@ -38,6 +41,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private final SessionLocks advisoryLocks;
   private final SessionMonitor monitor;
   private final MemoryPool pool;
+  private BooleanSupplier mayHoldRowLocks = () -> false;
   private long statementTimestamp;
   private long transactionTimestamp;
   private boolean hasDeadline;
@@ -125,6 +129,15 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     if (!settings.getValue("client_min_messages").equals("error")) {
       client.sendNotice(true, new SqlException(state, message));
     }
+  }
+
+  void setRowLockCheck(BooleanSupplier check) {
+    mayHoldRowLocks = check;
+  }
+
+  @Override
+  public List<ClusterActivity.Wait> findMixedCycle() {
+    return mayHoldRowLocks.getAsBoolean() ? monitor.findMixedCycle() : List.of();
   }
 
   Settings getSettings() {

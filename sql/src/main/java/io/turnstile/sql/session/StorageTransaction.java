@@ -125,6 +125,11 @@ final class StorageTransaction {
     lastWriteNanos = OptionalLong.of(System.nanoTime());
   }
 
+  boolean hasWritesOrLocks() {
+    Transaction current = transaction;
+    return current != null && current.hasWritesOrLocks();
+  }
+
   boolean hasWritten() {
     return hasWritten;
   }
