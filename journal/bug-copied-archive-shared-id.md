@@ -1,6 +1,6 @@
 # A copied archive hid the lag of the original
 
-Found by reading (a model). If the copy was continued, the nodes reported no lag for the original, and purged what it had not read.
+Found by an independent tester (a model). If the copy was continued, the nodes reported no lag for the original, and purged what it had not read.
 
 **Cause.** Both had the same `archive-id`, and a node keeps one position for each ID.
 

@@ -7,6 +7,7 @@ import io.turnstile.server.ClusterStatus;
 import io.turnstile.server.DataDirectoryLock;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.NodeStatus.MemberStatus;
+import io.turnstile.server.backup.ArchiveRegistry.RetainedLog;
 import io.turnstile.server.http.NodeRoutes.CopyRate;
 import io.turnstile.server.http.NodeRoutes.MoveConfirmation;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
@@ -19,6 +20,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -128,6 +132,7 @@ final class NodeCommand {
                         Options.createUsageError(
                             "no serving node would remain; no node was removed"));
       }
+      checkUnarchivedLogRemains(client, status.members(), nodeIds);
       // Voters that are down go first, because a live one may be needed for a majority until then.
       Map<Boolean, List<Integer>> nodeIdsByLiveness =
           status.members().stream()
@@ -139,6 +144,64 @@ final class NodeCommand {
       removeAtOnce(client, endpoint, nodeIdsByLiveness.getOrDefault(false, List.of()));
       removeAtOnce(client, endpoint, nodeIdsByLiveness.getOrDefault(true, List.of()));
     }
+  }
+
+  /** A joiner's log begins at its join, so it lacks what a stopped archive has yet to read. */
+  private static void checkUnarchivedLogRemains(
+      NodeClient client, List<MemberStatus> members, List<Integer> nodeIds) {
+    Map<Boolean, List<MemberStatus>> membersByRemoval =
+        members.stream()
+            .filter(member -> member.liveness() == Liveness.LIVE)
+            .collect(Collectors.partitioningBy(member -> nodeIds.contains(member.nodeId())));
+    // The latest, because a node that has missed an archive's last report has an earlier position.
+    Map<UUID, Long> archivePositions = new TreeMap<>();
+    for (RetainedLog log :
+        fetchRetainedLogs(client, membersByRemoval.getOrDefault(true, List.of()))) {
+      log.archivePositions()
+          .forEach((id, position) -> archivePositions.merge(id, position, Math::max));
+    }
+    if (archivePositions.isEmpty()) {
+      return;
+    }
+    List<RetainedLog> remainingLogs =
+        fetchRetainedLogs(
+            client,
+            membersByRemoval.getOrDefault(false, List.of()).stream()
+                .filter(member -> !member.leaving())
+                .toList());
+    archivePositions.forEach(
+        (archiveId, position) -> {
+          if (remainingLogs.stream()
+              .noneMatch(
+                  log ->
+                      log.logStartPosition() <= position
+                          || log.archivePositions().getOrDefault(archiveId, 0L)
+                              > log.logStartPosition())) {
+            throw new CommandException(
+                ExitCode.FAILURE,
+                "no remaining node has the log after position=%d, which archiveId=%s has not read; no node was removed. Run 'turnstile log archive', or 'turnstile log release'"
+                    .formatted(position, archiveId));
+          }
+        });
+  }
+
+  /** Omits the members that do not answer. */
+  private static List<RetainedLog> fetchRetainedLogs(
+      NodeClient client, List<MemberStatus> members) {
+    List<CompletableFuture<Optional<RetainedLog>>> requests =
+        members.stream()
+            .map(
+                member ->
+                    CompletableFuture.supplyAsync(
+                            () ->
+                                client.get(
+                                    Address.parse(member.httpAddress()),
+                                    "/archives",
+                                    RetainedLog.class),
+                            Thread::startVirtualThread)
+                        .handle((log, _) -> Optional.ofNullable(log)))
+            .toList();
+    return requests.stream().flatMap(request -> request.join().stream()).toList();
   }
 
   /** The nodes drain together, and none of them is made a voter in place of another. */

@@ -20,7 +20,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -139,6 +141,85 @@ final class ArchiveTest {
     waitUntil("the archiver exits", () -> !archivers.getLast().isAlive());
     assertThat(archivers.getLast().exitValue()).isEqualTo(ExitCode.MISMATCH);
     waitUntil("the new cluster reports a lag", () -> getArchiveLagSeconds(node) > 0);
+  }
+
+  @Test
+  void joinerLearnsOfAStoppedArchiveAndTheLastNodeWithItsLogIsNotRemoved() throws Exception {
+    LocalCluster cluster = testCluster.start(1);
+    archiveWithDocumentedSecrets(cluster);
+    executeSql(cluster.getNode(0), "CREATE TABLE history (id bigint)");
+    cluster.waitUntilServing(
+        cluster.addNodes(1, LocalCluster.NodeOptions.NONE), TestCluster.TIMEOUT);
+    waitUntil("the joiner reports the lag", () -> getArchiveLagSeconds(cluster.getNode(1)) > 0);
+    TestCluster.CommandResult refusal = testCluster.runClientCommand("node", "remove", "1");
+    assertThat(refusal.output()).contains("has not read; no node was removed");
+    assertThat(refusal.exitCode()).isEqualTo(ExitCode.FAILURE);
+    archiveOnce("archive").assertSuccess();
+    testCluster.runClientCommand("node", "remove", "1").assertSuccess();
+  }
+
+  @Test
+  void damagedLogEntryWithoutAnotherCopyIsReportedAndCanBeSkipped() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    executeSql(node, "CREATE TABLE history (id bigint)");
+    node.stop();
+    Path segment = node.getDataDirectory().resolve("log/00000000000000000000.log");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[20] ^= 1;
+    Files.write(segment, bytes);
+    testCluster.restart(node);
+    TestCluster.CommandResult result =
+        CompletableFuture.supplyAsync(() -> archiveOnce("archive"), Thread::startVirtualThread)
+            .get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    assertThat(result.output()).contains("Damaged", "--start-at-end");
+    assertThat(result.exitCode()).isEqualTo(ExitCode.MISMATCH);
+    assertThat(testCluster.fetchPage(node, "/metrics").body())
+        .containsPattern("\nturnstile_storage_damage_reports_total [1-9]");
+
+    archiveOnce("next", "--start-at-end").assertSuccess();
+    executeSql(node, "INSERT INTO history VALUES (1)");
+    archiveOnce("next").assertSuccess();
+    assertThat(runCommand("log", "dump", "--archive", getPath("next")).assertSuccess())
+        .contains("history written=1");
+  }
+
+  /** Installs the files that the manual names, and uses the options of the shipped unit. */
+  private void archiveWithDocumentedSecrets(LocalCluster cluster) throws Exception {
+    String unit = Files.readString(Path.of("../deploy/turnstile-archive.service"));
+    assertThat(unit)
+        .contains("TURNSTILE_SECRETS_DIR=/etc/turnstile/archive-secrets\n", " --user reader ");
+    assertThat(Path.of("../docs/backup.md"))
+        .content()
+        .contains(
+            "secrets/{ca.crt,node.crt,node.key} /etc/turnstile/archive-secrets",
+            "grep ':reader:' secrets/pgpass");
+    SecretsDirectory secrets = cluster.getSecrets().orElseThrow();
+    Path installed = Files.createDirectory(directory.resolve("archive-secrets"));
+    for (String name : List.of("ca.crt", "node.crt", "node.key")) {
+      Files.copy(secrets.path().resolve(name), installed.resolve(name));
+    }
+    Files.write(
+        installed.resolve("pgpass"),
+        Files.readAllLines(secrets.getPasswordFile()).stream()
+            .filter(line -> line.contains(":reader:"))
+            .toList());
+    runCommand(
+            "log",
+            "archive",
+            "--once",
+            "--user=reader",
+            "--archive=" + getPath("archive"),
+            "--secrets-dir=" + installed,
+            "--endpoints=" + cluster.getNode(0).getHttpAddress())
+        .assertSuccess();
+  }
+
+  private TestCluster.CommandResult archiveOnce(String name, String... options) {
+    return testCluster.runClientCommand(
+        Stream.concat(
+                Stream.of("log", "archive", "--once", "--archive", getPath(name)),
+                Stream.of(options))
+            .toArray(String[]::new));
   }
 
   /** The cluster's own client still trusts only the previous CA. */

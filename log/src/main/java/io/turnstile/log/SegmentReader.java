@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +29,7 @@ final class SegmentReader {
   private final NavigableMap<Long, Location> index =
       new java.util.concurrent.ConcurrentSkipListMap<>();
   private final AtomicReference<@Nullable Location> damage = new AtomicReference<>();
+  private final AtomicLong damageCount = new AtomicLong();
 
   SegmentReader(Disk disk, Path directory) {
     this.disk = disk;
@@ -53,6 +55,10 @@ final class SegmentReader {
   /** Drops the index entries of the batches after {@code position}. */
   void forgetFrom(LogPosition position) {
     index.tailMap(position.value()).clear();
+  }
+
+  long getDamageCount() {
+    return damageCount.get();
   }
 
   @Nullable Location getDamage() {
@@ -104,6 +110,7 @@ final class SegmentReader {
       return new ChangeLog.ReadResult.Diverged();
     }
     if (!location.equals(damage.getAndSet(location))) {
+      damageCount.incrementAndGet();
       logger.warn(
           "The change log is unreadable after position={} at offset={} of path={}",
           location.cursor.position(),

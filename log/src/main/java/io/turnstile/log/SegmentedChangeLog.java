@@ -379,6 +379,11 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         .sum();
   }
 
+  /** Returns how many unreadable entries have been found since the log was opened. */
+  public long getDamageCount() {
+    return reader.getDamageCount();
+  }
+
   /** Returns the free space of the log's disk, or {@link Long#MAX_VALUE} before there is a log. */
   public long getFreeBytes() {
     return freeBytes;

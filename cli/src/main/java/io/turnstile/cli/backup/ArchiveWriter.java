@@ -16,6 +16,7 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
@@ -24,7 +25,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +46,7 @@ final class ArchiveWriter implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration ENDPOINT_CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -59,6 +63,11 @@ final class ArchiveWriter implements AutoCloseable {
   private final ArchiveSources sources;
   private final TableNames tableNames;
   private final UUID archiveId;
+
+  /** How often each member has refused to continue the archive's present end. */
+  private final Map<Address, Long> refusalCountByAddress = new HashMap<>();
+
+  private long firstRefusalNanos;
   private SegmentedChangeLog part;
   private boolean hasReadCatalog;
   private long nextReportNanos = System.nanoTime();
@@ -94,6 +103,15 @@ final class ArchiveWriter implements AutoCloseable {
     }
   }
 
+  /** Makes an archive without a segment begin at the cluster's present position. */
+  void skipRetainedLog() {
+    if (isEmpty()) {
+      part.reset(cluster.appendBarrierThroughAnyMember());
+      // An archive has no start until it has a batch.
+      var _ = cluster.appendBarrierThroughAnyMember();
+    }
+  }
+
   /**
    * Returns the archive's end once its files contain {@code target}. Without a target, it never
    * returns, and waits for unreachable nodes.
@@ -112,7 +130,8 @@ final class ArchiveWriter implements AutoCloseable {
       Optional<Source> source = selectSource();
       if (source.isEmpty()) {
         handleMissingSource(target.isEmpty());
-      } else if (copyBatches(source.get()) && !getEnd().position().isBefore(targetPosition)) {
+      } else if (copyBatches(source.get(), target.isEmpty())
+          && !getEnd().position().isBefore(targetPosition)) {
         // A member with a pending call gets the final position only with the second report.
         reportProgress().join();
         reportProgress().join();
@@ -202,7 +221,10 @@ final class ArchiveWriter implements AutoCloseable {
                 archiveId, getRecoveryCount(), getEnd().position()));
   }
 
-  /** Prefers a member that does not lag, and then one that is not the sequencer. */
+  /**
+   * Prefers a member with the fewest refusals, then one that does not lag, and then one that is not
+   * the sequencer.
+   */
   private Optional<Source> selectSource() {
     return sources.listSources().stream()
         .filter(
@@ -211,7 +233,9 @@ final class ArchiveWriter implements AutoCloseable {
                     && source.getRecoveryCount() >= getRecoveryCount()
                     && !source.getStart().isAfter(getEnd().position()))
         .max(
-            Comparator.comparing((Source source) -> LogPosition.min(source.getEnd(), dueEnd))
+            Comparator.comparingLong(
+                    (Source source) -> -refusalCountByAddress.getOrDefault(source.address(), 0L))
+                .thenComparing(source -> LogPosition.min(source.getEnd(), dueEnd))
                 .thenComparing(source -> !source.log().isSequencer())
                 .thenComparing(source -> source.address().toString()));
   }
@@ -223,11 +247,7 @@ final class ArchiveWriter implements AutoCloseable {
     }
     Source oldest =
         sources.listSources().stream().min(Comparator.comparing(Source::getStart)).orElse(null);
-    boolean isEmpty =
-        archive.listPartDirectories().size() == 1
-            && archive.listSegmentStarts().isEmpty()
-            && part.getBounds().stream().allMatch(bounds -> bounds.start().equals(bounds.end()));
-    if (oldest != null && isEmpty) {
+    if (oldest != null && isEmpty()) {
       part.reset(oldest.log().bounds().start());
       return;
     }
@@ -241,12 +261,7 @@ final class ArchiveWriter implements AutoCloseable {
     if (!shouldWait || (hasGap && sources.hasEveryMemberAnswered())) {
       throw failure;
     }
-    if (System.nanoTime() - nextWarningNanos >= 0) {
-      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
-      lastMessage = "";
-      logger.warn(
-          "Not archiving; waiting for the members that do not answer: {}", failure.getMessage());
-    }
+    warnIfDue("waiting for the members that do not answer; " + failure.getMessage());
     if (oldest == null) {
       checkEndpointsIfDue();
     }
@@ -254,7 +269,7 @@ final class ArchiveWriter implements AutoCloseable {
   }
 
   /** Returns whether {@code source} has confirmed the archive's end. */
-  private boolean copyBatches(Source source) {
+  private boolean copyBatches(Source source, boolean shouldWait) {
     try {
       var log = new LogCopier(part);
       ChangeLog.ReadResult result = log.fetchNext(network, source.address());
@@ -265,6 +280,12 @@ final class ArchiveWriter implements AutoCloseable {
         return false;
       }
       if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
+        if (!batches.isEmpty()) {
+          refusalCountByAddress.clear();
+        } else if (!refusalCountByAddress.isEmpty()) {
+          // Otherwise a lagging member would displace one that has repaired its log since.
+          refusalCountByAddress.merge(source.address(), 1L, Long::sum);
+        }
         logChange("Archiving the log of address=" + source.address());
         readCatalogOnce(source);
         batches.forEach(batch -> batch.decodeRecords().forEach(tableNames::addCatalogWrites));
@@ -272,19 +293,49 @@ final class ArchiveWriter implements AutoCloseable {
         batches.forEach(log::appendBatch);
         return true;
       }
-      logChange(
-          "address="
-              + source.address()
-              + " cannot continue after position="
-              + getEnd().position()
-              + ": "
-              + result);
+      handleRefusal(source, result, shouldWait);
     } catch (CompletionException e) {
       logChange(String.valueOf(Futures.unwrapFailure(e).getMessage()));
     }
     sources.skipSource(source);
     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     return false;
+  }
+
+  /** A node repairs a damaged entry from its peers, so the refusal may end. */
+  private void handleRefusal(Source source, ChangeLog.ReadResult result, boolean shouldWait) {
+    String problem =
+        "address=%s cannot continue after position=%s: %s"
+            .formatted(source.address(), getEnd().position(), result);
+    if (refusalCountByAddress.isEmpty()) {
+      firstRefusalNanos = System.nanoTime();
+    }
+    refusalCountByAddress.merge(source.address(), 1L, Long::sum);
+    if (!selectSource().stream().allMatch(this::hasRefused)) {
+      logChange(problem);
+      return;
+    }
+    String message =
+        "no member that answers has the next record; "
+            + problem
+            + ". Start the nodes that are down. If none has it, the archive has a gap: archive to a new directory with --start-at-end, and then take a backup";
+    if (!shouldWait && System.nanoTime() - firstRefusalNanos >= REFUSAL_TIMEOUT.toNanos()) {
+      throw new CommandException(ExitCode.MISMATCH, message);
+    }
+    warnIfDue(message);
+    LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
+  }
+
+  private boolean hasRefused(Source source) {
+    return refusalCountByAddress.containsKey(source.address());
+  }
+
+  private void warnIfDue(String reason) {
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
+      lastMessage = "";
+      logger.warn("Not archiving: {}", reason);
+    }
   }
 
   /** Finds the names of the tables that are older than the archive. */
@@ -368,6 +419,12 @@ final class ArchiveWriter implements AutoCloseable {
       lastMessage = message;
       logger.info("{}", message);
     }
+  }
+
+  private boolean isEmpty() {
+    return archive.listPartDirectories().size() == 1
+        && archive.listSegmentStarts().isEmpty()
+        && part.getBounds().stream().allMatch(bounds -> bounds.start().equals(bounds.end()));
   }
 
   private Cursor getEnd() {

@@ -39,7 +39,7 @@ public final class LogCommand {
       name = "archive",
       description = {
         "Follow the log into a directory, for 'turnstile restore --archive'.",
-        "Connects to the peer addresses, so --secrets-dir needs node.crt and node.key."
+        "Connects to the peer addresses, so --secrets-dir needs node.crt and node.key as well as ca.crt and pgpass."
       },
       defaultValueProvider = OptionDefaults.class)
   static final class Archive implements Runnable {
@@ -59,6 +59,12 @@ public final class LogCommand {
         description = "Exit once every transaction acknowledged so far is archived.")
     private boolean shouldExit;
 
+    @Option(
+        names = "--start-at-end",
+        description =
+            "Begin a new archive at the present position, for a log with a damaged entry.")
+    private boolean shouldStartAtEnd;
+
     @Override
     public void run() {
       try (var cluster = ClusterConnection.open(endpoints)) {
@@ -68,6 +74,9 @@ public final class LogCommand {
                 directory,
                 environment -> {
                   try (var writer = new ArchiveWriter(environment, cluster, directory)) {
+                    if (shouldStartAtEnd) {
+                      writer.skipRetainedLog();
+                    }
                     return writer.archiveThrough(
                         shouldExit
                             ? Optional.of(cluster.appendBarrierThroughAnyMember())

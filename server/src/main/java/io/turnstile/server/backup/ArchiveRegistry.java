@@ -13,6 +13,7 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.server.LagTracker;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
+import io.turnstile.server.backup.BackupProtocol.KnownArchives;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,14 @@ public final class ArchiveRegistry {
 
   record Version1(List<Version1Archive> archives) {}
 
+  /**
+   * What {@code node remove} compares, so that it keeps a copy of each archive's unread log.
+   *
+   * @param logStartPosition the position after which the node's log begins
+   * @param archivePositions by archive ID, if the log after that position is on the node
+   */
+  public record RetainedLog(long logStartPosition, Map<UUID, Long> archivePositions) {}
+
   private record Report(ArchiveProgress progress, long receivedNanos) {}
 
   /** Releases the archives for which {@code reports} stay the last ones. */
@@ -69,6 +79,7 @@ public final class ArchiveRegistry {
   private long lastWriteNanos;
   private boolean hasWriteFailed;
   private volatile long lagMillis;
+  private volatile RetainedLog retainedLog = new RetainedLog(Long.MAX_VALUE, Map.of());
 
   ArchiveRegistry(Environment environment, ConsensusLog changeLog, Path dataDirectory) {
     this.changeLog = changeLog;
@@ -93,6 +104,11 @@ public final class ArchiveRegistry {
   /** Returns the lag of the slowest archive, or 0. Thread-safe. */
   public long getLagMillis() {
     return lagMillis;
+  }
+
+  /** Thread-safe. */
+  public RetainedLog getRetainedLog() {
+    return retainedLog;
   }
 
   void recordProgress(ArchiveProgress progress) {
@@ -121,8 +137,11 @@ public final class ArchiveRegistry {
     return release.completion();
   }
 
-  List<ArchiveProgress> listReleasedArchives() {
-    return List.copyOf(released.values());
+  KnownArchives listKnownArchives() {
+    Predicate<ArchiveProgress> hasId = archive -> !archive.archiveId().equals(UNKNOWN_ARCHIVE_ID);
+    return new KnownArchives(
+        listArchives().stream().filter(hasId).toList(),
+        released.values().stream().filter(hasId).toList());
   }
 
   boolean hasStoppedArchive() {
@@ -130,15 +149,32 @@ public final class ArchiveRegistry {
   }
 
   /**
-   * Repeats a peer's releases, except for an archive that has made progress since or is running.
+   * Adopts the archives that this node has never heard of, and repeats the peer's releases, except
+   * for an archive that has made progress since or is running.
    */
-  void applyReleases(List<ArchiveProgress> releasedByPeer) {
-    for (ArchiveProgress archive : releasedByPeer) {
+  void mergeArchives(KnownArchives peer) {
+    for (ArchiveProgress archive : peer.released()) {
       Report report = reports.get(archive.archiveId());
-      if (report != null && isExpired(report) && !report.progress().isAfter(archive)) {
+      if (report == null
+          ? isAfterRelease(archive)
+          : isExpired(report) && !report.progress().isAfter(archive)) {
         releaseArchive(archive);
       }
     }
+    for (ArchiveProgress archive : peer.archives()) {
+      if (!reports.containsKey(archive.archiveId()) && isAfterRelease(archive)) {
+        released.remove(archive.archiveId());
+        reports.put(
+            archive.archiveId(),
+            new Report(archive, clock.getMonotonicNanos() - REPORT_TIMEOUT.toNanos()));
+      }
+    }
+    updatePinAndLag();
+  }
+
+  private boolean isAfterRelease(ArchiveProgress archive) {
+    ArchiveProgress release = released.get(archive.archiveId());
+    return release == null || archive.isAfter(release);
   }
 
   /** Completes releases, stores changes, and moves the pin. */
@@ -190,6 +226,12 @@ public final class ArchiveRegistry {
         Stream.concat(archives.stream(), stored.archives().stream())
             .flatMap(archive -> findRetainedPosition(archive).stream())
             .reduce(LogPosition.MAX, LogPosition::min));
+    Map<UUID, Long> archivePositions = new TreeMap<>();
+    for (ArchiveProgress archive : archives) {
+      findRetainedPosition(archive)
+          .ifPresent(position -> archivePositions.put(archive.archiveId(), position.value()));
+    }
+    retainedLog = new RetainedLog(bounds.start().position().value(), archivePositions);
     LogPosition end = bounds.end().position();
     LogPosition slowest =
         archives.stream()
@@ -217,7 +259,7 @@ public final class ArchiveRegistry {
   }
 
   private void writeFile() {
-    var current = new StoredArchives(listArchives(), listReleasedArchives());
+    var current = new StoredArchives(listArchives(), List.copyOf(released.values()));
     if (current.equals(stored) && !hasWriteFailed) {
       return;
     }

@@ -36,8 +36,12 @@ public final class BackupProtocol {
     }
   }
 
-  /** The last progress of each archive that {@code log release} has removed from a node. */
-  public record ReleasedArchives(List<ArchiveProgress> archives) {}
+  /**
+   * The archives that a node knows.
+   *
+   * @param released the last progress of each archive that {@code log release} has removed
+   */
+  public record KnownArchives(List<ArchiveProgress> archives, List<ArchiveProgress> released) {}
 
   /**
    * A node's change log.
@@ -68,12 +72,9 @@ public final class BackupProtocol {
           TrafficClass.CONTROL,
           RpcMethod.Empty.class,
           RpcMethod.Empty.class);
-  public static final RpcMethod<RpcMethod.Empty, ReleasedArchives> LIST_RELEASED_ARCHIVES =
+  public static final RpcMethod<RpcMethod.Empty, KnownArchives> LIST_ARCHIVES =
       RpcMethod.of(
-          "backup.listReleasedArchives",
-          TrafficClass.CONTROL,
-          RpcMethod.Empty.class,
-          ReleasedArchives.class);
+          "backup.listArchives", TrafficClass.CONTROL, RpcMethod.Empty.class, KnownArchives.class);
   public static final RpcMethod<RpcMethod.Empty, CatalogValues> READ_CATALOG =
       RpcMethod.of(
           "backup.readCatalog", TrafficClass.BULK, RpcMethod.Empty.class, CatalogValues.class);

@@ -20,10 +20,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link BackupProtocol}. */
 public final class BackupSource {
-  /** How often a node asks a random member whether it has missed a {@code log release}. */
-  private static final Duration RELEASE_POLL_INTERVAL = Duration.ofSeconds(1);
+  /** How often a node asks a peer for the archives and releases that it has missed. */
+  private static final Duration PEER_POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private static final Duration RELEASE_POLL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PEER_POLL_TIMEOUT = Duration.ofSeconds(5);
 
   private BackupSource() {}
 
@@ -62,26 +62,24 @@ public final class BackupSource {
     var archives = new ArchiveRegistry(environment, core.getChangeLog(), dataDirectory);
     eventLoop.scheduleRepeatedly(Duration.ofMillis(200), archives::runMaintenance);
     eventLoop.scheduleRepeatedly(
-        RELEASE_POLL_INTERVAL,
+        PEER_POLL_INTERVAL,
         () -> {
-          List<Address> addresses = listMemberAddresses(core);
-          if (archives.hasStoppedArchive() && !addresses.isEmpty()) {
+          List<Address> addresses = listPeersToPoll(core, archives);
+          if (!addresses.isEmpty()) {
             eventLoop.onCompletion(
                 network.call(
                     addresses.get(environment.getRandom().nextInt(addresses.size())),
-                    BackupProtocol.LIST_RELEASED_ARCHIVES,
+                    BackupProtocol.LIST_ARCHIVES,
                     new RpcMethod.Empty(),
-                    RELEASE_POLL_TIMEOUT),
-                released -> archives.applyReleases(released.archives()),
+                    PEER_POLL_TIMEOUT),
+                archives::mergeArchives,
                 _ -> {});
           }
         });
     network.register(
-        BackupProtocol.LIST_RELEASED_ARCHIVES,
+        BackupProtocol.LIST_ARCHIVES,
         eventLoop,
-        _ ->
-            CompletableFuture.completedFuture(
-                new BackupProtocol.ReleasedArchives(archives.listReleasedArchives())));
+        _ -> CompletableFuture.completedFuture(archives.listKnownArchives()));
     network.register(
         BackupProtocol.REPORT_ARCHIVE,
         eventLoop,
@@ -105,6 +103,19 @@ public final class BackupSource {
         term,
         core.getSequencer().isLeading(),
         listMemberAddresses(core));
+  }
+
+  /** Usually only the voters, so that the nodes do not all connect to each other. */
+  private static List<Address> listPeersToPoll(NodeCore core, ArchiveRegistry archives) {
+    int ownNodeId = core.getLifecycle().getStatus().nodeId();
+    List<Member> peers =
+        core.getMembershipView().getMembership().stream()
+            .flatMap(view -> view.members().stream())
+            .filter(member -> member.nodeId() != ownNodeId && member.isLive())
+            .toList();
+    List<Member> voters = peers.stream().filter(Member::isVoter).toList();
+    return (voters.isEmpty() && archives.hasStoppedArchive() ? peers : voters)
+        .stream().map(Member::getPeerAddress).toList();
   }
 
   private static List<Address> listMemberAddresses(NodeCore core) {

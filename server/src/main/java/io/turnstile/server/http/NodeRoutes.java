@@ -78,6 +78,9 @@ public record NodeRoutes(
         new Route(
             Access.USER,
             _ -> statusService.collectClusterStatus().thenApply(Response::createJson)));
+    routes.put(
+        "/archives",
+        Route.createImmediate(Access.USER, () -> Response.createJson(archives.getRetainedLog())));
     routes.put("/metrics", Route.createImmediate(Access.USER, this::renderMetrics));
     routes.put("/prometheus-targets", Route.createImmediate(Access.USER, this::listScrapeTargets));
     routes.put("/", createResourceRoute("dashboard.html", "text/html"));

@@ -169,10 +169,27 @@ final class ArchiveRegistryTest {
     simulation.await(peer.registry.releaseArchives());
     simulation.runFor(PURGE_DELAY);
     assertThat(node.registry.hasStoppedArchive()).isTrue();
-    node.registry.applyReleases(peer.registry.listReleasedArchives());
+    node.registry.mergeArchives(peer.registry.listKnownArchives());
     simulation.runFor(PURGE_DELAY);
     assertThat(node.getLogStart()).isEqualTo(hasResumed ? 6 : 19);
     assertThat(node.registry.getLagMillis() > 0).isEqualTo(hasResumed);
+  }
+
+  @Test
+  void adoptsAPeersArchiveUnlessItWasReleased() {
+    var peer = new TestNode(new SimulatedDisk(simulation));
+    peer.reportProgress(0, 5);
+    node.appendRecords(20, 1);
+    node.registry.mergeArchives(peer.registry.listKnownArchives());
+    simulation.runFor(PURGE_DELAY);
+    assertThat(node.getLogStart()).isEqualTo(5);
+    assertThat(node.registry.getLagMillis()).isPositive();
+
+    simulation.await(node.registry.releaseArchives());
+    node.registry.mergeArchives(peer.registry.listKnownArchives());
+    simulation.runFor(PURGE_DELAY);
+    assertThat(node.getLogStart()).isEqualTo(19);
+    assertThat(node.registry.getLagMillis()).isZero();
   }
 
   private void assertRestartKeepsLogUntilAReport() {
