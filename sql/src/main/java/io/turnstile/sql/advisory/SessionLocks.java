@@ -84,7 +84,7 @@ public final class SessionLocks implements AdvisoryLocks {
       awaitedLock = null;
     }
     // Also if a failed call has left the lock stored, since that call did not move the snapshot.
-    if (!sessionLockCounts.containsKey(lock) && !transactionLocks.contains(lock)) {
+    if (!sessionLockCounts.containsKey(lock) && !hasTransactionLock(lock)) {
       grantCount++;
     }
     if (scope == Scope.SESSION) {
@@ -242,14 +242,13 @@ public final class SessionLocks implements AdvisoryLocks {
   /** Returns an action that undoes the later lock calls, but no unlock call. */
   public Runnable saveLockCounts() {
     Map<Lock, Integer> savedCounts = sessionLockCounts;
-    Set<Lock> savedLocks = transactionLocks;
+    LockNode savedLocks = transactionLocks;
     return () -> {
       Map<Lock, Integer> counts = new HashMap<>(sessionLockCounts);
       counts.keySet().retainAll(savedCounts.keySet());
       counts.replaceAll((lock, count) -> Math.min(count, savedCounts.getOrDefault(lock, count)));
       sessionLockCounts = counts;
-      transactionLocks = new HashSet<>(transactionLocks);
-      transactionLocks.retainAll(savedLocks);
+      transactionLocks = transactionLocks == null ? null : savedLocks;
     };
   }
 
