@@ -10,7 +10,9 @@ is 8 MiB.
 **Fix.** Each step says whether a write can follow it before the client reads. Only the last statement of a transaction that has not written streams
 at once.
 
+**Rejected or failed.** In the first version, 42 slow readers of such results ended a node: see [the reservation](bug-retained-output-outside-budget.md).
+
 **Cost.** A read-only statement that others follow in one query string or pipeline holds up to 8 MiB of the client budget before it streams, if the
-budget allows.
+budget is half free.
 
 **Test.** `RetryTest.transactionIsRetriedAfterLargeMessagesAndResultsThatPrecedeItsWrite`

@@ -8,6 +8,8 @@
 
 **Fix.** A write first starts every bound query that has no effects, and detaches it with the others.
 
-**Cost.** Such a result is buffered. A bound statement that locks or writes still begins at its Execute.
+**Rejected or failed.** The first version also started queries with `currval`, which then returned the value from before the write. A tester found that. They now begin at their Execute.
+
+**Cost.** Such a result is buffered, as a cursor's is, so a large one fails the write with `53200`. A bound statement that locks or writes still begins at its Execute.
 
 **Test.** `PortalTest.boundQuerySeesNoLaterWrite`

@@ -94,6 +94,12 @@ final class MessageWriter {
     reservedBytes -= excessBytes;
   }
 
+  /** Takes over a reservation for the buffer, and releases it once the socket has the bytes. */
+  void adoptReservation(long adoptedBytes) {
+    reservedBytes += adoptedBytes;
+    truncate(sizeBytes);
+  }
+
   /** Sends the buffer, and waits while the client is not reading. */
   void flush() {
     if (sizeBytes == 0) {

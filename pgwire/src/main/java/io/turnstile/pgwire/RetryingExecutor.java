@@ -108,7 +108,7 @@ final class RetryingExecutor {
       return;
     }
     if (isRetryable
-        && (session.hasWritten() || canWriteFollow)
+        && (session.hasWritten() || (canWriteFollow && !budget.isUnderPressure()))
         && sizeBytes <= MAX_RETAINED_BYTES
         && budget.tryReserve(sizeBytes)) {
       reservedBytes += sizeBytes;
@@ -163,7 +163,8 @@ final class RetryingExecutor {
     steps.clear();
     undoActions.clear();
     retainedInputBytes = 0;
-    budget.release(reservedBytes);
+    // The output stays in memory for as long as the client does not read it.
+    writer.adoptReservation(reservedBytes);
     reservedBytes = 0;
   }
 }

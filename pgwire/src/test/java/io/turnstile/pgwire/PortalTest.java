@@ -22,6 +22,15 @@ final class PortalTest extends ServerTestBase {
     assertThat(executePortal(0)).isEqualTo("D:1 C:SELECT 1 Z:T");
   }
 
+  @Test
+  void boundQueryReadsSequenceValuesWhenItRuns() throws IOException {
+    client.query("CREATE SEQUENCE numbers");
+    bindPortal("SELECT currval('numbers')");
+    assertThat(client.query("INSERT INTO items VALUES (2, nextval('numbers'))"))
+        .isEqualTo("C:INSERT 0 1 Z:T");
+    assertThat(executePortal(0)).isEqualTo("D:1 C:SELECT 1 Z:T");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"ROLLBACK AND CHAIN", "COMMIT AND CHAIN", "CLOSE ALL"})
   void commandClosesPortals(String command) throws IOException {

@@ -74,6 +74,15 @@ final class DataStatement implements SqlStatement {
   }
 
   @Override
+  public boolean readsSequenceValues() {
+    return Lexer.tokenize(text).stream()
+        .anyMatch(
+            token ->
+                token.literalIndex() < 0
+                    && (token.text().equals("currval") || token.text().equals("lastval")));
+  }
+
+  @Override
   public boolean isSchemaChange() {
     return false;
   }

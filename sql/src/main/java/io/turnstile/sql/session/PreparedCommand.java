@@ -48,11 +48,12 @@ public final class PreparedCommand {
     return command instanceof Command.Engine engine && engine.statement().canRunOnline();
   }
 
-  /** Returns whether the statement is a query without locks or other effects. */
+  /** Returns whether the statement is a query that neither changes nor depends on the session. */
   public boolean isPlainQuery() {
     return command instanceof Command.Engine engine
         && engine.statement().isReadOnly()
-        && !engine.statement().changesSession();
+        && !engine.statement().changesSession()
+        && !engine.statement().readsSequenceValues();
   }
 
   /** Returns whether the statement must be alone in an implicit transaction. */
