@@ -6,8 +6,9 @@ ambiguous. Both committed, and the view no longer worked.
 **Cause.** The column change checks the views that it finds in an untracked scan of the catalog, so that it does not conflict
 with every other schema change.
 
-**Fix.** Creating a view writes a key for each object that it reads, and a change of that object's columns reads the key.
+**Fix.** Storing a view writes a key for each object that it reads, and a change of that object's columns reads those keys.
+Rejected: one key for each object, whose read is not validated after the same transaction has written it.
 
-**Cost.** One small key for each object that a view has used.
+**Cost.** One small key for each reference.
 
 **Test.** `ConcurrentSchemaChangeTest.newColumnConflictsWithAConcurrentViewOnItsTableOnly`.

@@ -195,3 +195,40 @@ ALTER TABLE checked DROP CONSTRAINT checked_pkey
 ALTER TABLE check_parents ALTER id TYPE bigint USING id * 1
 SELECT currval('check_calls')
 ALTER TABLE checked ALTER v TYPE bigint
+-- A new primary key value does not check an unchanged reference.
+CREATE TABLE moved_parent (id int PRIMARY KEY); CREATE TABLE moved (id int PRIMARY KEY, parent_id int); INSERT INTO moved VALUES (1, 7)
+ALTER TABLE moved ADD FOREIGN KEY (parent_id) REFERENCES moved_parent NOT VALID
+UPDATE moved SET id = 2 RETURNING *
+ALTER TABLE moved VALIDATE CONSTRAINT moved_parent_id_fkey
+INSERT INTO moved VALUES (2, 7) ON CONFLICT (id) DO UPDATE SET id = 3 RETURNING *
+UPDATE moved SET id = 4, parent_id = 8
+-- It does check a reference that the statement has changed before a cascade moves the row.
+CREATE TABLE move_owner (id int PRIMARY KEY); INSERT INTO move_owner VALUES (3); ALTER TABLE moved ADD FOREIGN KEY (id) REFERENCES move_owner ON UPDATE CASCADE
+WITH child AS (UPDATE moved SET parent_id = 9) UPDATE move_owner SET id = 4
+UPDATE move_owner SET id = 5 RETURNING *
+-- A foreign key outlives a primary key that was added after it.
+CREATE TABLE early_parents (id int NOT NULL UNIQUE); CREATE TABLE early_children (parent_id int REFERENCES early_parents (id))
+ALTER TABLE early_parents ADD CONSTRAINT later PRIMARY KEY (id)
+ALTER TABLE early_parents DROP CONSTRAINT later CASCADE
+INSERT INTO early_children VALUES (5)
+ALTER TABLE early_parents DROP CONSTRAINT early_parents_id_key
+-- The order of the actions of one statement.
+CREATE TABLE ordered (id int PRIMARY KEY, a int, b int); INSERT INTO ordered VALUES (1, 1, 2)
+ALTER TABLE ordered ADD FOREIGN KEY (id) REFERENCES ordered (a), ADD UNIQUE (a)
+ALTER TABLE ordered ADD c int CHECK (c < d), ADD d int, ADD IF NOT EXISTS b int CHECK (b < 0)
+ALTER TABLE ordered ALTER c TYPE bigint USING a + b, DROP b, ADD b text
+SELECT * FROM ordered
+SELECT conname FROM pg_constraint WHERE conrelid = 'ordered'::regclass
+-- A pending check blocks harmless changes only to the table that was written.
+CREATE TABLE pending_children (id int REFERENCES moved_parent DEFERRABLE INITIALLY DEFERRED)
+BEGIN
+INSERT INTO pending_children VALUES (5)
+ALTER TABLE moved_parent ADD name text
+INSERT INTO moved_parent VALUES (5)
+COMMIT
+BEGIN
+DELETE FROM moved_parent
+ALTER TABLE pending_children ADD name text
+ALTER TABLE moved_parent ADD note text
+ROLLBACK
+CREATE TABLE rounded (sold_at timestamptz); CREATE INDEX ON rounded ((sold_at::timestamptz(0)))

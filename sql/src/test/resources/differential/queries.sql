@@ -160,3 +160,34 @@ SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE tier = fee AND email 
 SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE c.id = o.c_id AND tier > fee AND email = 'a')
 SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE c.id = o.c_id AND email = 'a' OFFSET 1)
 SELECT id FROM jo o WHERE EXISTS (SELECT 1 FROM jc c WHERE c.id = o.c_id AND email = 'z' HAVING true)
+-- Repeated subqueries and calls.
+CREATE TABLE rc (id int PRIMARY KEY, city text, tags text[]); CREATE TABLE ro (id int PRIMARY KEY, customer_id int, total int)
+INSERT INTO rc VALUES (1, 'Cork', '{a,b}'), (2, 'Cork', '{b}'), (3, 'Sligo', '{}'); INSERT INTO ro VALUES (1, 1, 10), (2, 1, 20), (3, 2, 20)
+SELECT (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id), count(*) FROM rc c GROUP BY (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id)
+SELECT EXISTS (SELECT 1 FROM ro o WHERE o.customer_id = c.id), count(*) FROM rc c GROUP BY EXISTS (SELECT 1 FROM ro o WHERE o.customer_id = c.id)
+SELECT CASE WHEN id IN (SELECT customer_id FROM ro) THEN 'buyer' ELSE 'visitor' END, count(*) FROM rc c GROUP BY CASE WHEN id IN (SELECT customer_id FROM ro) THEN 'buyer' ELSE 'visitor' END
+SELECT (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id), count(*) FROM rc c GROUP BY (SELECT max(total) + 2 FROM ro o WHERE o.customer_id = c.id)
+SELECT DISTINCT ON ((SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id)) (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id), id FROM rc c ORDER BY (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id), id
+CREATE VIEW repeated AS SELECT (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id) AS largest, count(*) FROM rc c GROUP BY (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id)
+SELECT * FROM repeated
+SELECT DISTINCT (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id) FROM rc c ORDER BY (SELECT max(total) + 1 FROM ro o WHERE o.customer_id = c.id)
+SELECT DISTINCT count(*) OVER (PARTITION BY city) FROM rc c ORDER BY count(*) OVER (PARTITION BY city)
+SELECT DISTINCT unnest(tags) FROM rc c ORDER BY unnest(tags)
+SELECT DISTINCT array_agg(id ORDER BY id DESC) FROM rc GROUP BY city ORDER BY array_agg(id ORDER BY id DESC)
+SELECT array_agg(id ORDER BY id), array_agg(id ORDER BY id DESC), array_agg(id), array_agg(id ORDER BY city DESC, id) FROM rc
+SELECT sum((SELECT id + 1)), sum((SELECT id + 1)) FROM rc
+SELECT sum((SELECT id + 1)), sum((SELECT id + 2)) FROM rc
+SELECT rank() OVER w, row_number() OVER w > 0, lag(city, 1) OVER w, lag(city, 1) OVER w, sum(id) OVER w FROM rc WINDOW w AS (ORDER BY id)
+SELECT lag(id, 1) OVER w, lag(id, 2) OVER w, sum(id) OVER (w ROWS 1 PRECEDING), sum(id) OVER (w ROWS 2 PRECEDING), sum(id) OVER w FROM rc WINDOW w AS (ORDER BY id)
+SELECT generate_series(1, 2), generate_series(1, 2)
+SELECT generate_series(1, 2), generate_series(1, 3)
+SELECT jsonb_array_elements('["a"]'), jsonb_array_elements_text('["a"]')
+-- A row that the query excludes raises no error in a subquery's output or in a join key.
+CREATE TABLE notes (id int PRIMARY KEY, kind text, target text); INSERT INTO notes VALUES (1, 'order', '1'), (2, 'user', 'bob'), (3, 'order', '2')
+CREATE VIEW all_notes AS SELECT * FROM notes; CREATE VIEW shares AS SELECT id, 100 / sum(total - 10) AS share FROM ro GROUP BY id
+SELECT share FROM shares WHERE id = 2
+WITH w AS (SELECT kind, target::int AS n FROM notes) SELECT n FROM w WHERE kind = 'order'
+WITH w AS (SELECT kind, id + 1 AS n FROM notes) SELECT a.n, b.n FROM w a, w b WHERE a.kind = 'order' AND b.kind = 'user'
+SELECT n FROM (SELECT kind, target::int AS n FROM notes) s WHERE kind LIKE 'ord%' AND n + 1 > 2
+SELECT o.id, n.id FROM ro o LEFT JOIN all_notes n ON n.target ~ '^[0-9]+$' AND n.target::int = o.id
+WITH w AS (SELECT * FROM notes) SELECT o.id, n.id FROM ro o LEFT JOIN w n ON n.kind = 'order' AND n.target::int = o.id

@@ -151,3 +151,24 @@ CREATE TABLE t (a int DEFAULT nextval(('s')), b int DEFAULT nextval(regclass 's'
 ALTER SEQUENCE s RENAME TO old_s; CREATE SEQUENCE s START 100; CREATE INDEX ON t (CAST(a AS bigint), ((a + b)::text))
 INSERT INTO t DEFAULT VALUES RETURNING *
 SELECT indexname FROM pg_indexes WHERE tablename = 't'
+-- An IN list keeps its type when the column's type changes.
+CREATE TABLE padded (a char(4) CHECK (a IN ('10', 'a')), b text CHECK (coalesce(b, '9') IN ('9', 'a ')), c numeric CHECK (c NOT IN (0.1, 2.5)))
+ALTER TABLE padded ALTER a TYPE varchar, ALTER b TYPE char(4), ALTER c TYPE real
+INSERT INTO padded (a) VALUES ('a ')
+INSERT INTO padded (b) VALUES ('a')
+INSERT INTO padded (c) VALUES (0.1)
+-- A type change validates a check that depends on the time zone, even if the type stays.
+SET TimeZone = 'Asia/Tokyo'; CREATE TABLE zoned (a timestamptz CHECK (a >= date '2027-06-02')); INSERT INTO zoned VALUES ('2027-06-02')
+SET TimeZone = 'America/New_York'
+ALTER TABLE zoned ALTER a TYPE timestamptz
+-- A function's alias names its column.
+CREATE VIEW shadowing AS SELECT g, (SELECT sum(g) FROM generate_series(1, 3) g) AS total FROM generate_series(1, 1) g
+SELECT * FROM shadowing
+-- Forms that pg_dump prints.
+CREATE TABLE documents (id int, details jsonb DEFAULT jsonb_build_object('buyer', jsonb_build_object('email', 'a'), 'refund', NULL::unknown))
+CREATE UNIQUE INDEX ON documents (jsonb_extract_path_text(details, VARIADIC ARRAY['buyer'::text, 'email'::text]))
+INSERT INTO documents (id) VALUES (1) RETURNING details, json_extract_path(details::json, VARIADIC ARRAY['refund'])
+INSERT INTO documents (id) VALUES (2)
+CREATE VIEW tiers AS VALUES (2, 'circle'::text), (1, 'stalls'::text) ORDER BY "*VALUES*".column1 LIMIT 1
+CREATE VIEW last_tiers AS VALUES (1, 'stalls'), (2, 'circle') ORDER BY -column1 LIMIT 1
+SELECT * FROM tiers, last_tiers

@@ -20,8 +20,10 @@ public final class DeferredConstraints {
    * A key that rows of {@code tableName} referred to, and that was absent when a statement ended.
    *
    * @param values in the order of the foreign key's columns
+   * @param writtenTableName the table whose change caused the violation
    */
-  public record Violation(String tableName, ForeignKey foreignKey, List<Object> values) {}
+  public record Violation(
+      String tableName, ForeignKey foreignKey, List<Object> values, String writtenTableName) {}
 
   /** An immutable list, so that a savepoint needs no copy. */
   private record Node(Violation violation, @Nullable Node previous) {}
@@ -74,6 +76,11 @@ public final class DeferredConstraints {
             violation ->
                 violation.tableName.equals(tableName)
                     || violation.foreignKey.referencedTableName().equals(tableName));
+  }
+
+  public boolean hasPendingChecksOfWrites(String tableName) {
+    return listViolations().stream()
+        .anyMatch(violation -> violation.writtenTableName.equals(tableName));
   }
 
   /** Removes and returns the violations of the constraints that are no longer deferred. */

@@ -6,6 +6,7 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,31 @@ final class AsciiCaseUpgradeTest {
           .isEqualTo("2");
       assertThat(session.execute("UPDATE fans SET id = id + 10").sqlState()).isEmpty();
     }
+  }
+
+  @Test
+  void upsertKeepsInferringAnIndexOnLower() {
+    database.query("CREATE TABLE fans (id int PRIMARY KEY, email varchar(99))");
+    database.query("CREATE UNIQUE INDEX ON fans (lower(email))");
+    setFormatVersion("fans", 2);
+    database.query("INSERT INTO fans VALUES (1, 'Kim')");
+    assertThat(
+            database.query(
+                "INSERT INTO fans VALUES (2, 'KIM') ON CONFLICT (lower(email)) DO UPDATE SET email = excluded.email RETURNING id"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void upgradedIndexAndCheckDoNotYetEnforceTheUnicodeMeaning() {
+    database.query("CREATE TABLE fans (email text, name text CHECK (name = lower(name)))");
+    database.query("CREATE UNIQUE INDEX ON fans (lower(email))");
+    setFormatVersion("fans", 2);
+    database.query("INSERT INTO fans VALUES ('émile')");
+    assertThat(database.query("SELECT lower('Émile')")).isEqualTo("émile");
+    String duplicateState = database.tryExecute("INSERT INTO fans VALUES ('Émile')").sqlState();
+    String checkState = database.tryExecute("INSERT INTO fans VALUES (NULL, 'Émile')").sqlState();
+    KnownIssue.expectFailure(() -> assertThat(duplicateState).isEqualTo("23505"));
+    KnownIssue.expectFailure(() -> assertThat(checkState).isEqualTo("23514"));
   }
 
   private void setFormatVersion(String tableName, int version) {

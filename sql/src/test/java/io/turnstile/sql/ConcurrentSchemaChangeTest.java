@@ -275,4 +275,55 @@ class ConcurrentSchemaChangeTest {
         "ALTER TABLE u ADD v int");
     assertThat(database.tryExecute("ALTER TABLE u ADD v int").sqlState()).isEqualTo("0A000");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET CONSTRAINTS reference DEFERRED",
+        "DROP TABLE notes",
+        "ALTER TABLE notes DROP body",
+        "ALTER TABLE notes RENAME body TO content",
+        "ALTER TABLE notes RENAME TO remarks",
+        "ALTER TABLE notes ALTER body TYPE varchar",
+        "ALTER TYPE mood ADD VALUE 'sad'",
+        "ALTER TYPE mood RENAME VALUE 'glad' TO 'happy'"
+      })
+  void blockDoesNotConflictWithChangesToUnrelatedObjects(String statement) {
+    database.query("CREATE TYPE mood AS ENUM ('glad')");
+    database.query(
+        "CREATE TABLE notes (id serial, mood mood, body text, t_id int CONSTRAINT reference REFERENCES t DEFERRABLE)");
+    database.query("CREATE SEQUENCE other_numbers");
+    try (var session = new TestSession(otherNode)) {
+      session.execute("BEGIN; INSERT INTO t VALUES (0, 0)");
+      assertThat(session.execute(statement).sqlState()).isEmpty();
+      database.query("CREATE TABLE other_table (id serial)");
+      database.query("SELECT setval('other_numbers', 5)");
+      session.execute("COMMIT");
+    }
+    assertThat(database.query("SELECT v FROM t WHERE id = 0")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "CREATE VIEW w AS SELECT v FROM t | DROP TABLE t",
+        "CREATE VIEW w AS SELECT v FROM t | ALTER TABLE t DROP v",
+        "CREATE VIEW w AS SELECT v FROM t | ALTER TABLE t RENAME TO u",
+        "CREATE VIEW w AS SELECT v FROM t GROUP BY id | ALTER TABLE t DROP CONSTRAINT t_pkey",
+        "CREATE TABLE u (n int DEFAULT nextval('s')) | DROP SEQUENCE s CASCADE",
+        "CREATE TABLE u (n int DEFAULT nextval('s')) | ALTER SEQUENCE s RENAME TO r",
+        "CREATE TABLE u (m mood[]) | ALTER TYPE mood ADD VALUE 'sad'",
+        "CREATE TABLE u (m mood) | ALTER TYPE mood RENAME TO feeling",
+        "CREATE VIEW w AS SELECT m = 'glad' AS is_glad FROM all_moods | ALTER TYPE mood RENAME VALUE 'glad' TO 'happy'",
+        "ALTER TABLE t ADD CHECK (v::text::mood IS NULL) NOT VALID | DROP TYPE mood CASCADE"
+      })
+  void changeConflictsWithANewReferenceToItsObject(String reference, String change) {
+    database.query("CREATE TYPE mood AS ENUM ('glad')");
+    database.query("CREATE TABLE moods (m mood)");
+    database.query("CREATE VIEW all_moods AS SELECT m FROM moods");
+    database.query("CREATE SEQUENCE s");
+    assertSecondCommitFails(reference, change);
+  }
 }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,7 +183,14 @@ class OnlineSchemaChangeTest {
     database.query("ALTER TABLE orders ALTER email TYPE text COLLATE \"C\"");
     database.query("UPDATE events SET id = 1 WHERE id = 4");
     database.query("ALTER TABLE orders ADD CONSTRAINT k " + constraint + " NOT VALID");
-    executeWhileUnfinished(typeChange);
+    // The validation of a foreign key begins with a commit of its own.
+    var remainingCommitCount = new AtomicInteger(constraint.startsWith("FOREIGN") ? 2 : 1);
+    transactionManager.setCommitListener(
+        () -> {
+          if (remainingCommitCount.decrementAndGet() == 0) {
+            otherStates.add(otherNode.tryExecute(typeChange).sqlState());
+          }
+        });
     assertThat(database.tryExecute("ALTER TABLE orders VALIDATE CONSTRAINT k").sqlState())
         .isEqualTo("40001");
     assertThat(listConstraints()).isEqualTo("k,f");
@@ -286,5 +294,27 @@ class OnlineSchemaChangeTest {
               Freshness.Bounded.class,
               freshness -> assertThat(freshness.maxStaleness()).isLessThanOrEqualTo(elapsed));
     }
+  }
+
+  @Test
+  void orphanCannotMoveBehindARunningValidation() {
+    database.query("ALTER TABLE orders ADD PRIMARY KEY (id)");
+    database.query("UPDATE orders SET event_id = 9 WHERE id = 2");
+    database.query(
+        "ALTER TABLE orders ADD CONSTRAINT k FOREIGN KEY (event_id) REFERENCES events NOT VALID");
+    // The first commit starts the validation, and the second one would end it after its failure.
+    var commitCount = new AtomicInteger();
+    transactionManager.setCommitListener(
+        () -> {
+          if (commitCount.incrementAndGet() == 2) {
+            otherStates.add(
+                otherNode.tryExecute("UPDATE orders SET id = 0 WHERE id = 2").sqlState());
+          }
+        });
+    assertThat(database.tryExecute("ALTER TABLE orders VALIDATE CONSTRAINT k").sqlState())
+        .isEqualTo("23503");
+    assertThat(otherStates).containsExactly("23503");
+    assertThat(otherNode.query("UPDATE orders SET id = 0 WHERE id = 2 RETURNING id"))
+        .isEqualTo("0");
   }
 }

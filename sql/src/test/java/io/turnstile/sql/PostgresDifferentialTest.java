@@ -96,6 +96,11 @@ class PostgresDifferentialTest {
     return LongStream.range(0, Long.getLong("turnstile.seedCount", 20));
   }
 
+  /** Adds the seeds that have found a difference. */
+  static LongStream getTypeChangeSeeds() {
+    return LongStream.concat(getSeeds(), LongStream.of(27, 112, 148)).distinct();
+  }
+
   @ParameterizedTest
   @MethodSource("getSeeds")
   void generatedStatementsMatchPostgres(long seed) {
@@ -111,7 +116,7 @@ class PostgresDifferentialTest {
   }
 
   @ParameterizedTest
-  @MethodSource("getSeeds")
+  @MethodSource("getTypeChangeSeeds")
   void generatedTypeChangesMatchPostgres(long seed) {
     var generator = new TypeChangeGenerator(seed);
     long successCount = 0;

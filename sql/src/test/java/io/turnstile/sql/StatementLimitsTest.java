@@ -215,4 +215,17 @@ class StatementLimitsTest {
     database.query("INSERT INTO shows VALUES (1), (2) ON CONFLICT DO NOTHING");
     assertThat(database.getTransactionManager().partialScanCount).hasValue(0);
   }
+
+  @Test
+  void enumTakesHundredsOfLabelsNextToOneLabel() {
+    database.query("CREATE TYPE reason AS ENUM ('first', 'other', 'last')");
+    for (int i = 0; i < 250; i++) {
+      database.query("ALTER TYPE reason ADD VALUE 'before" + i + "' BEFORE 'other'");
+      database.query("ALTER TYPE reason ADD VALUE 'after" + i + "' AFTER 'other'");
+    }
+    assertThat(
+            database.query(
+                "SELECT label FROM unnest('{last,after0,after249,other,before249,before0}'::reason[]) label ORDER BY 1"))
+        .isEqualTo("before0;before249;other;after249;after0;last");
+  }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.sql.catalog;
 
+import io.turnstile.log.Hashes;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BinaryReader;
@@ -10,18 +11,25 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.StoredText;
+import io.turnstile.sql.type.EnumType;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +45,8 @@ public final class Catalog {
 
   private static final int FORMAT_VERSION = 3;
 
-  /** The last component of the key that changes with each new view on a relation. */
-  private static final long READERS_COMPONENT = 1;
+  /** Takes the place of a counter ID in the keys of {@link #listPossibleReferrers}. */
+  private static final long REFERENCES_COMPONENT = -1;
 
   private static final Codec<Version1Entry> VERSION_1_CODEC = Codec.derive(Version1Entry.class);
   private static final Codec<CatalogEntry> ENTRY_CODEC = Codec.derive(CatalogEntry.class);
@@ -181,9 +189,12 @@ public final class Catalog {
   }
 
   public <T> List<T> listEntries(Class<T> type) {
+    return selectEntries(scanEntries(true), type);
+  }
+
+  private static <T> List<T> selectEntries(List<byte[]> values, Class<T> type) {
     return decodeLazily(
-        scanEntries(true).stream().filter(value -> type.isInstance(decodeEntry(value))).toList(),
-        type);
+        values.stream().filter(value -> type.isInstance(decodeEntry(value))).toList(), type);
   }
 
   public List<TableDefinition> listTables() {
@@ -199,7 +210,13 @@ public final class Catalog {
     var value = new BinaryWriter(256);
     value.writeByte(FORMAT_VERSION);
     ENTRY_CODEC.write(entry, value);
-    transaction.put(encodeKey(entry.name()), value.toByteArray());
+    deleteReferences(entry.name());
+    byte[] bytes = value.toByteArray();
+    transaction.put(encodeKey(entry.name()), bytes);
+    // A refresh compares values, so they must differ after each change of the entry.
+    byte[] hash = ByteBuffer.allocate(Long.BYTES).putLong(Hashes.hashBytes(bytes, 0)).array();
+    listReferencedNames(entry)
+        .forEach(name -> transaction.put(encodeReferenceKey(name, entry.name()), hash));
   }
 
   /** Stores {@code sequence} with a new counter, and retires its present one. */
@@ -212,29 +229,97 @@ public final class Catalog {
   }
 
   /**
-   * Makes the transactions conflict that have called {@link #trackNewReaders} for {@code relation}.
-   *
-   * @param version differs from that of every earlier call
+   * Returns all entries of {@code type}, for a caller that needs only those which refer to {@code
+   * name}. The transaction conflicts with a change to any of those, but with no other entry.
    */
-  public void recordNewReader(SchemaObject relation, long version) {
-    transaction.put(
-        encodeReadersKey(relation), ByteBuffer.allocate(Long.BYTES).putLong(version).array());
+  public <T> List<T> listPossibleReferrers(String name, Class<T> type) {
+    trackReferrers(name);
+    return selectEntries(scanEntries(!transaction.isSnapshotStrict()), type);
   }
 
-  /** Makes this transaction conflict with the creation of a view that reads {@code relation}. */
-  public void trackNewReaders(SchemaObject relation) {
-    transaction.get(encodeReadersKey(relation));
+  /**
+   * Returns the entries that refer to {@code name}, directly or through others, and tracks them as
+   * {@link #listPossibleReferrers} does.
+   */
+  public List<CatalogEntry> listTransitiveReferrers(String name) {
+    Map<String, List<String>> referrersByName = new HashMap<>();
+    for (CatalogEntry entry : inspectEntries()) {
+      for (String referencedName : listReferencedNames(entry)) {
+        referrersByName.computeIfAbsent(referencedName, _ -> new ArrayList<>()).add(entry.name());
+      }
+    }
+    Set<String> referrerNames = new TreeSet<>();
+    Queue<String> names = new ArrayDeque<>(List.of(name));
+    for (String next = names.poll(); next != null; next = names.poll()) {
+      trackReferrers(next);
+      for (String referrerName : referrersByName.getOrDefault(next, List.of())) {
+        if (referrerNames.add(referrerName)) {
+          names.add(referrerName);
+        }
+      }
+    }
+    return referrerNames.stream().map(this::getRelation).toList();
   }
 
-  private static byte[] encodeReadersKey(SchemaObject relation) {
+  private void trackReferrers(String name) {
+    KeyRange range = KeyRange.ofPrefix(startReferenceKey(name).toByteArray());
+    try (KeyValueIterator iterator = transaction.scan(range, false)) {
+      while (iterator.advance()) {
+        // Only the tracked read matters: entries of earlier releases have no such keys.
+      }
+    }
+  }
+
+  /** Returns the entries that a view reads, and the enums and sequences that a table names. */
+  private static Set<String> listReferencedNames(@Nullable CatalogEntry entry) {
+    Set<String> names = new TreeSet<>();
+    if (entry instanceof ViewDefinition view) {
+      view.dependencies().forEach(dependency -> names.add(dependency.name()));
+    } else if (entry instanceof TableDefinition table) {
+      table
+          .columns()
+          .forEach(column -> column.type().enumType().map(EnumType::name).ifPresent(names::add));
+      Stream.of(
+              table.columns().stream().flatMap(column -> column.expression().stream()),
+              table.checks().stream().map(TableDefinition.Check::expression),
+              table.indexes().stream().flatMap(index -> index.predicate().stream()))
+          .flatMap(texts -> texts)
+          .forEach(text -> addReferencedNames(text, names));
+    }
+    return names;
+  }
+
+  private static void addReferencedNames(String expression, Set<String> names) {
+    try {
+      StoredText text = StoredText.ofExpression(expression);
+      names.addAll(text.listNames(NameUse.Kind.TYPE));
+      names.addAll(text.listNames(NameUse.Kind.RELATION_LITERAL));
+    } catch (SqlException _) {
+      // A table with text that only an earlier release could parse can still be changed or dropped.
+    }
+  }
+
+  private static BinaryWriter startReferenceKey(String referencedName) {
     BinaryWriter key = KeyLayout.startKey(CounterAllocator.RELATION_ID);
-    KeyLayout.writeInteger(key, relation.id());
-    KeyLayout.writeInteger(key, READERS_COMPONENT);
+    KeyLayout.writeInteger(key, REFERENCES_COMPONENT);
+    KeyLayout.writeBytes(key, referencedName.getBytes(StandardCharsets.UTF_8));
+    return key;
+  }
+
+  private static byte[] encodeReferenceKey(String referencedName, String referrerName) {
+    BinaryWriter key = startReferenceKey(referencedName);
+    KeyLayout.writeBytes(key, referrerName.getBytes(StandardCharsets.UTF_8));
     return key.toByteArray();
+  }
+
+  private void deleteReferences(String referrerName) {
+    listReferencedNames(findEntry(referrerName))
+        .forEach(name -> transaction.delete(encodeReferenceKey(name, referrerName)));
   }
 
   public void deleteEntry(String name) {
     deletePendingIndexes(name, List.of());
+    deleteReferences(name);
     transaction.delete(encodeKey(name));
   }
 

@@ -62,9 +62,21 @@ public record TableDefinition(
 
   /**
    * {@code id} distinguishes a constraint from one that was dropped and added again, or whose
-   * columns changed, during its validation. It is negative if {@link #isProvisional}.
+   * columns changed, during its validation. It also encodes {@link #isProvisional} and {@link
+   * #isValidating}.
    */
   public record UnvalidatedConstraint(String name, long id) {
+    private static final long VALIDATING_ID_OFFSET = 1L << 62;
+
+    /** Returns whether an online change may have checked some of the rows. */
+    public boolean isValidating() {
+      return isProvisional() || id >= VALIDATING_ID_OFFSET;
+    }
+
+    public UnvalidatedConstraint toValidating() {
+      return isValidating() ? this : new UnvalidatedConstraint(name, id + VALIDATING_ID_OFFSET);
+    }
+
     /**
      * Returns whether an online change has declared the constraint, and will drop it on failure.
      */

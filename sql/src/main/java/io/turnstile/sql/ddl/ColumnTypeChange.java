@@ -109,15 +109,17 @@ final class ColumnTypeChange {
       TableDefinition table, TableDefinition.Check check, int columnIndex) {
     ColumnDefinition oldColumn = oldTable.columns().get(columnIndex);
     ColumnDefinition column = table.columns().get(columnIndex);
-    return (column.getType() != oldColumn.getType()
-            || column.type().collation() != oldColumn.type().collation())
-        && ColumnChanges.isColumnUsed(table, check.expression(), columnIndex);
+    // A check that depends on the session's time zone can fail although the type is the same.
+    return ColumnChanges.isColumnUsed(table, check.expression(), columnIndex)
+        && (column.getType() != oldColumn.getType()
+            || column.type().collation() != oldColumn.type().collation()
+            || !planner.isImmutableCheck(table, check.expression()));
   }
 
   /** Returns the table with the new columns, and its expressions resolved for them. */
   private TableDefinition redefineTable(boolean isRewritten) {
     ExpressionResolver resolver = editor.getResolver();
-    TableDefinition table =
+    TableDefinition retypedTable =
         TableBuilder.modify(
             oldTable,
             builder ->
@@ -131,6 +133,8 @@ final class ColumnTypeChange {
                                     isRewritten
                                         ? column.withMissingValue(Optional.empty())
                                         : column))));
+    TableDefinition table =
+        ExpressionResolver.resolveForNewTypes(editor.getCatalog(), retypedTable);
     return TableBuilder.modify(
         new IndexChanges(editor).redefineExpressions(table),
         builder ->

@@ -234,13 +234,36 @@ final class ConstraintChanges {
                 .formatted(name, tableName));
         dropConstraint(catalog.getTable(tableName), new DropConstraint(name, false, false));
       } else {
-        var renewed = new TableDefinition.UnvalidatedConstraint(name, editor.allocateId());
-        editor.modifyTable(
-            tableName,
-            builder ->
-                Collections.replaceAll(builder.unvalidatedConstraints(), constraint, renewed));
+        endValidation(tableName, constraint);
       }
     }
+  }
+
+  /** Precedes the first batch of an online validation, if the constraint {@code name} needs one. */
+  TableDefinition startValidation(TableDefinition table, String name) {
+    return table
+        .findUnvalidated(name)
+        .filter(constraint -> !constraint.isValidating() && table.findForeignKey(name).isPresent())
+        .map(constraint -> replaceUnvalidated(table.name(), constraint, constraint.toValidating()))
+        .orElse(table);
+  }
+
+  /** Gives {@code constraint} a new ID, which ends every running validation of it. */
+  void endValidation(String tableName, TableDefinition.UnvalidatedConstraint constraint) {
+    replaceUnvalidated(
+        tableName,
+        constraint,
+        new TableDefinition.UnvalidatedConstraint(constraint.name(), editor.allocateId()));
+  }
+
+  private TableDefinition replaceUnvalidated(
+      String tableName,
+      TableDefinition.UnvalidatedConstraint oldConstraint,
+      TableDefinition.UnvalidatedConstraint newConstraint) {
+    return editor.modifyTable(
+        tableName,
+        builder ->
+            Collections.replaceAll(builder.unvalidatedConstraints(), oldConstraint, newConstraint));
   }
 
   void requireCompatibleForeignKeys(TableDefinition table) {

@@ -26,7 +26,8 @@ final class Dependents {
     new ViewChanges(editor).dropReaders(name, description, isCascade);
     Predicate<String> usesName =
         text -> StoredText.ofExpression(text).listNames(kind).contains(name);
-    for (TableDefinition table : editor.getCatalog().listTables()) {
+    for (TableDefinition table :
+        editor.getCatalog().listPossibleReferrers(name, TableDefinition.class)) {
       for (int columnIndex : table.getVisibleColumnIndexes()) {
         ColumnDefinition column = table.columns().get(columnIndex);
         if (column.expression().filter(usesName).isPresent()) {

@@ -26,8 +26,10 @@ import java.util.Set;
 
 /** Creates, alters and drops enums. A change also updates the copy in each column of the type. */
 final class EnumChanges {
-  /** Leaves room for 32 successive labels between any two. */
+  /** Leaves room for new labels between any two. */
   private static final long RANK_STEP = 1L << 32;
+
+  private static final long GAP_DIVISOR = 16;
 
   private static final int MAX_LABEL_COUNT = 10_000;
 
@@ -87,7 +89,15 @@ final class EnumChanges {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "no more labels fit before enum label \"" + labels.get(index).name() + "\"");
     }
-    return labels.get(index - 1).rank() + distance / 2;
+    // Labels are often added next to one that was created with the type. Most of the gap stays
+    // there.
+    long previousRank = labels.get(index - 1).rank();
+    long nextRank = labels.get(index).rank();
+    long smallStep = Math.max(1, distance / GAP_DIVISOR);
+    if ((previousRank % RANK_STEP == 0) == (nextRank % RANK_STEP == 0)) {
+      return previousRank + distance / 2;
+    }
+    return nextRank % RANK_STEP == 0 ? previousRank + smallStep : nextRank - smallStep;
   }
 
   void renameLabel(RenameEnumLabel rename) {
@@ -104,7 +114,8 @@ final class EnumChanges {
     var resolver =
         new ExpressionResolver(catalog, LiteralContext.ofRelabeledEnum(renamed.toEnumType()));
     List<CatalogEntry> changedEntries = new ArrayList<>();
-    for (CatalogEntry entry : catalog.listEntries()) {
+    // A view can use a label without naming its type.
+    for (CatalogEntry entry : catalog.listTransitiveReferrers(definition.name())) {
       CatalogEntry resolved =
           switch (entry) {
             case TableDefinition table -> {
@@ -152,7 +163,8 @@ final class EnumChanges {
     validateLabels(definition.labels());
     catalog.putEntry(definition);
     EnumType type = definition.toEnumType();
-    for (TableDefinition table : catalog.listTables()) {
+    for (TableDefinition table :
+        catalog.listPossibleReferrers(type.name(), TableDefinition.class)) {
       if (table.columns().stream().anyMatch(column -> column.type().usesEnum(type))) {
         editor.modifyTable(
             table.name(),
@@ -187,7 +199,8 @@ final class EnumChanges {
   void dropEnum(String name, boolean isCascade) {
     EnumType type = catalog.getEnum(name).toEnumType();
     new Dependents(editor).dropDependents(NameUse.Kind.TYPE, name, "type " + name, isCascade);
-    for (TableDefinition table : catalog.listTables()) {
+    for (TableDefinition table :
+        catalog.listPossibleReferrers(type.name(), TableDefinition.class)) {
       for (ColumnDefinition column : table.columns()) {
         if (column.isVisible() && column.type().usesEnum(type)) {
           editor.requireCascade(

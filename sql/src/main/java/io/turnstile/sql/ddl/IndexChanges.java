@@ -289,12 +289,19 @@ final class IndexChanges {
     }
     var constraints = new ConstraintChanges(editor);
     TableDefinition oldTable = catalog.getTable(tableName);
+    // A foreign key does not record its index. A primary key is listed first even if it is newer.
+    TableDefinition remainingTable =
+        TableBuilder.modify(oldTable, builder -> builder.indexes().remove(index));
     constraints.dropReferences(
         oldTable,
         foreignKey ->
             oldTable
-                .findUniqueIndex(foreignKey.referencedColumnIndexes())
-                .equals(Optional.of(index)),
+                    .findUniqueIndex(foreignKey.referencedColumnIndexes())
+                    .equals(Optional.of(index))
+                && (!index.isPrimary()
+                    || remainingTable
+                        .findUniqueIndex(foreignKey.referencedColumnIndexes())
+                        .isEmpty()),
         isCascade,
         "index " + index.name());
     catalog.deleteEntry(index.name());

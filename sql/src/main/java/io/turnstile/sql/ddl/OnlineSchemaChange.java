@@ -151,7 +151,11 @@ public final class OnlineSchemaChange {
                     table, table.columns().get(table.getColumnIndex(set.columnName()))) ->
                 PendingConstraint.declareNotNull(editor, table, set.columnName());
             case ValidateConstraint(String name) ->
-                PendingConstraint.findUnvalidated(table, name, false, OptionalInt.empty())
+                PendingConstraint.findUnvalidated(
+                        new ConstraintChanges(editor).startValidation(table, name),
+                        name,
+                        false,
+                        OptionalInt.empty())
                     .orElse(null);
             default -> null;
           };

@@ -121,6 +121,12 @@ record PendingConstraint(Object definition, long id, boolean isNew, OptionalInt 
     if (isNew && !table.isValidated(name)) {
       new ConstraintChanges(editor)
           .dropConstraint(table, new SchemaStatement.DropConstraint(name, false, false));
+    } else {
+      table
+          .findUnvalidated(name)
+          .filter(constraint -> constraint.isValidating() && !constraint.isProvisional())
+          .ifPresent(
+              constraint -> new ConstraintChanges(editor).endValidation(table.name(), constraint));
     }
   }
 }

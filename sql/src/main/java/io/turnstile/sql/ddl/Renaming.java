@@ -60,7 +60,7 @@ final class Renaming {
     NameUse.Kind kind =
         entry instanceof EnumDefinition ? NameUse.Kind.TYPE : NameUse.Kind.RELATION_LITERAL;
     editor.replaceExpressions(
-        text -> StoredText.ofExpression(text).rename(kind, entry.name(), newName));
+        entry.name(), text -> StoredText.ofExpression(text).rename(kind, entry.name(), newName));
   }
 
   private void renameTable(String name, String newName) {

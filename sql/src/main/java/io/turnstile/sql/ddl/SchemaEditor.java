@@ -141,15 +141,28 @@ public final class SchemaEditor {
   /** Fails if a deferred foreign key from or to the table has checks that await the commit. */
   void requireNoPendingChecks(String tableName) {
     if (context.getDeferredConstraints().hasPendingChecks(tableName)) {
-      throw new SqlException(
-          SqlState.OBJECT_IN_USE,
-          "cannot change table \"" + tableName + "\" because it has pending trigger events");
+      throw createPendingChecksError(tableName);
     }
   }
 
-  /** Changes the stored expressions of every table; an unchanged table is not written. */
-  void replaceExpressions(UnaryOperator<String> change) {
-    for (TableDefinition table : catalog.listTables()) {
+  /**
+   * Like {@link #requireNoPendingChecks}, only for the checks that writes to the table have left.
+   */
+  void requireNoPendingChecksOfWrites(String tableName) {
+    if (context.getDeferredConstraints().hasPendingChecksOfWrites(tableName)) {
+      throw createPendingChecksError(tableName);
+    }
+  }
+
+  private static SqlException createPendingChecksError(String tableName) {
+    return new SqlException(
+        SqlState.OBJECT_IN_USE,
+        "cannot change table \"" + tableName + "\" because it has pending trigger events");
+  }
+
+  /** Changes the stored expressions that use {@code name}; an unchanged table is not written. */
+  void replaceExpressions(String name, UnaryOperator<String> change) {
+    for (TableDefinition table : catalog.listPossibleReferrers(name, TableDefinition.class)) {
       if (!TableBuilder.modify(table, builder -> builder.replaceExpressions(change))
           .equals(table.withPendingIndexes(List.of()))) {
         modifyTable(table.name(), builder -> builder.replaceExpressions(change));

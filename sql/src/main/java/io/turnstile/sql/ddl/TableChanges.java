@@ -8,6 +8,7 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
+import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
@@ -27,14 +28,16 @@ import io.turnstile.sql.parser.SchemaStatement.SetNotNull;
 import io.turnstile.sql.parser.SchemaStatement.SetType;
 import io.turnstile.sql.parser.SchemaStatement.TableAction;
 import io.turnstile.sql.parser.SchemaStatement.Truncate;
+import io.turnstile.sql.parser.StoredText;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates, alters, truncates and drops tables. */
 final class TableChanges {
@@ -119,15 +122,12 @@ final class TableChanges {
     if (catalog.findEntry(alter.name()) instanceof ViewDefinition) {
       throw SqlException.createUnsupported("this ALTER TABLE action on a view");
     }
-    editor.requireNoPendingChecks(alter.name());
-    Runnable change =
-        () ->
-            alter.actions().stream()
-                .collect(
-                    Collectors.groupingBy(
-                        TableChanges::getPhase, TreeMap::new, Collectors.toList()))
-                .values()
-                .forEach(actions -> applyPhase(alter.name(), actions));
+    if (alter.actions().stream().allMatch(TableChanges::keepsForeignKeys)) {
+      editor.requireNoPendingChecksOfWrites(alter.name());
+    } else {
+      editor.requireNoPendingChecks(alter.name());
+    }
+    Runnable change = () -> applyActions(alter.name(), alter.actions());
     if (alter.actions().stream()
         .anyMatch(
             action ->
@@ -140,36 +140,76 @@ final class TableChanges {
     }
   }
 
-  private void applyPhase(String tableName, List<TableAction> actions) {
-    if (actions.getFirst() instanceof SetType) {
-      new ColumnTypeChange(editor, catalog.getTable(tableName))
-          .changeTypes(actions.stream().map(SetType.class::cast).toList());
-    } else {
-      actions.forEach(action -> applyAction(tableName, action));
-    }
+  /** Returns whether {@code action} leaves every foreign key and its values as they are. */
+  private static boolean keepsForeignKeys(TableAction action) {
+    return switch (action) {
+      case AddColumn _, SetDefault _, SetNotNull _, AddCheck _, AddUnique _ -> true;
+      default -> false;
+    };
   }
 
-  /** PostgreSQL runs drops, then type changes, then adds columns, whatever the written order. */
+  /** Follows the order of PostgreSQL, whatever the written one. */
+  private void applyActions(String tableName, List<TableAction> actions) {
+    List<SetType> typeChanges =
+        actions.stream().filter(SetType.class::isInstance).map(SetType.class::cast).toList();
+    List<String> convertedNames =
+        typeChanges.stream()
+            .flatMap(change -> Stream.ofNullable(change.usingExpression()))
+            .flatMap(text -> StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN).stream())
+            .filter(
+                name -> typeChanges.stream().noneMatch(change -> change.columnName().equals(name)))
+            .toList();
+    // USING reads the old row, so a column that it names is dropped afterwards.
+    Map<Boolean, List<TableAction>> drops =
+        actions.stream()
+            .filter(TableChanges::isDrop)
+            .collect(
+                Collectors.partitioningBy(
+                    action ->
+                        action instanceof DropColumn drop && convertedNames.contains(drop.name())));
+    drops.getOrDefault(false, List.of()).forEach(action -> applyAction(tableName, action));
+    if (!typeChanges.isEmpty()) {
+      new ColumnTypeChange(editor, catalog.getTable(tableName)).changeTypes(typeChanges);
+    }
+    drops.getOrDefault(true, List.of()).forEach(action -> applyAction(tableName, action));
+    List<TableAction> laterActions = new ArrayList<>();
+    for (TableAction action : actions) {
+      if (action instanceof AddColumn add && columns.addColumn(catalog.getTable(tableName), add)) {
+        laterActions.addAll(add.constraints());
+      }
+    }
+    actions.stream()
+        .filter(
+            action ->
+                !isDrop(action) && !(action instanceof SetType || action instanceof AddColumn))
+        .forEach(laterActions::add);
+    laterActions.sort(Comparator.comparingInt(TableChanges::getPhase));
+    laterActions.forEach(action -> applyAction(tableName, action));
+  }
+
+  private static boolean isDrop(TableAction action) {
+    return switch (action) {
+      case DropColumn _, DropConstraint _, DropIdentity _ -> true;
+      case SetDefault set -> set.expression() == null;
+      case SetNotNull set -> !set.isNotNull();
+      default -> false;
+    };
+  }
+
+  /**
+   * Orders the actions that follow the new columns. A foreign key can refer to a new unique key.
+   */
   private static int getPhase(TableAction action) {
     return switch (action) {
-      case DropColumn _, DropConstraint _, DropIdentity _ -> 0;
-      case SetDefault set when set.expression() == null -> 0;
-      case SetNotNull set when !set.isNotNull() -> 0;
-      case SetType _ -> 1;
-      case AddColumn _ -> 2;
-      case SchemaStatement.ValidateConstraint _ -> 4;
-      default -> 3;
+      case AddCheck _, AddForeignKey _, SchemaStatement.AddUnvalidated _ -> 1;
+      case SchemaStatement.ValidateConstraint _ -> 2;
+      default -> 0;
     };
   }
 
   private void applyAction(String tableName, TableAction action) {
     TableDefinition table = catalog.getTable(tableName);
     switch (action) {
-      case AddColumn add -> {
-        if (columns.addColumn(table, add)) {
-          add.constraints().forEach(constraint -> applyAction(tableName, constraint));
-        }
-      }
       case DropColumn drop -> columns.dropColumn(table, drop);
       case SetDefault set -> columns.setDefault(table, set);
       case SetNotNull set -> columns.setNotNull(table, set);
@@ -186,7 +226,7 @@ final class TableChanges {
       case SchemaStatement.ValidateConstraint validate ->
           constraints.validateConstraint(tableName, validate.name());
       case DropConstraint drop -> constraints.dropConstraint(table, drop);
-      case CopyColumns _, SetType _ ->
+      case AddColumn _, CopyColumns _, SetType _ ->
           throw new IllegalArgumentException("action=" + action + " cannot be applied on its own");
     }
   }

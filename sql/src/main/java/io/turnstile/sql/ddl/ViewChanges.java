@@ -4,9 +4,7 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
-import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnType;
-import io.turnstile.sql.catalog.SchemaObject;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.SchemaStatement.CreateView;
@@ -60,12 +58,7 @@ final class ViewChanges {
             columns,
             query.dependencies(),
             old == null ? List.of() : old.comments());
-    long version = editor.allocateId();
-    for (ViewDefinition.Dependency dependency : view.dependencies()) {
-      if (catalog.findEntry(dependency.name()) instanceof SchemaObject relation) {
-        catalog.recordNewReader(relation, version);
-      }
-    }
+
     if (old == null) {
       catalog.putEntry(view);
     } else {
@@ -90,12 +83,8 @@ final class ViewChanges {
    */
   void preserveReaders(String name, Runnable change) {
     Map<String, ViewAnalyzer.Result> oldQueries = new TreeMap<>();
-    // A tracked scan would conflict with every schema change, and not only with a new reader.
-    if (catalog.findEntry(name) instanceof SchemaObject relation) {
-      catalog.trackNewReaders(relation);
-    }
-    for (CatalogEntry entry : catalog.inspectEntries()) {
-      if (!(entry instanceof ViewDefinition view) || view.findDependency(name).isEmpty()) {
+    for (ViewDefinition view : catalog.listPossibleReferrers(name, ViewDefinition.class)) {
+      if (view.findDependency(name).isEmpty()) {
         continue;
       }
       analyzeView(view)
@@ -201,7 +190,7 @@ final class ViewChanges {
   }
 
   private List<String> findReaders(String name, Predicate<ViewDefinition.Dependency> isAffected) {
-    return catalog.listEntries(ViewDefinition.class).stream()
+    return catalog.listPossibleReferrers(name, ViewDefinition.class).stream()
         .filter(view -> view.findDependency(name).filter(isAffected).isPresent())
         .map(ViewDefinition::name)
         .toList();

@@ -1,9 +1,11 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a {@code WITH} query. It is {@code streamingScan} if {@code isStreamed}, which is known
@@ -30,6 +32,16 @@ public record CommonTableScan(
   public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
     return new CommonTableScan(
         name, query, cache, slots, isStreamed, streamingScan.pruneOutputs(isSlotUsed));
+  }
+
+  @Override
+  public @Nullable PlanNode tryFilterEarly(List<Expression> conditions) {
+    PlanNode filteredScan = streamingScan.tryFilterEarly(conditions);
+    // Planning has not ended, so the rows may yet come from the cache.
+    return filteredScan == null
+        ? null
+        : StreamingOperators.Filter.of(
+            new CommonTableScan(name, query, cache, slots, isStreamed, filteredScan), conditions);
   }
 
   @Override

@@ -75,16 +75,30 @@ public final class ForeignKeyEnforcer {
 
   /** Checks the references that an update changed, and those whose row it moved to {@code key}. */
   void checkUpdatedReferences(
-      Frame frame, byte[] key, boolean isMoved, @Nullable Object[] oldRow, @Nullable Object[] row) {
+      Frame frame, byte[] oldKey, byte[] key, @Nullable Object[] oldRow, @Nullable Object[] row) {
+    boolean isMoved = !Arrays.equals(oldKey, key);
     for (int i = 0; i < outgoingReferences.size(); i++) {
       Reference reference = outgoingReferences.get(i);
       byte[] referencedKey = encodeReferencedKey(reference, row);
       boolean isChanged = !Arrays.equals(referencedKey, encodeReferencedKey(reference, oldRow));
-      // A check that is queued under the row's old key no longer finds the row.
-      if (isChanged || isMoved) {
+      if (isChanged || (isMoved && needsCheckAfterMove(frame, reference, oldKey))) {
         checkReference(frame, reference, key, referencedKey, isChanged);
       }
     }
+  }
+
+  /**
+   * A check that is queued under the row's old key no longer finds the row, and an online
+   * validation may have passed the new key. Otherwise a {@code NOT VALID} key tolerates the old
+   * reference.
+   */
+  private boolean needsCheckAfterMove(Frame frame, Reference reference, byte[] oldKey) {
+    String name = reference.foreignKey.name();
+    return table
+            .findUnvalidated(name)
+            .map(TableDefinition.UnvalidatedConstraint::isValidating)
+            .orElse(true)
+        || frame.getDeferredActions().hasCheck(name, oldKey);
   }
 
   /**
@@ -101,6 +115,10 @@ public final class ForeignKeyEnforcer {
         && ((isNew && frame.getDeferredActions().canRemoveReferencedKeys())
             || !isPresent(frame, reference, referencedKey))) {
       deferAction(frame, key, () -> recheckReference(frame, reference, key));
+      if (!table.isValidated(reference.foreignKey.name())) {
+        frame.reserveMemory(MemoryReservation.HASH_ENTRY_BYTES);
+        frame.getDeferredActions().recordCheck(reference.foreignKey.name(), key);
+      }
     }
   }
 
@@ -119,7 +137,7 @@ public final class ForeignKeyEnforcer {
   }
 
   /** Records a violation for the commit, and returns false if the constraint is not deferred. */
-  private static boolean deferViolation(
+  private boolean deferViolation(
       Frame frame, Reference reference, List<Integer> columnIndexes, @Nullable Object[] row) {
     DeferredConstraints constraints = frame.getContext().getDeferredConstraints();
     if (!frame.getDeferredActions().canDeferToCommit()
@@ -129,7 +147,7 @@ public final class ForeignKeyEnforcer {
     List<Object> values = columnIndexes.stream().map(i -> Objects.requireNonNull(row[i])).toList();
     constraints.addViolation(
         new DeferredConstraints.Violation(
-            reference.referencingTable.name(), reference.foreignKey, values));
+            reference.referencingTable.name(), reference.foreignKey, values, table.name()));
     return true;
   }
 

@@ -4,6 +4,7 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** An operator. Immutable; the state of an execution is in its cursor and in the frame. */
 public interface PlanNode {
@@ -25,5 +26,13 @@ public interface PlanNode {
   /** Returns this node, or one that omits outputs which nothing reads and which have no effect. */
   default PlanNode pruneOutputs(IntPredicate isSlotUsed) {
     return this;
+  }
+
+  /**
+   * Returns a node for the rows that satisfy {@code conditions}, which computes no other output for
+   * the rest; null if this node has no such output.
+   */
+  default @Nullable PlanNode tryFilterEarly(List<Expression> conditions) {
+    return null;
   }
 }

@@ -4,8 +4,11 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Predicates;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -126,6 +129,34 @@ public final class StreamingOperators {
           input,
           Arrays.stream(indexes).mapToObj(expressions::get).toList(),
           Arrays.stream(indexes).map(i -> slots[i]).toArray());
+    }
+
+    @Override
+    public @Nullable PlanNode tryFilterEarly(List<Expression> conditions) {
+      var computedSlots = new BitSet();
+      IntStream.range(0, slots.length)
+          .filter(i -> !(expressions.get(i).stripRelabeling() instanceof Leaves.Column))
+          .forEach(i -> computedSlots.set(slots[i]));
+      if (conditions.isEmpty()
+          || computedSlots.isEmpty()
+          || expressions.stream().anyMatch(Expression::isVolatile)) {
+        return null;
+      }
+      var setSlots = new BitSet();
+      PlanNode node = input;
+      for (Expression condition :
+          conditions.stream()
+              .sorted(Comparator.comparing(other -> other.getSlots().intersects(computedSlots)))
+              .toList()) {
+        BitSet newSlots = condition.getSlots();
+        newSlots.andNot(setSlots);
+        setSlots.or(newSlots);
+        node =
+            new Filter(
+                new Projection(node, expressions, slots).pruneOutputs(newSlots::get),
+                List.of(condition));
+      }
+      return new Projection(node, expressions, slots).pruneOutputs(slot -> !setSlots.get(slot));
     }
 
     @Override

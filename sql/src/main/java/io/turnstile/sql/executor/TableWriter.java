@@ -141,8 +141,7 @@ public final class TableWriter {
     }
     updatePendingTable(frame, oldRow, newRow);
     foreignKeys.handleRemovedKeys(frame, oldRow, newRow);
-    foreignKeys.checkUpdatedReferences(
-        frame, newKey, !Arrays.equals(oldKey, newKey), oldRow, newRow);
+    foreignKeys.checkUpdatedReferences(frame, oldKey, newKey, oldRow, newRow);
   }
 
   void deleteRow(Frame frame, byte[] key, @Nullable Object[] row) {

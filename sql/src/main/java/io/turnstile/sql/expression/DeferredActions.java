@@ -1,7 +1,10 @@
 package io.turnstile.sql.expression;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * statement ends. The statements that those actions run add to the same queue.
  */
 public final class DeferredActions {
+  private record Check(String constraintName, ByteBuffer rowKey) {}
+
   private final Queue<Runnable> actions = new ArrayDeque<>();
+  private final Set<Check> checks = new HashSet<>();
   private final boolean canRemoveReferencedKeys;
   private final boolean canDeferToCommit;
 
@@ -38,6 +44,15 @@ public final class DeferredActions {
 
   public void add(Runnable action) {
     actions.add(action);
+  }
+
+  /** Records that an action checks the row at {@code rowKey}. */
+  public void recordCheck(String constraintName, byte[] rowKey) {
+    checks.add(new Check(constraintName, ByteBuffer.wrap(rowKey)));
+  }
+
+  public boolean hasCheck(String constraintName, byte[] rowKey) {
+    return checks.contains(new Check(constraintName, ByteBuffer.wrap(rowKey)));
   }
 
   @Nullable Runnable poll() {

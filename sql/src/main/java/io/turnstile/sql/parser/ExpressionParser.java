@@ -153,6 +153,10 @@ final class ExpressionParser {
       case COLLATION -> new ExpressionSyntax.Collate(left, parseCollation(tokens));
       case CAST -> {
         tokens.expect("::");
+        // PostgreSQL prints this for a null whose type it did not need to resolve.
+        if (left instanceof ExpressionSyntax.NullLiteral && tokens.accept("unknown")) {
+          yield left;
+        }
         yield finishCast(left, TypeNameParser.parseTypeName(tokens), start);
       }
       default -> parseInfix(parseOperatorName(), left, precedence);

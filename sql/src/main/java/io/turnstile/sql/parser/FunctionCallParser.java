@@ -90,6 +90,11 @@ final class FunctionCallParser {
       case "substring" -> parseSubstring();
       case "trim" -> parseTrim();
       case "make_interval" -> parseMakeInterval();
+      case "json_extract_path",
+          "json_extract_path_text",
+          "jsonb_extract_path",
+          "jsonb_extract_path_text" ->
+          parsePathExtraction(name);
       default -> parseOrdinaryCall(name);
     };
   }
@@ -126,6 +131,20 @@ final class FunctionCallParser {
     Statement.Window window =
         tokens.accept("over") ? new WindowParser(tokens, queries).parseOver() : null;
     return new FunctionCall(name, arguments, isStar, isDistinct, orderBy, filter, window);
+  }
+
+  /** PostgreSQL prints the path as {@code VARIADIC ARRAY[...]}. */
+  private FunctionCall parsePathExtraction(String name) {
+    List<ExpressionSyntax> arguments = new ArrayList<>();
+    while (arguments.isEmpty() ? !tokens.isAt(")") : tokens.accept(",")) {
+      if (arguments.size() == 1 && tokens.accept("variadic", "array", "[")) {
+        arguments.addAll(tokens.parseList(expressions::parseExpression));
+        tokens.expect("]");
+        break;
+      }
+      arguments.add(parseArgument(name));
+    }
+    return finishCall(name, arguments);
   }
 
   private boolean isAtNamedArgument() {

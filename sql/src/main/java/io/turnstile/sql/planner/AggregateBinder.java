@@ -63,7 +63,7 @@ final class AggregateBinder {
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + binder.clauseName());
     }
     List<Sort.Key> orderBy = bindAggregateOrder(call, argumentBinder, writtenArguments, arguments);
-    int slot = findAggregateSlot(aggregates, call, arguments, filter);
+    int slot = findAggregateSlot(aggregates, call, arguments, orderBy, filter);
     if (slot < 0) {
       slot = state.allocateSlots(1);
       List<Expression> sharedArguments =
@@ -97,12 +97,13 @@ final class AggregateBinder {
       List<Aggregate> aggregates,
       FunctionCall call,
       List<Expression> arguments,
+      List<Sort.Key> orderBy,
       Expression filter) {
     for (Aggregate other : aggregates) {
       if (other.function().name().equals(call.name())
           && other.isDistinct() == call.isDistinct()
-          && other.orderBy().isEmpty()
-          && call.orderBy().isEmpty()
+          && state.isSameOrder(other.orderBy(), orderBy)
+          && orderBy.stream().noneMatch(key -> key.expression().isVolatile())
           && state.isEquivalent(other.filter(), filter)
           && state.isEquivalent(other.arguments(), arguments)
           && arguments.stream().noneMatch(Expression::isVolatile)

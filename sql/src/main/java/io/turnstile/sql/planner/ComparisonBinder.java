@@ -27,6 +27,7 @@ import io.turnstile.sql.parser.ExpressionSyntax.Operator;
 import io.turnstile.sql.parser.ExpressionSyntax.Quantified;
 import io.turnstile.sql.parser.ExpressionSyntax.Row;
 import io.turnstile.sql.parser.ExpressionSyntax.Subquery;
+import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
@@ -158,8 +159,11 @@ final class ComparisonBinder {
       SqlType type = findComparisonType(left.get(i).type(), elementTypes.get(i));
       leftFields.add(convertForComparison(left.get(i), type));
       for (List<Expression> row : rows) {
-        row.set(
-            i, convertForComparison(convertForComparison(row.get(i), elementTypes.get(i)), type));
+        Expression element = row.get(i);
+        if (element.type() != elementTypes.get(i)) {
+          element = convertForComparison(element, elementTypes.get(i));
+        }
+        row.set(i, convertForComparison(element, type));
       }
     }
     return new Membership(leftFields, cacheRows(new RowSource.OfList(rows)));
@@ -172,8 +176,7 @@ final class ComparisonBinder {
   /**
    * Returns the common type of one field of an {@code IN} list, or {@code UNKNOWN} if none fits.
    */
-  private static SqlType findElementType(
-      Expression left, List<List<Expression>> rows, int fieldIndex) {
+  private SqlType findElementType(Expression left, List<List<Expression>> rows, int fieldIndex) {
     List<SqlType> types = new ArrayList<>(List.of(left.type()));
     rows.forEach(row -> types.add(row.get(fieldIndex).type()));
     boolean hasColumns = rows.stream().anyMatch(row -> !row.get(fieldIndex).getSlots().isEmpty());
@@ -193,6 +196,9 @@ final class ComparisonBinder {
               && (left.type() == SqlType.UNKNOWN || !KeyCodec.isCompatible(type, left.type())))) {
         return SqlType.UNKNOWN;
       }
+    }
+    if (state.hasTypedLists() && !hasColumns && types.stream().skip(1).distinct().count() == 1) {
+      return types.getLast();
     }
     SqlType commonType = Casts.findCommonType(types, "IN");
     return knownTypes.stream().allMatch(type -> Casts.isImplicit(type, commonType))
@@ -217,6 +223,7 @@ final class ComparisonBinder {
 
   private Expression quantifyOverQuery(
       Quantified syntax, boolean isMembership, List<Expression> left, QueryPlan query) {
+    Statement.Query querySyntax = ((Subquery) syntax.right()).query();
     if (query.outputs().size() != left.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
@@ -230,7 +237,7 @@ final class ComparisonBinder {
           left.getFirst(),
           query.outputs().getFirst().type(),
           new RowSource.OfQuery(
-              binder.createSubplan(query, SubqueryExpressions.SubplanKind.SCALAR)));
+              binder.createSubplan(querySyntax, query, SubqueryExpressions.SubplanKind.SCALAR)));
     }
     List<Expression> leftFields = new ArrayList<>();
     List<Expression> outputs = new ArrayList<>();
@@ -244,7 +251,9 @@ final class ComparisonBinder {
         cacheRows(
             new RowSource.OfQuery(
                 binder.createSubplan(
-                    query.withOutputs(outputs), SubqueryExpressions.SubplanKind.SCALAR))));
+                    querySyntax,
+                    query.withOutputs(outputs),
+                    SubqueryExpressions.SubplanKind.SCALAR))));
   }
 
   private Expression quantifyOverArray(

@@ -128,7 +128,8 @@ record ExpressionBinder(
       case DistinctTest test -> new ComparisonBinder(this).bindDistinctTest(test);
       case InList in -> new ComparisonBinder(this).bindInList(in);
       case Quantified quantified -> new ComparisonBinder(this).bindQuantified(quantified);
-      case Exists exists -> createSubplan(planSubquery(exists.query()), SubplanKind.EXISTS);
+      case Exists exists ->
+          createSubplan(exists.query(), planSubquery(exists.query()), SubplanKind.EXISTS);
       case Subquery subquery -> bindColumnSubquery(subquery.query(), SubplanKind.SCALAR);
       case ExpressionSyntax.ArrayQuery array ->
           bindColumnSubquery(array.query(), SubplanKind.ARRAY);
@@ -216,8 +217,11 @@ record ExpressionBinder(
     return getCoercions().resolveUnknown(new QueryPlanner(state).planQuery(query, scope));
   }
 
-  SubqueryExpressions.Subplan createSubplan(QueryPlan query, SubplanKind kind) {
-    return new SubqueryExpressions.Subplan(query, kind, state.allocateCache(new BitSet()));
+  SubqueryExpressions.Subplan createSubplan(
+      Statement.Query syntax, QueryPlan query, SubplanKind kind) {
+    var subplan = new SubqueryExpressions.Subplan(query, kind, state.allocateCache(new BitSet()));
+    state.putSubquerySource(subplan, syntax, scope);
+    return subplan;
   }
 
   private Expression bindColumnSubquery(Statement.Query subquery, SubplanKind kind) {
@@ -225,7 +229,7 @@ record ExpressionBinder(
     if (query.outputs().size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
-    return createSubplan(query, kind);
+    return createSubplan(subquery, query, kind);
   }
 
   /** Passes {@code bodyFactory} an expression for {@code value} that it can use repeatedly. */

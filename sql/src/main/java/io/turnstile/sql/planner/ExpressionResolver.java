@@ -26,10 +26,24 @@ import java.util.function.UnaryOperator;
 public final class ExpressionResolver {
   private final Catalog catalog;
   private final LiteralContext context;
+  private final boolean hasTypedLists;
 
   public ExpressionResolver(Catalog catalog, LiteralContext context) {
+    this(catalog, context, false);
+  }
+
+  private ExpressionResolver(Catalog catalog, LiteralContext context, boolean hasTypedLists) {
     this.catalog = catalog;
     this.context = context;
+    this.hasTypedLists = hasTypedLists;
+  }
+
+  /**
+   * Writes the casts that resolved expressions need for the new column types of {@code table}.
+   * PostgreSQL stores {@code IN} as {@code = ANY}, so a list does not take the column's new type.
+   */
+  public static TableDefinition resolveForNewTypes(Catalog catalog, TableDefinition table) {
+    return new ExpressionResolver(catalog, LiteralContext.STORED, true).resolveTable(table);
   }
 
   /** As in PostgreSQL, the conversion to the column's type is written only for a string literal. */
@@ -162,7 +176,7 @@ public final class ExpressionResolver {
       BiFunction<PlanningState, ExpressionSyntax, Expression> binding) {
     var rewriter = new TextRewriter(text);
     var annotator = new TypeAnnotator(rewriter);
-    var state = new PlanningState(catalog, List.of(), 0);
+    PlanningState state = createState();
     state.setTypeAnnotator(annotator);
     Expression _ = binding.apply(state, Parser.parseExpression(rewriter));
     state.requireNamedSequences();
@@ -172,8 +186,7 @@ public final class ExpressionResolver {
 
   private List<Object> describePlan(
       String text, BiFunction<PlanningState, ExpressionSyntax, Expression> binding) {
-    return describeTree(
-        binding.apply(new PlanningState(catalog, List.of(), 0), Parser.parseExpression(text)));
+    return describeTree(binding.apply(createState(), Parser.parseExpression(text)));
   }
 
   private static List<Object> describeTree(Expression expression) {
@@ -181,5 +194,11 @@ public final class ExpressionResolver {
         expression.getLabel(),
         expression.type(),
         expression.operands().stream().map(ExpressionResolver::describeTree).toList());
+  }
+
+  private PlanningState createState() {
+    var state = new PlanningState(catalog, List.of(), 0);
+    state.setTypedLists(hasTypedLists);
+    return state;
   }
 }

@@ -84,27 +84,32 @@ final class FromBinder {
     return switch (item) {
       case TableReference reference ->
           recordAlias(
+              item,
               reference.alias(),
               new RelationBinder(state, scope, subqueryAliases::add).bindReference(reference));
       case DerivedTable derived -> {
         subqueryAliases.add(derived.alias().name());
         yield recordAlias(
+            item,
             derived.alias(),
             bindSubquery(
                 derived.query(), derived.isLateral() ? lateralScope : scope, derived.alias()));
       }
       case TableFunction function ->
-          recordAlias(function.alias(), bindFunction(function, lateralScope));
+          recordAlias(item, function.alias(), bindFunction(function, lateralScope));
       case Join join -> state.planNested(1, () -> bindJoin(join, scope, lateralNamespace));
     };
   }
 
   /** In a view's text, replaces an alias that is absent or that hides an enclosing query's. */
-  private From recordAlias(Alias alias, From from) {
+  private From recordAlias(FromItem item, Alias alias, From from) {
     state
         .getViewAnalyzer()
         .filter(_ -> alias.name().isEmpty() || outerScope.findTable(alias.name()) != null)
-        .ifPresent(analyzer -> analyzer.replaceAlias(alias, from.namespace.fields()));
+        .ifPresent(
+            analyzer ->
+                analyzer.replaceAlias(
+                    alias, from.namespace.fields(), item instanceof TableFunction));
     return from;
   }
 

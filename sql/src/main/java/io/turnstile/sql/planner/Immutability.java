@@ -16,6 +16,11 @@ final class Immutability {
         switch (expression) {
           case Operations.Call call ->
               call.function().volatility() == Volatility.IMMUTABLE && !printsEnumLabels(call);
+          // Only the precision changes.
+          case Operations.Conversion conversion
+              when conversion.type() == conversion.operand().type()
+                  && Coercions.dependsOnTimeZone(conversion.type()) ->
+              true;
           case Operations.Conversion conversion ->
               !Coercions.dependsOnTimeZone(conversion.type())
                   && !Coercions.dependsOnTimeZone(conversion.operand().type())

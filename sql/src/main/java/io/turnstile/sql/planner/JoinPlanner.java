@@ -243,9 +243,18 @@ final class JoinPlanner {
             false,
             () -> {
               PlanNode node = derived.node().pruneOutputs(state::isUsed);
+              // An output or a hash key can fail on a row that the relation's own conditions
+              // exclude.
+              PlanNode filtered = node.tryFilterEarly(localConditions);
+              if (filtered == null && !shouldCache) {
+                return Filter.of(node, conditions);
+              }
+              PlanNode input = filtered != null ? filtered : Filter.of(node, localConditions);
               return Filter.of(
-                  shouldCache ? createLookup(node, relation, hashConditions, -1) : node,
-                  conditions);
+                  shouldCache ? createLookup(input, relation, hashConditions, -1) : input,
+                  conditions.stream()
+                      .filter(condition -> !localConditions.contains(condition))
+                      .toList());
             });
       }
       case Relation.OuterJoined outerJoined ->

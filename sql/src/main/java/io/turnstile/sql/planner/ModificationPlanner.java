@@ -172,9 +172,8 @@ final class ModificationPlanner {
         excluded.getFirstSlot());
   }
 
-  private List<TableWriter.BoundIndex> inferArbiters(
+  private List<TableWriter.BoundIndex> findMatchingIndexes(
       OnConflict onConflict, TableSource target, TableWriter writer, Scope scope) {
-    TableDefinition table = target.getTable();
     String constraintName = onConflict.constraintName();
     ExpressionBinder binder =
         ExpressionBinder.create(state, scope.enter(target.getNamespace()), "ON CONFLICT");
@@ -196,6 +195,24 @@ final class ModificationPlanner {
         arbiters.add(candidate);
       }
     }
+    return arbiters;
+  }
+
+  /**
+   * An index that differs from the target only by {@code COLLATE "C"}, as those from before 0.3.0
+   * do, is the second choice.
+   */
+  private List<TableWriter.BoundIndex> inferArbiters(
+      OnConflict onConflict, TableSource target, TableWriter writer, Scope scope) {
+    TableDefinition table = target.getTable();
+    String constraintName = onConflict.constraintName();
+    List<TableWriter.BoundIndex> arbiters = findMatchingIndexes(onConflict, target, writer, scope);
+    if (arbiters.isEmpty()) {
+      arbiters =
+          state
+              .getCollations()
+              .bindWithCCollation(() -> findMatchingIndexes(onConflict, target, writer, scope));
+    }
     if (arbiters.isEmpty() && constraintName != null) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
@@ -205,7 +222,7 @@ final class ModificationPlanner {
               + table.name()
               + "\" does not exist");
     }
-    if (arbiters.isEmpty() && hasTarget) {
+    if (arbiters.isEmpty() && !onConflict.indexKeys().isEmpty()) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "there is no unique or exclusion constraint matching the ON CONFLICT specification");

@@ -9,9 +9,13 @@ import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.ResultCache;
+import io.turnstile.sql.executor.Sort;
+import io.turnstile.sql.executor.SubqueryExpressions.Subplan;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.parser.Statement;
+import io.turnstile.sql.parser.SyntaxComparison;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlType;
@@ -63,6 +67,8 @@ final class PlanningState {
   /** A volatile key, and the column into which it is computed. */
   record VolatileKey(Expression expression, Leaves.Column column) {}
 
+  private record SubquerySource(Statement.Query syntax, Scope scope) {}
+
   private final Catalog catalog;
   private final SqlType[] parameterTypes;
   private final int nodeLimit;
@@ -81,10 +87,13 @@ final class PlanningState {
   private final IdentityHashMap<PlanNode, Relation.JoinTree> joinTrees = new IdentityHashMap<>();
   private final IdentityHashMap<Scope, List<VolatileKey>> volatileGroupKeys =
       new IdentityHashMap<>();
+  private final IdentityHashMap<Expression, SubquerySource> subquerySources =
+      new IdentityHashMap<>();
   private boolean canRemoveReferencedKeys;
   private BitSet capturedSlots = new BitSet();
   private @Nullable ViewAnalyzer viewAnalyzer;
   private @Nullable TypeAnnotator typeAnnotator;
+  private boolean hasTypedLists;
   private int viewDepth;
   private int systemCatalogSlot = -1;
   private int slotCount;
@@ -176,6 +185,15 @@ final class PlanningState {
   /** Returns null unless the text that is being bound will be stored. */
   @Nullable TypeAnnotator getTypeAnnotator() {
     return typeAnnotator;
+  }
+
+  void setTypedLists(boolean hasTypedLists) {
+    this.hasTypedLists = hasTypedLists;
+  }
+
+  /** Returns whether an {@code IN} list keeps its own type, as the array of {@code = ANY} does. */
+  boolean hasTypedLists() {
+    return hasTypedLists;
   }
 
   void setViewAnalyzer(ViewAnalyzer analyzer) {
@@ -446,6 +464,10 @@ final class PlanningState {
       return first.slot() == second.slot();
     } else if (isConstant(left) && isConstant(right)) {
       return getCanonicalText(left).equals(getCanonicalText(right));
+    } else if (left instanceof Subplan first
+        && right instanceof Subplan second
+        && isRepetition(first, second)) {
+      return true;
     }
     List<Expression> leftOperands = left.operands();
     List<Expression> rightOperands = right.operands();
@@ -457,6 +479,34 @@ final class PlanningState {
   boolean isEquivalent(List<Expression> left, List<Expression> right) {
     return left.size() == right.size()
         && IntStream.range(0, left.size()).allMatch(i -> isEquivalent(left.get(i), right.get(i)));
+  }
+
+  boolean isSameOrder(List<Sort.Key> left, List<Sort.Key> right) {
+    return left.size() == right.size()
+        && IntStream.range(0, left.size())
+            .allMatch(
+                i ->
+                    left.get(i).isDescending() == right.get(i).isDescending()
+                        && left.get(i).isNullsFirst() == right.get(i).isNullsFirst()
+                        && isEquivalent(left.get(i).expression(), right.get(i).expression()));
+  }
+
+  void putSubquerySource(Subplan subplan, Statement.Query syntax, Scope scope) {
+    subquerySources.put(subplan, new SubquerySource(syntax, scope));
+  }
+
+  /** Returns whether two subqueries are written alike, in clauses that resolve names alike. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isRepetition(Subplan left, Subplan right) {
+    SubquerySource first = subquerySources.get(left);
+    SubquerySource second = subquerySources.get(right);
+    // A volatile subquery that is not correlated is a constant, but each has another value.
+    return first != null
+        && second != null
+        && first.scope == second.scope
+        && left.kind() == right.kind()
+        && left.query().isVolatile() == left.isVolatile()
+        && SyntaxComparison.isEqual(first.syntax, second.syntax, this::pinLiteral);
   }
 
   /** Returns the value of a constant or a literal, which it pins; otherwise null. */

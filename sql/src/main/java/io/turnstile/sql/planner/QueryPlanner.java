@@ -30,6 +30,9 @@ import java.util.stream.IntStream;
 
 /** Plans {@code WITH}, {@code VALUES} and set operations, and delegates each {@code SELECT}. */
 final class QueryPlanner {
+  /** The name under which {@code ORDER BY} can refer to {@code VALUES}, as it does in a dump. */
+  static final String VALUES_ALIAS = "*VALUES*";
+
   private static final Select SELECT_ALL = Select.ofAllColumns(List.of());
 
   /** The inputs of a set operation, which both set the slots of {@code columns}. */
@@ -105,7 +108,9 @@ final class QueryPlanner {
       throw SqlException.createUnsupported("FOR UPDATE with VALUES or a set operation");
     } else {
       FromBinder.From from =
-          fromBinder.bindQuery(planBody(query.body(), scope), new Alias("", List.of()));
+          fromBinder.bindQuery(
+              planBody(query.body(), scope),
+              new Alias(query.body() instanceof Values ? VALUES_ALIAS : "", List.of()));
       planner = new SelectPlanner(state, query, SELECT_ALL, from, scope, List.of());
     }
     return CommonTablePlanner.addCacheReset(

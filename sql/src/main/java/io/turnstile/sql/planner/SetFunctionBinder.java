@@ -48,8 +48,18 @@ final class SetFunctionBinder {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION, "unnest takes several arrays only in FROM");
     }
-    int slot = state.allocateSlots(1);
-    setFunctions.put(slot, functions.getFirst());
+    SetFunction function = functions.getFirst();
+    int slot =
+        setFunctions.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getValue().getClass() == function.getClass()
+                        && function.arguments().stream().noneMatch(Expression::isVolatile)
+                        && state.isEquivalent(entry.getValue().arguments(), function.arguments()))
+            .map(Map.Entry::getKey)
+            .findAny()
+            .orElseGet(() -> state.allocateSlots(1));
+    setFunctions.putIfAbsent(slot, function);
     return state
         .getCollations()
         .inheritCollation(

@@ -81,6 +81,11 @@ public final class TablePlanner {
         "index predicate");
   }
 
+  public boolean isImmutableCheck(TableDefinition table, String text) {
+    return Immutability.isImmutable(
+        new TableSource(state, table, table.name()).bindStoredCondition(text, "check constraints"));
+  }
+
   public Expression bindIndexExpression(TableDefinition table, String text) {
     Expression expression =
         new TableSource(state, table, table.name()).bindStoredExpression(text, "index expressions");

@@ -147,10 +147,19 @@ public final class ViewAnalyzer {
   }
 
   /** Gives an unused name to the relation with {@code fields}. */
-  void replaceAlias(Statement.Alias alias, List<Namespace.Field> fields) {
+  void replaceAlias(Statement.Alias alias, List<Namespace.Field> fields, boolean isFunction) {
     String name = namesByAlias.computeIfAbsent(alias, _ -> generateAliasName());
     newAliases.put(fields, name);
-    rewriter.replaceNode(alias, formatAlias(name, alias.columnNames()));
+    // The result of a function is named after its alias.
+    boolean isColumnNamedAfterAlias =
+        alias.columnNames().isEmpty()
+            && !fields.isEmpty()
+            && fields.getFirst().name().equals(alias.name());
+    rewriter.replaceNode(
+        alias,
+        formatAlias(
+            name,
+            isColumnNamedAfterAlias && isFunction ? List.of(alias.name()) : alias.columnNames()));
   }
 
   private String generateAliasName() {
@@ -181,7 +190,8 @@ public final class ViewAnalyzer {
           fields.stream()
               .map(field -> formatField(field, scope))
               .collect(Collectors.joining(", ")));
-    } else if (!scope.namespace().tables().getFirst().name().isEmpty()) {
+    } else if (!Set.of("", QueryPlanner.VALUES_ALIAS)
+        .contains(scope.namespace().tables().getFirst().name())) {
       throw SqlException.createUnsupported("TABLE in a view");
     }
   }

@@ -16,11 +16,11 @@ import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /** Binds the window function calls of one {@code SELECT}, and groups them by their sort keys. */
 final class WindowPlanner {
@@ -32,6 +32,7 @@ final class WindowPlanner {
   private final Map<String, Statement.Window> namedWindows;
   private final List<Group> groups = new ArrayList<>();
   private final BitSet resultSlots = new BitSet();
+  private final Map<Integer, String> namesBySlot = new HashMap<>();
 
   WindowPlanner(PlanningState state, Map<String, Statement.Window> namedWindows) {
     this.state = state;
@@ -73,12 +74,33 @@ final class WindowPlanner {
             bindBound(frame.start(), binder),
             bindBound(frame.end(), binder),
             slot);
-    getGroup(window, binder).calls.add(boundCall);
+    List<WindowScan.Call> calls = getGroup(window, binder).calls;
+    WindowScan.Call sharedCall =
+        calls.stream()
+            .filter(other -> isRepetition(boundCall, other, call.name()))
+            .findAny()
+            .orElse(null);
+    if (sharedCall == null) {
+      calls.add(boundCall);
+      namesBySlot.put(slot, call.name());
+    } else {
+      slot = sharedCall.slot();
+    }
     return state
         .getCollations()
         .inheritCollation(
             new Leaves.Column(slot, function.resultType(), TypeModifiers.NONE, call.name()),
             arguments);
+  }
+
+  private boolean isRepetition(WindowScan.Call call, WindowScan.Call earlierCall, String name) {
+    List<Expression> inputs = listInputs(call);
+    return name.equals(namesBySlot.get(earlierCall.slot()))
+        && call.isRange() == earlierCall.isRange()
+        && call.start().kind() == earlierCall.start().kind()
+        && call.end().kind() == earlierCall.end().kind()
+        && inputs.stream().noneMatch(Expression::isVolatile)
+        && state.isEquivalent(inputs, listInputs(earlierCall));
   }
 
   private WindowScan.Bound bindBound(Statement.FrameBound bound, ExpressionBinder binder) {
@@ -114,20 +136,12 @@ final class WindowPlanner {
                         item.isNullsFirst())));
     for (Group group : groups) {
       if (group.partitionKeyCount == window.partitionBy().size()
-          && group.keys.size() == keys.size()
-          && IntStream.range(0, keys.size())
-              .allMatch(i -> isSameKey(group.keys.get(i), keys.get(i)))) {
+          && state.isSameOrder(group.keys, keys)) {
         return group;
       }
     }
     groups.add(new Group(keys, window.partitionBy().size(), new ArrayList<>()));
     return groups.getLast();
-  }
-
-  private boolean isSameKey(Sort.Key left, Sort.Key right) {
-    return left.isDescending() == right.isDescending()
-        && left.isNullsFirst() == right.isNullsFirst()
-        && state.isEquivalent(left.expression(), right.expression());
   }
 
   List<Expression> listKeys() {
@@ -148,6 +162,12 @@ final class WindowPlanner {
         inputs.add(call.filter());
       }
     }
+    return inputs;
+  }
+
+  private static List<Expression> listInputs(WindowScan.Call call) {
+    List<Expression> inputs = new ArrayList<>(call.arguments());
+    inputs.addAll(List.of(call.filter(), call.start().offset(), call.end().offset()));
     return inputs;
   }
 

@@ -498,7 +498,17 @@ final class CommandExecutor {
 
   private void setConstraints(Command.SetConstraints set) {
     List<TableDefinition> tables =
-        set.names().isEmpty() ? List.of() : readCatalog(Catalog::listTables);
+        set.names().isEmpty()
+            ? List.of()
+            : readCatalog(
+                catalog ->
+                    catalog.inspectEntries().stream()
+                        .filter(
+                            entry ->
+                                entry instanceof TableDefinition table
+                                    && set.names().stream().anyMatch(table::hasConstraint))
+                        .map(entry -> catalog.getTable(entry.name()))
+                        .toList());
     for (String name : set.names()) {
       if (tables.stream().noneMatch(table -> table.hasConstraint(name))) {
         throw new SqlException(
