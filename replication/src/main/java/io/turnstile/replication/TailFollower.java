@@ -59,6 +59,7 @@ final class TailFollower implements Subscription.Listener {
   private LogPosition upstreamEnd = LogPosition.ZERO;
   private LogPosition consensusPositionAtSubscription = LogPosition.ZERO;
   private boolean isCheckingDivergence;
+  private @Nullable Cursor lastKnownEnd;
   private long tickCount;
   private long nextSearchTick;
   private long nextReturnTick;
@@ -97,9 +98,11 @@ final class TailFollower implements Subscription.Listener {
     tickCount++;
     silentTickCount++;
     Membership view = context.membershipView().getMembership().orElse(null);
-    if (view == null || context.changeLog().getBounds().isEmpty()) {
+    Optional<ChangeLog.Bounds> bounds = context.changeLog().getBounds();
+    if (view == null || bounds.isEmpty()) {
       return;
     }
+    lastKnownEnd = bounds.get().end();
     updateMembership(view);
     lagMonitor.runTick(view);
     backoff.runTick(!isOverdue() && !backoff.isSilenceTooLong(silentTickCount), isServing);
@@ -357,7 +360,12 @@ final class TailFollower implements Subscription.Listener {
     return isOverdue() && upstreamEnd.isBefore(lagMonitor.getDuePosition());
   }
 
+  /** A voter's log has no bounds while another thread replaces it. */
   private Cursor getEnd() {
-    return context.changeLog().getBounds().orElseThrow().end();
+    return context
+        .changeLog()
+        .getBounds()
+        .map(ChangeLog.Bounds::end)
+        .orElseGet(() -> Objects.requireNonNull(lastKnownEnd));
   }
 }

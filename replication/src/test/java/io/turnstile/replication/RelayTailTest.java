@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,19 @@ class RelayTailTest {
       assertThat(node.lostReason.orTimeout(30, TimeUnit.SECONDS).join())
           .contains("is below logStartPosition=11");
     }
+  }
+
+  @Test
+  void voterContinuesAfterItsLogLostItsBoundsDuringATick() {
+    cluster.start(2, 0, 0);
+    Node voter = cluster.getNode(2);
+    var callCount = new AtomicInteger();
+    voter.hasBounds = () -> callCount.incrementAndGet() % 3 == 0;
+    waitUntil("several ticks pass", () -> callCount.get() > 30);
+    voter.hasBounds = () -> true;
+    voter.isFedByConsensus = false;
+    cluster.commitBatches(10, 100);
+    cluster.waitUntilCurrent(cluster.nodes);
   }
 
   @Test

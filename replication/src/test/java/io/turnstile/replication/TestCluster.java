@@ -22,6 +22,8 @@ import io.turnstile.transport.FileSlice;
 import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +119,7 @@ final class TestCluster implements AutoCloseable {
     final SegmentedChangeLog log;
     final PersistentMembershipView view;
     final RelayTail tail;
+    volatile BooleanSupplier hasBounds = () -> true;
     boolean isFedByConsensus;
 
     Node(int nodeId, List<Address> seeds) {
@@ -125,7 +128,27 @@ final class TestCluster implements AutoCloseable {
       view =
           PersistentMembershipView.open(
               environment, network, log, directory.resolve("membership-" + nodeId), seeds);
-      tail = new RelayTail(environment, network, log, view);
+      tail = new RelayTail(environment, network, createTailLog(), view);
+    }
+
+    /**
+     * Returns the log, except that it has no bounds in the calls that {@link #hasBounds} selects.
+     */
+    private ChangeLog createTailLog() {
+      return (ChangeLog)
+          Proxy.newProxyInstance(
+              ChangeLog.class.getClassLoader(),
+              new Class<?>[] {ChangeLog.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("getBounds") && !hasBounds.getAsBoolean()) {
+                  return Optional.empty();
+                }
+                try {
+                  return method.invoke(log, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
     }
 
     Path getLogDirectory() {
