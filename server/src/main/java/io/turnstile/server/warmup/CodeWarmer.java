@@ -5,6 +5,7 @@ import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.pgwire.PgUser;
 import io.turnstile.pgwire.ScramVerifier;
+import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.sql.session.Role;
 import java.io.IOException;
@@ -34,6 +35,9 @@ public final class CodeWarmer {
 
   private static final Logger logger = LoggerFactory.getLogger(CodeWarmer.class);
   private static final String USER_NAME = "turnstile";
+
+  /** A UUID follows, so that the name cannot be that of an operator's directory. */
+  private static final String DIRECTORY_PREFIX = "warm-up-";
 
   /** Enough for the first compiler tier, whose threshold is 200 calls, on the rarest path. */
   private static final int ROUND_COUNT = 1000;
@@ -76,10 +80,12 @@ public final class CodeWarmer {
     }
   }
 
-  private void warmUp() {
+  void warmUp() {
     try {
       // An earlier process can have been killed during its warm-up.
-      environment.getDisk().deleteRecursively(getScratchDirectory());
+      Disk disk = environment.getDisk();
+      disk.listDirectory(dataDirectory, DIRECTORY_PREFIX + Disk.UUID_PATTERN)
+          .forEach(disk::deleteRecursively);
       if (gate.waitUntilOpen()) {
         logger.info("Warmed up with roundCount={}", runRounds(ROUND_COUNT));
       }
@@ -88,12 +94,9 @@ public final class CodeWarmer {
     }
   }
 
-  private Path getScratchDirectory() {
-    return dataDirectory.resolve("warm-up");
-  }
-
   /** Returns how many rounds have run, which is fewer if the node has got clients. */
   int runRounds(int maxRoundCount) throws IOException, InterruptedException, SQLException {
+    Path scratchDirectory = dataDirectory.resolve(DIRECTORY_PREFIX + environment.generateUuid());
     String password = environment.generateUuid().toString();
     Optional<PgSecurity> scratchSecurity =
         security.map(
@@ -102,7 +105,7 @@ public final class CodeWarmer {
                     nodeSecurity,
                     new PgUser(USER_NAME, Role.ADMIN, ScramVerifier.create(password))));
     try (var node =
-            new ScratchNode(environment, getScratchDirectory(), dataDirectory.resolve("native"));
+            new ScratchNode(environment, scratchDirectory, dataDirectory.resolve("native"));
         PgServer server = node.start(scratchSecurity, 1);
         Connection connection = connect(server.getPort(), password)) {
       var client = new SyntheticClient(connection);
@@ -113,7 +116,7 @@ public final class CodeWarmer {
       }
       return roundCount;
     } finally {
-      environment.getDisk().deleteRecursively(getScratchDirectory());
+      environment.getDisk().deleteRecursively(scratchDirectory);
     }
   }
 

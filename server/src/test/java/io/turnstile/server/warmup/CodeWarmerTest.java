@@ -11,10 +11,13 @@ import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.server.security.NodeSecrets;
 import io.turnstile.snapshot.CopyLimit;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,7 +43,23 @@ final class CodeWarmerTest {
             new WarmUpGate(() -> createSample(State.RECOVERING, 1000, 0, 0, true)));
 
     assertThat(warmer.runRounds(12)).isEqualTo(12);
-    assertThat(directory.resolve("warm-up")).doesNotExist();
+    assertThat(environment.getDisk().listDirectory(directory, "warm-up.*")).isEmpty();
+  }
+
+  @Test
+  void deletesOnlyTheDirectoryOfAnInterruptedWarmUp() throws IOException {
+    Path operatorFile =
+        Files.createFile(Files.createDirectory(directory.resolve("warm-up")).resolve("notes"));
+    Path scratchDirectory = Files.createDirectory(directory.resolve("warm-up-" + new UUID(1, 1)));
+    new CodeWarmer(
+            environment,
+            directory,
+            Optional.empty(),
+            new WarmUpGate(() -> createSample(State.SERVING, 1000, 0, 0, true)))
+        .warmUp();
+
+    assertThat(operatorFile).exists();
+    assertThat(scratchDirectory).doesNotExist();
   }
 
   @Test
