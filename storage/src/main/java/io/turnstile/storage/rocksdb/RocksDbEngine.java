@@ -83,6 +83,7 @@ final class RocksDbEngine implements BaseEngine {
         () -> {
           try (var writeBatch = new WriteBatch();
               RangeDeletionFilter filter = createFilter(mutations)) {
+            boolean hasNewRanges = false;
             for (Mutation mutation : mutations) {
               if (filter != null && !filter.shouldWrite(mutation)) {
                 continue;
@@ -91,10 +92,13 @@ final class RocksDbEngine implements BaseEngine {
                 case PUT -> writeBatch.put(mutation.key(), mutation.value());
                 case DELETE -> writeBatch.delete(mutation.key());
                 case DELETE_RANGE -> {
-                  reclaimer.recordRangeDelete(mutation.key(), mutation.value());
+                  hasNewRanges |= reclaimer.recordRangeDelete(mutation.key(), mutation.value());
                   writeBatch.deleteRange(mutation.key(), mutation.value());
                 }
               }
+            }
+            if (hasNewRanges) {
+              reclaimer.storeRanges(writeBatch);
             }
             writeBatch.put(STATE_KEY, state);
             database.write(writeOptions, writeBatch);

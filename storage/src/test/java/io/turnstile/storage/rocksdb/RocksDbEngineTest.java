@@ -498,6 +498,38 @@ final class RocksDbEngineTest {
   }
 
   @Test
+  void freesDiskSpaceOfARangeThatWasDeletedBeforeARestart() {
+    // With less memory the levels are so small that RocksDB compacts the tombstone by itself.
+    factory.close();
+    factory = new RocksDbEngineFactory(Path.of("target", "native"), 512 << 20, 16 << 20);
+    engine = factory.openEngine(directory.resolve("shard"));
+    var random = new Random(1);
+    for (int i = 0; i < 400; i++) {
+      byte[] value = new byte[5_000];
+      random.nextBytes(value);
+      byte[] key = ByteBuffer.allocate(5).put((byte) 1).putInt(i).array();
+      engine.write(List.of(new Mutation(Mutation.Kind.PUT, key, value)), encodeState(i));
+    }
+    engine.flush();
+    try (var _ = engine.createSnapshot()) {
+      engine.write(
+          List.of(new Mutation(Mutation.Kind.DELETE_RANGE, ALL_KEYS.start(), ALL_KEYS.end())),
+          encodeState(400));
+      engine.flush();
+      assertThat(engine.getDiskBytes()).isGreaterThan(2_000_000);
+    }
+    engine.close();
+
+    engine = factory.openEngine(directory.resolve("shard"));
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (engine.getDiskBytes() > 100_000 && System.nanoTime() < deadlineNanos) {
+      engine.runMaintenance();
+      LockSupport.parkNanos(1_000_000);
+    }
+    assertThat(engine.getDiskBytes()).isLessThan(100_000);
+  }
+
+  @Test
   void reportsCorruptionThatOnlyCompactionReads() throws IOException {
     var random = new Random(1);
     engine.setServing(true);
