@@ -30,8 +30,11 @@ import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -231,6 +234,47 @@ class RelayTailSimulationTest {
             .isGreaterThan(Math.min(600L * batchBytes * 9 / 10, 15_000_000));
       }
     }
+  }
+
+  @Test
+  void joinerKeepsItsBacklogSubscriptionUntilItsLagIsWellBelowTheThreshold() {
+    startNodes(1, 5, 1);
+    Node joiner = nodes.getLast();
+    joiner.process.setPaused(true);
+    byte[] value = new byte[100_000];
+    simulation.getRandom().nextBytes(value);
+    var logKey = new LogKey(0, 1, LogPosition.ZERO);
+    List<LogRecord> records =
+        new ArrayList<>(Collections.nCopies(4_999, new LogRecord.Commit(logKey, List.of())));
+    records.add(
+        new LogRecord.Commit(
+            logKey, List.of(new Mutation(Mutation.Kind.PUT, new byte[] {1}, value))));
+    for (int i = 0; i < 60; i++) {
+      Batch batch = Batch.create(simulation.getNowNanos(), end, records);
+      end = batch.getEndCursor();
+      nodes
+          .subList(0, VOTER_COUNT)
+          .forEach(voter -> voter.process.runStep(() -> voter.log.append(batch)));
+    }
+    Set<Long> subscriptionCounts = new HashSet<>();
+    var _ =
+        joiner.log.addListener(
+            batch -> {
+              long lagRecordCount =
+                  end.position().value() - batch.getEndCursor().position().value();
+              // Backlog mode starts at a lag of 100,000 records.
+              if (lagRecordCount >= 20_000 && lagRecordCount <= 150_000) {
+                subscriptionCounts.add(joiner.tail.getStatistics().subscriptionCount());
+              }
+            });
+
+    joiner.process.setPaused(false);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(joiner.log.getBounds().orElseThrow().end()).isEqualTo(end);
+    assertThat(subscriptionCounts)
+        .hasSize(1)
+        .doesNotContain(joiner.tail.getStatistics().subscriptionCount());
   }
 
   @Test
