@@ -40,6 +40,24 @@ final class DiskFaultTest {
   }
 
   @Test
+  void voterTakesNoBatchesWhileItsLogWaitsForTheShards() {
+    var cluster = new TestCluster(1, 3);
+    List<Integer> followerIds = cluster.getFollowerIds();
+    cluster.stopNode(followerIds.getFirst());
+    cluster.pausedLogNodeIds.add(followerIds.getFirst());
+    cluster.startNode(followerIds.getFirst());
+    cluster.waitForConvergence();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    TestNode leader = cluster.waitForLeader();
+    cluster.stopNode(followerIds.getLast());
+
+    assertThat(cluster.tryCommitValue(leader, 100, Duration.ofSeconds(10))).isEmpty();
+    cluster.pausedLogNodeIds.clear();
+    cluster.commitValue(100);
+    cluster.waitForConvergence();
+  }
+
+  @Test
   void voterAcknowledgesNothingUntilAFailedWriteSucceeds() {
     var cluster = new TestCluster(1, 3);
     List<Integer> followerIds = cluster.getFollowerIds();

@@ -42,6 +42,9 @@ final class TestCluster {
     boolean isLost(int senderNodeId, int targetNodeId, Object request);
   }
 
+  /** The nodes whose change log pauses appends, from their next start on. */
+  final Set<Integer> pausedLogNodeIds = new HashSet<>();
+
   final Simulation simulation;
   final NetworkLinks links;
   final ConsensusTuning tuning;

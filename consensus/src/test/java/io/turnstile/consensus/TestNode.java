@@ -5,6 +5,7 @@ import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
@@ -82,10 +83,23 @@ final class TestNode implements Consensus.Listener {
             process,
             createFilteredNetwork(),
             loop,
-            log,
+            cluster.pausedLogNodeIds.contains(nodeId) ? createPausedLog() : log,
             createView(),
             CONSENSUS_DIRECTORY,
             cluster.tuning);
+  }
+
+  /** A real pause needs about 100 MiB of log. */
+  private ConsensusLog createPausedLog() {
+    return (ConsensusLog)
+        Proxy.newProxyInstance(
+            ConsensusLog.class.getClassLoader(),
+            new Class<?>[] {ConsensusLog.class},
+            (_, method, arguments) ->
+                method.getName().equals("findAppendPause")
+                        && cluster.pausedLogNodeIds.contains(nodeId)
+                    ? Optional.of("paused")
+                    : method.invoke(log, arguments));
   }
 
   Cursor getEndCursor() {

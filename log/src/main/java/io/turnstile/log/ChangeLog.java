@@ -107,6 +107,21 @@ public interface ChangeLog {
   /** Reports the size of the node's shards, which adaptive retention follows. */
   void setDataBytes(long sizeBytes);
 
+  /** Returns the space that purging through {@code position} would free, in whole segments. */
+  long getSegmentBytesThrough(LogPosition position);
+
+  /** Returns the space that is freed when the disk is low: what no irrevocable pin keeps. */
+  long getPurgeableBytes();
+
+  /** Returns the free space of the log's disk, or {@link Long#MAX_VALUE} before there is a log. */
+  long getFreeBytes();
+
+  /**
+   * Returns why the log takes no batches from peers at present: those that the shards have yet to
+   * apply and flush fill most of the disk, and the shards need the rest to do so.
+   */
+  Optional<String> findAppendPause();
+
   /** Estimates the size of the retained batches after {@code position}. */
   long estimateBytesAfter(LogPosition position);
 }

@@ -64,6 +64,16 @@ final class RetentionPolicy {
     return pin;
   }
 
+  /**
+   * Returns the position of the oldest irrevocable pin, or the highest position if there is none.
+   */
+  LogPosition getPinnedPosition() {
+    return pins.stream()
+        .filter(pin -> !pin.isRevocable)
+        .map(pin -> pin.position)
+        .reduce(new LogPosition(Long.MAX_VALUE), LogPosition::min);
+  }
+
   /** A reset log holds nothing that a pin from before the start protected. */
   synchronized void enablePurging() {
     purgeStartNanos = OptionalLong.of(clock.getMonotonicNanos());

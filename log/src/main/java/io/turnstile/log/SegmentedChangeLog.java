@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,14 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   /** Below this much free space the log reports a disk problem, before a write fails. */
   private static final long MIN_WRITABLE_BYTES = 32 << 20;
 
+  /** On a low disk, the pinned log takes at most this share of the space that it could take. */
+  private static final double MAX_PINNED_SPACE_SHARE = 0.75;
+
   private final Disk disk;
   private final Path directory;
   private final long maxUnwrittenBytes;
   private final long minFreeBytes;
+  private final long segmentBytes;
   private final EventLoop eventLoop;
   private final BatchCache cache;
   private final SegmentReader reader;
@@ -56,6 +61,13 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private volatile LogPosition consensusPosition = LogPosition.ZERO;
   private volatile long freeBytes = Long.MAX_VALUE;
   private volatile long dataBytes = Long.MAX_VALUE;
+
+  /** The size of the batches that this process has appended. */
+  private final AtomicLong appendedBytes = new AtomicLong();
+
+  /** The value of {@link #appendedBytes} above which appends from peers pause. */
+  private volatile long maxAppendedBytes = Long.MAX_VALUE;
+
   private final AtomicReference<@Nullable String> writeFailure = new AtomicReference<>();
   private volatile boolean isClosed;
 
@@ -83,6 +95,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
             environment, directory, configuration.segmentBytes(), reader, cache, recovered);
     retention = new RetentionPolicy(clock, configuration);
     minFreeBytes = configuration.minFreeBytes();
+    segmentBytes = configuration.segmentBytes();
     lastMarkNanos = clock.getMonotonicNanos();
     cache.reset(recovered.manifest().getCommitPoint(), recovered.suffix());
     durablePosition = cache.getCommitPoint().cursor().position();
@@ -99,6 +112,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     var log =
         new SegmentedChangeLog(
             environment, directory, configuration, LogRecovery.recover(environment, directory));
+    log.updateAppendLimit(disk.getFreeBytes(directory));
     log.eventLoop.scheduleRepeatedly(MARK_INTERVAL, () -> log.runMaintenance(true));
     return log;
   }
@@ -176,6 +190,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       if (!batch.getPreviousCursor().equals(end)) {
         return classifyUnchained(batch, end);
       }
+      if (!hasSpaceForAppend() && !cache.contains(batch.getEndCursor())) {
+        return AppendResult.DISK_FULL;
+      }
       if (isBacklogged() && !cache.contains(batch.getEndCursor())) {
         try {
           var _ = writer.write(false);
@@ -184,6 +201,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         }
       }
       var _ = cache.append(batch);
+      appendedBytes.addAndGet(batch.getBytes().length);
       commitThrough(batch.getEndCursor().position());
       if (cache.getUnwrittenBytes() >= Math.min(MAX_SYNC_BYTES, maxUnwrittenBytes / 2)
           && isMaintenanceRequested.compareAndSet(false, true)) {
@@ -220,6 +238,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   @Override
   public boolean appendUncommitted(Batch batch) {
     synchronized (appendLock) {
+      appendedBytes.addAndGet(batch.getBytes().length);
       return !isClosed && cache.append(batch);
     }
   }
@@ -384,7 +403,31 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     return reader.getDamageCount();
   }
 
-  /** Returns the free space of the log's disk, or {@link Long#MAX_VALUE} before there is a log. */
+  @Override
+  public long getSegmentBytesThrough(LogPosition position) {
+    List<Segment> segments = writer.getSegments();
+    return segments.stream()
+        .limit(Math.max(0, segments.size() - 1))
+        .filter(segment -> !segment.end().position().isAfter(position))
+        .mapToLong(Segment::sizeBytes)
+        .sum();
+  }
+
+  @Override
+  public long getPurgeableBytes() {
+    return getSegmentBytesThrough(retention.getPinnedPosition());
+  }
+
+  @Override
+  public Optional<String> findAppendPause() {
+    return appendedBytes.get() <= maxAppendedBytes
+        ? Optional.empty()
+        : Optional.of(
+            "the change log waits for the shards to apply and flush it, because its disk has only freeBytes="
+                + freeBytes);
+  }
+
+  @Override
   public long getFreeBytes() {
     return freeBytes;
   }
@@ -489,9 +532,43 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
           writer.getSegments(),
           durablePosition,
           new RetentionPolicy.DiskUsage(freeBytes, dataBytes))) {
+        updateAppendLimit(freeBytes);
         return;
       }
       writer.purgeOldest(isDiskLow);
     }
+  }
+
+  private boolean hasSpaceForAppend() {
+    if (appendedBytes.get() > maxAppendedBytes) {
+      try {
+        updateAppendLimit(disk.getFreeBytes(directory));
+      } catch (UncheckedIOException e) {
+        return false;
+      }
+    }
+    return appendedBytes.get() <= maxAppendedBytes;
+  }
+
+  /**
+   * Computes how much can be appended until the next call, so that an append need not query the
+   * disk. What an earlier process appended does not count: a start pins all of it until the shards
+   * open, which can require new commits.
+   */
+  private void updateAppendLimit(long currentFreeBytes) {
+    long totalBytes = appendedBytes.get();
+    LogPosition pinned = retention.getPinnedPosition();
+    long pinnedBytes = Math.min(totalBytes, estimateBytesAfter(pinned));
+    double allowedBytes =
+        Math.max(
+                (double) currentFreeBytes - (double) minFreeBytes,
+                MAX_PINNED_SPACE_SHARE * ((double) currentFreeBytes + (double) pinnedBytes)
+                    - (double) pinnedBytes)
+            - (double) cache.getUnwrittenBytes();
+    if (getSegmentBytesThrough(new LogPosition(Long.MAX_VALUE)) == getSegmentBytesThrough(pinned)) {
+      // Waiting would free nothing, because the last segment is never purged.
+      allowedBytes = Math.max(allowedBytes, (double) segmentBytes);
+    }
+    maxAppendedBytes = (long) ((double) totalBytes + allowedBytes);
   }
 }

@@ -258,6 +258,42 @@ class SegmentedChangeLogTest {
   }
 
   @Test
+  void pausesAppendsBeforeThePinnedLogFillsTheDisk() {
+    configuration =
+        new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 4_000, 8_000, 1_000_000);
+    createLog(1, 2_000, 300);
+    ChangeLog.Pin pin = log.createPin(LogPosition.ZERO);
+    disk.setCapacityBytes(100_000);
+    advanceOneSecond();
+
+    int pauseCount = 0;
+    for (Batch batch : chain) {
+      if (log.append(batch) == AppendResult.DISK_FULL) {
+        pauseCount++;
+        advanceOneSecond();
+        assertThat(disk.getFreeBytes(DIRECTORY)).isGreaterThan(10_000);
+        pin.moveTo(getBounds().end().position());
+        advanceOneSecond();
+        assertThat(log.append(batch)).isEqualTo(AppendResult.APPENDED);
+      }
+    }
+    assertThat(pauseCount).isPositive();
+  }
+
+  @Test
+  void logOfAnEarlierProcessPausesNoAppends() {
+    configuration =
+        new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 4_000, 8_000, 1_000_000);
+    createLog(1, 2_000, 300);
+    appendAll(chain.subList(0, 1_980));
+    disk.setCapacityBytes(log.estimateBytesAfter(LogPosition.ZERO) + 40_000);
+    openLog();
+    var _ = log.createPin(LogPosition.ZERO);
+    advanceOneSecond();
+    appendAll(chain.subList(1_980, 2_000));
+  }
+
+  @Test
   void purgesBySizeSubjectToPinsAndIgnoresRevocablePinOnLowDisk() {
     configuration = new ChangeLogConfiguration(20_000, Duration.ofDays(1), 4_000, 8_000, 1_000_000);
     createLog(1, 300, 300);

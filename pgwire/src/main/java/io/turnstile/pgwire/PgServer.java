@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.DescriptorReserve;
 import io.turnstile.sql.session.SessionFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,6 +40,7 @@ public final class PgServer implements AutoCloseable {
 
   private final ServerContext context;
   private final int maxSocketCount;
+  private final DescriptorReserve descriptors = DescriptorReserve.createForProcess();
   private final ServerSocketChannel listener = ServerSocketChannel.open();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final ThreadFactory connectionThreads =
@@ -167,6 +169,13 @@ public final class PgServer implements AutoCloseable {
   private void startConnection(Connection connection) {
     if (connections.size() >= maxSocketCount) {
       connection.close(context.refuseConnection());
+      return;
+    }
+    if (!descriptors.tryAdmitConnection(DescriptorReserve.FILE_DESCRIPTOR_COUNT)) {
+      connection.close(
+          context
+              .refuseConnection()
+              .withDetail("The node has too few free file descriptors; raise 'ulimit -n'."));
       return;
     }
     connections.add(connection);

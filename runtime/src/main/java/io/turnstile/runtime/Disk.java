@@ -81,6 +81,14 @@ public interface Disk {
     writeAt(file, bytes, offset);
   }
 
+  /**
+   * Fills {@code target} from the device, past the page cache, without changing its position.
+   * Returns false if that is not possible; see {@link DirectIo}.
+   */
+  default boolean tryReadUncached(Path file, ByteBuffer target, long offset) {
+    return false;
+  }
+
   default byte[] readAllBytes(Path file) {
     try (DiskFile input = openForReading(file)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(input.getSizeBytes()));

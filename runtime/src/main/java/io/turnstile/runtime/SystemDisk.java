@@ -99,6 +99,11 @@ public final class SystemDisk implements Disk {
   }
 
   @Override
+  public boolean tryReadUncached(Path file, ByteBuffer target, long offset) {
+    return DirectIo.tryRead(file, target, offset);
+  }
+
+  @Override
   public DiskFile openForReading(Path file) {
     return new ChannelFile(file, runOperation(() -> FileChannel.open(file)));
   }

@@ -3,6 +3,7 @@ package io.turnstile.server;
 import com.sun.management.OperatingSystemMXBean;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinStatus;
+import io.turnstile.log.Member;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.NodeDescriptor.VoterProfile;
 import io.turnstile.membership.JoinConfiguration;
@@ -99,6 +100,7 @@ public final class Node {
     var node = new Node(configuration, secrets);
     node.core.setClientDrain(
         () -> CompletableFuture.runAsync(node::drainClients, Thread::startVirtualThread));
+    node.network.setJoinerCheck(node::isJoiner);
     node.core.start();
     ThreadPriorities.startPolling(
         node.environment,
@@ -139,6 +141,17 @@ public final class Node {
     core.getStore().close();
     core.getChangeLog().close();
     logger.info("Stopped");
+  }
+
+  /** A voter that copies a shard is no joiner, because a majority can depend on it. */
+  private boolean isJoiner() {
+    JoinStatus status = core.getLifecycle().getStatus();
+    return status.state() == JoinStatus.State.JOINING
+        && core.getMembershipView()
+            .getMembership()
+            .flatMap(view -> view.findMember(status.nodeId()))
+            .filter(Member::isVoter)
+            .isEmpty();
   }
 
   private WarmUpGate.Sample sampleWarmUpState() {

@@ -12,7 +12,7 @@ import io.turnstile.runtime.Futures;
 import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.transport.Address;
-import io.turnstile.transport.Network;
+import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.RpcException;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
@@ -39,7 +39,7 @@ public final class StatusService {
   private static final Duration MAX_READY_LAG = Duration.ofSeconds(5);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
-  private final Network network;
+  private final NettyNetwork network;
   private final NodeCore core;
   private final WriteStatistics writeStatistics;
   private final VerifyService verifyService;
@@ -52,7 +52,7 @@ public final class StatusService {
 
   StatusService(
       Environment environment,
-      Network network,
+      NettyNetwork network,
       NodeCore core,
       WriteStatistics writeStatistics,
       VerifyService verifyService,
@@ -135,6 +135,8 @@ public final class StatusService {
         writes.p99Millis(),
         Optional.of(join.copyWaitReason())
             .filter(reason -> !reason.isEmpty())
+            .or(network::findJoinerRefusal)
+            .or(core.getChangeLog()::findAppendPause)
             .or(this::findNotReadyReason)
             .orElse(""),
         join.installedShardCount(),

@@ -30,6 +30,9 @@ public record CopyContext(
   private static final long MIN_RESERVED_BYTES = 64L << 20;
   private static final long MAX_RESERVED_BYTES = 16L << 30;
 
+  /** Below the free space at which the change log purges all that it can. */
+  private static final long MIN_FREE_BYTES_BESIDE_LOG = 256L << 20;
+
   /** How long after its last use a snapshot is kept for a joiner that has yet to start. */
   public static final Duration SHARING_WINDOW = Duration.ofSeconds(10);
 
@@ -69,7 +72,15 @@ public record CopyContext(
 
   /** Returns whether files that are kept for other nodes must give way to writes. */
   public boolean isDiskSpaceLow() {
-    return getFreeBytes() < computeReservedBytes(store.getDiskBytes());
+    return !hasDiskSpace(computeReservedBytes(store.getDiskBytes()));
+  }
+
+  /** Counts the log that no local shard needs, which is purged as the disk fills. */
+  public boolean hasDiskSpace(long requiredBytes) {
+    long freeBytes = getFreeBytes();
+    return freeBytes >= requiredBytes
+        || (freeBytes >= MIN_FREE_BYTES_BESIDE_LOG
+            && freeBytes + changeLog.getPurgeableBytes() >= requiredBytes);
   }
 
   /** Counts joiners that are down as well, because they can resume. */

@@ -45,6 +45,10 @@ final class Checkpoints {
     inventory.addFiles(checkpoint.files(), FileInventory.State.VERIFIED);
     for (CheckpointFile file : checkpoint.files()) {
       if (context.engineFactory().isTableFile(file.name())) {
+        if (file.digest().isEmpty()) {
+          // Only a file with a digest is compared with the device, from which its chunks are sent.
+          var _ = inventory.verifyFile(file.name());
+        }
         var _ = inventory.verifyFile(file.name());
       }
     }

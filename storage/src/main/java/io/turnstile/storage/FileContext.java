@@ -21,6 +21,10 @@ record FileContext(Environment environment, ShardEngine.Factory engineFactory, S
     return FileDigest.compute(disk(), path, tuning.checksumSegmentBytes());
   }
 
+  FileDigest computeUncachedDigest(Path path) {
+    return FileDigest.compute(disk(), path, tuning.checksumSegmentBytes(), /* isUncached= */ true);
+  }
+
   void syncFile(Path path) {
     try (DiskFile file = disk().openForReading(path)) {
       file.sync();

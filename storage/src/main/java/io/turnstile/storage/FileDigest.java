@@ -1,7 +1,9 @@
 package io.turnstile.storage;
 
+import io.turnstile.runtime.DirectIo;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record FileDigest(ContentHash hash, int segmentBytes, byte[] segmentChecksums) {
   private static final int READ_BYTES = 128 << 10;
 
+  /** Larger, because the kernel does not read ahead of an uncached read. */
+  private static final int UNCACHED_READ_BYTES = 1 << 20;
+
   public FileDigest {
     if (segmentBytes < 1) {
       throw new IllegalArgumentException("segmentBytes=" + segmentBytes + " must be positive");
@@ -28,21 +33,41 @@ public record FileDigest(ContentHash hash, int segmentBytes, byte[] segmentCheck
 
   /** Reads all of {@code path}. Blocks, and throws {@link UncheckedIOException}. */
   public static FileDigest compute(Disk disk, Path path, int segmentBytes) {
+    return compute(disk, path, segmentBytes, /* isUncached= */ false);
+  }
+
+  /**
+   * With {@code isUncached}, reads the device where possible, whose damage the page cache can hide.
+   */
+  static FileDigest compute(Disk disk, Path path, int segmentBytes, boolean isUncached) {
     MessageDigest hash = createSha256();
-    try (DiskFile file = disk.openForReading(path)) {
+    try (DiskFile file = disk.openForReading(path);
+        Arena arena = Arena.ofConfined()) {
       long sizeBytes = file.getSizeBytes();
       var checksums =
           ByteBuffer.allocate(
               Math.toIntExact(Math.ceilDiv(sizeBytes, segmentBytes) * Integer.BYTES));
-      var buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, READ_BYTES));
+      ByteBuffer buffer =
+          isUncached
+              ? arena
+                  .allocate(Math.min(sizeBytes, UNCACHED_READ_BYTES), DirectIo.BLOCK_BYTES)
+                  .asByteBuffer()
+              : ByteBuffer.allocate((int) Math.min(sizeBytes, READ_BYTES));
       for (long offset = 0; offset < sizeBytes; ) {
         var checksum = new CRC32C();
         long segmentEnd = Math.min(sizeBytes, offset + segmentBytes);
         while (offset < segmentEnd) {
           int lengthBytes = (int) Math.min(buffer.capacity(), segmentEnd - offset);
-          file.readFully(buffer.clear().limit(lengthBytes), offset);
-          hash.update(buffer.array(), 0, lengthBytes);
-          checksum.update(buffer.array(), 0, lengthBytes);
+          int alignedBytes = lengthBytes - lengthBytes % DirectIo.BLOCK_BYTES;
+          if (isUncached
+              && alignedBytes > 0
+              && disk.tryReadUncached(path, buffer.clear().limit(alignedBytes), offset)) {
+            lengthBytes = alignedBytes;
+          } else {
+            file.readFully(buffer.clear().limit(lengthBytes), offset);
+          }
+          hash.update(buffer.clear().limit(lengthBytes));
+          checksum.update(buffer.clear().limit(lengthBytes));
           offset += lengthBytes;
         }
         checksums.putInt((int) checksum.getValue());

@@ -228,7 +228,8 @@ final class FileInventory {
     }
     try {
       Disk.FileStatus status = context.disk().getStatus(path);
-      FileDigest digest = context.computeDigest(path);
+      FileDigest digest =
+          recorded.isPresent() ? context.computeUncachedDigest(path) : context.computeDigest(path);
       if (recorded.isEmpty()) {
         // After the hash, so that the hash cannot describe damage that this check missed.
         context.engineFactory().verifyTableFiles(List.of(path));

@@ -110,7 +110,8 @@ final class ShardMaintenance {
       changeLog.setDataBytes(totalBytes.get());
     }
     for (Shard shard :
-        FlushSchedule.selectShards(shards, nowNanos, FLUSH_CHECK_INTERVAL, context.tuning())) {
+        FlushSchedule.selectShards(
+            shards, nowNanos, FLUSH_CHECK_INTERVAL, context.tuning(), changeLog.getFreeBytes())) {
       runShardTask(
           shard,
           () -> {

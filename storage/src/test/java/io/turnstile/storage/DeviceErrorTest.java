@@ -13,6 +13,7 @@ import io.turnstile.testing.Simulation;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -66,6 +67,24 @@ final class DeviceErrorTest {
       assertDamaged(inventory);
     }
     assertThat(disk.getErrorCount()).isEqualTo(errorCount);
+  }
+
+  @Test
+  void findsDamageThatThePageCacheHides() {
+    Path path = DIRECTORY.resolve(NAME);
+    byte[] contents = new byte[10_000];
+    Arrays.fill(contents, (byte) 1);
+    disk.createDirectories(DIRECTORY);
+    disk.writeAt(path, ByteBuffer.wrap(contents), 0);
+    var inventory = new FileInventory(context, DIRECTORY);
+    inventory.addFiles(
+        List.of(
+            new CheckpointFile(NAME, contents.length, Optional.of(context.computeDigest(path)))),
+        FileInventory.State.VERIFIED);
+    assertThat(inventory.verifyFile(NAME).state()).isEqualTo(FileInventory.State.VERIFIED);
+
+    disk.damageBelowCache(path);
+    assertDamaged(inventory);
   }
 
   @Test

@@ -13,8 +13,10 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -46,6 +48,7 @@ public final class SimulatedDisk implements Disk {
   private static final long UNLIMITED_BYTES = 1L << 40;
 
   private final Simulation simulation;
+  private final Set<Path> pathsDamagedBelowCache = new HashSet<>();
   private final DirectoryTree tree;
   private Consumer<Operation> operationListener = _ -> {};
   private BiPredicate<Operation, Path> errorCondition = (_, _) -> false;
@@ -124,6 +127,20 @@ public final class SimulatedDisk implements Disk {
 
   void setOperationListener(Consumer<Operation> listener) {
     operationListener = listener;
+  }
+
+  /** Makes uncached reads of {@code path} return zeros, while the page cache keeps the contents. */
+  public void damageBelowCache(Path path) {
+    pathsDamagedBelowCache.add(path);
+  }
+
+  @Override
+  public boolean tryReadUncached(Path file, ByteBuffer target, long offset) {
+    if (!pathsDamagedBelowCache.contains(file)) {
+      return false;
+    }
+    target.duplicate().put(new byte[target.remaining()]);
+    return true;
   }
 
   @Override

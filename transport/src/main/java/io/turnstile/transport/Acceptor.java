@@ -81,8 +81,11 @@ final class Acceptor extends ChannelInitializer<Channel> {
 
   private void answerPreamble(Channel channel, Preamble peer) {
     Preamble answer = Preamble.createAnswer(peer, resources.usesTls());
-    ChannelFuture write = channel.writeAndFlush(answer.encode());
-    if (answer.findMismatch(peer).isPresent()) {
+    boolean isRefused =
+        peer.isJoiner() && !resources.getAdmission().tryAdmitJoiner(channel, peer.trafficClass());
+    ChannelFuture write =
+        channel.writeAndFlush(answer.withJoiner(peer.isJoiner() && !isRefused).encode());
+    if (isRefused || answer.findMismatch(peer).isPresent()) {
       var _ = write.addListener(ChannelFutureListener.CLOSE);
       return;
     }

@@ -40,6 +40,8 @@ final class ChannelResources implements AutoCloseable {
       new PooledByteBufAllocator(true, 0, 1, 8192, 9, 0, 0, false, DirectIo.BLOCK_BYTES);
 
   /** Accepts connections and runs their TLS handshakes, each of which takes milliseconds. */
+  private final JoinerAdmission admission = new JoinerAdmission();
+
   private final EventLoopGroup acceptGroup = createGroup("peer-accept", 1);
 
   private final EventLoopGroup controlGroup = createGroup("peer-control", 1);
@@ -105,8 +107,12 @@ final class ChannelResources implements AutoCloseable {
     return tls.isPresent();
   }
 
+  JoinerAdmission getAdmission() {
+    return admission;
+  }
+
   Preamble createPreamble(TrafficClass trafficClass) {
-    return new Preamble(Preamble.MAX_VERSION, trafficClass, usesTls());
+    return new Preamble(Preamble.MAX_VERSION, trafficClass, usesTls(), admission.isJoiner());
   }
 
   /** Starts TLS, if configured. The result completes when frames can be sent. */

@@ -23,13 +23,18 @@ final class Dialer {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
   private final ChannelResources resources;
+  private final Address address;
   private final TrafficClass trafficClass;
   private final FrameDecoder.Listener listener;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
 
   private Dialer(
-      ChannelResources resources, TrafficClass trafficClass, FrameDecoder.Listener listener) {
+      ChannelResources resources,
+      Address address,
+      TrafficClass trafficClass,
+      FrameDecoder.Listener listener) {
     this.resources = resources;
+    this.address = address;
     this.trafficClass = trafficClass;
     this.listener = listener;
   }
@@ -41,7 +46,7 @@ final class Dialer {
       Address address,
       TrafficClass trafficClass,
       FrameDecoder.Listener listener) {
-    var dialer = new Dialer(resources, trafficClass, listener);
+    var dialer = new Dialer(resources, address, trafficClass, listener);
     // A host name lookup blocks, so it gets its own thread.
     Executor resolver =
         NetUtil.isValidIpV4Address(address.host()) ? Runnable::run : Thread::startVirtualThread;
@@ -108,7 +113,18 @@ final class Dialer {
                 .ifPresentOrElse(
                     mismatch ->
                         result.completeExceptionally(new IncompatiblePeerException(mismatch)),
-                    () -> startFraming(channel)));
+                    () -> {
+                      if (preamble.isJoiner() && !peer.isJoiner()) {
+                        handleRefusal();
+                      } else {
+                        startFraming(channel);
+                      }
+                    }));
+  }
+
+  private void handleRefusal() {
+    resources.getAdmission().recordRefusal(address);
+    result.completeExceptionally(new IOException(JoinerAdmission.describeRefusal(address)));
   }
 
   private void startFraming(Channel channel) {

@@ -3,6 +3,7 @@ package io.turnstile.transport;
 import io.netty.buffer.ByteBuf;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.DescriptorReserve;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.ExecutorEventLoop;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +105,23 @@ public final class NettyNetwork implements Network, AutoCloseable {
    */
   public void reloadTls() {
     resources.reloadTls();
+  }
+
+  /**
+   * Sets what tells whether this node is a joiner, whose connections a peer with few free
+   * descriptors refuses. It must not block.
+   */
+  public void setJoinerCheck(BooleanSupplier check) {
+    resources.getAdmission().setJoinerCheck(check);
+  }
+
+  /** Returns why a peer has refused this node as a joiner within the last seconds, if one has. */
+  public Optional<String> findJoinerRefusal() {
+    return resources.getAdmission().findRecentRefusal();
+  }
+
+  void setDescriptorReserve(DescriptorReserve reserve) {
+    resources.getAdmission().setReserve(reserve);
   }
 
   public int getPort() {

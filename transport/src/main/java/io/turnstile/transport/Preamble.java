@@ -12,26 +12,38 @@ import java.util.Optional;
 
 /**
  * The 8 plaintext bytes that the caller sends first and the server answers in kind: magic number
- * (4), version (2), traffic class (1) and TLS flag (1). They let the server choose an event loop
+ * (4), version (2), traffic class (1) and flags (1). They let the server choose an event loop
  * before TLS starts, and let the caller name a mismatch.
  *
  * <p>The caller offers its highest version, and the server answers with the highest that both
  * support. A release that keeps its predecessor's version in its range can be rolled out node by
  * node.
+ *
+ * @param isJoiner whether the caller is a joiner; an answer repeats it if that caller is admitted
  */
-record Preamble(int version, TrafficClass trafficClass, boolean usesTls) {
+record Preamble(int version, TrafficClass trafficClass, boolean usesTls, boolean isJoiner) {
   static final int MIN_VERSION = 4;
   static final int MAX_VERSION = 4;
 
   private static final int MAGIC = 0x54_52_4E_53;
   private static final int SIZE_BYTES = 8;
+  private static final int TLS_FLAG = 1;
+  private static final int JOINER_FLAG = 2;
+
+  Preamble(int version, TrafficClass trafficClass, boolean usesTls) {
+    this(version, trafficClass, usesTls, false);
+  }
+
+  Preamble withJoiner(boolean value) {
+    return new Preamble(version, trafficClass, usesTls, value);
+  }
 
   ByteBuf encode() {
     return Unpooled.buffer(SIZE_BYTES)
         .writeInt(MAGIC)
         .writeShort(version)
         .writeByte(trafficClass.ordinal())
-        .writeBoolean(usesTls);
+        .writeByte((usesTls ? TLS_FLAG : 0) | (isJoiner ? JOINER_FLAG : 0));
   }
 
   /** Returns the server's answer to {@code offer}, which may be a refusal. */
@@ -124,6 +136,11 @@ record Preamble(int version, TrafficClass trafficClass, boolean usesTls) {
     if (magic != MAGIC || classIndex >= TrafficClass.values().length) {
       throw new MalformedDataException("the peer does not speak the Turnstile peer protocol");
     }
-    return new Preamble(version, TrafficClass.values()[classIndex], input.readBoolean());
+    int flags = input.readUnsignedByte();
+    return new Preamble(
+        version,
+        TrafficClass.values()[classIndex],
+        (flags & TLS_FLAG) != 0,
+        (flags & JOINER_FLAG) != 0);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
 import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.DescriptorReserve;
 import io.turnstile.runtime.DirectIo;
 import io.turnstile.transport.RpcException.Reason;
 import java.io.IOException;
@@ -288,5 +289,37 @@ class NettyNetworkTest {
     var preamble = new Preamble(version, TrafficClass.COMMIT, getTls().isPresent());
     socket.getOutputStream().write(ByteBufUtil.getBytes(preamble.encode()));
     return ByteBuffer.wrap(socket.getInputStream().readNBytes(8)).getShort(4);
+  }
+
+  @Test
+  void refusesOnlyJoinersWhileFewDescriptorsAreFree() throws Exception {
+    server.setDescriptorReserve(new DescriptorReserve(() -> 90));
+    try (NettyNetwork joiner = NettyNetwork.createClient(getTls())) {
+      joiner.setJoinerCheck(() -> true);
+      assertThat(getFailure(joiner.call(address, ECHO, createBytes(9), TIMEOUT)))
+          .hasMessageContaining("ulimit -n");
+      assertEchoWorks();
+
+      server.setDescriptorReserve(new DescriptorReserve(() -> 1000));
+      assertThat(joiner.call(address, ECHO, createBytes(9), TIMEOUT).join())
+          .isEqualTo(createBytes(9));
+    }
+  }
+
+  @Test
+  void admittedJoinerGetsItsConnectionsBeforeAnotherIsAdmitted() throws Exception {
+    var control = RpcMethod.of("control", TrafficClass.CONTROL, Integer.class, Integer.class);
+    server.register(control, Runnable::run, CompletableFuture::completedFuture);
+    server.setDescriptorReserve(new DescriptorReserve(() -> 110));
+    try (NettyNetwork first = NettyNetwork.createClient(getTls());
+        NettyNetwork second = NettyNetwork.createClient(getTls())) {
+      first.setJoinerCheck(() -> true);
+      second.setJoinerCheck(() -> true);
+      assertThat(first.call(address, control, 1, TIMEOUT).join()).isOne();
+      assertThat(getFailure(second.call(address, control, 1, TIMEOUT)))
+          .hasMessageContaining("ulimit -n");
+      assertThat(first.call(address, ECHO, createBytes(9), TIMEOUT).join())
+          .isEqualTo(createBytes(9));
+    }
   }
 }

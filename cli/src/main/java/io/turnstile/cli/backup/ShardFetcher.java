@@ -163,7 +163,7 @@ final class ShardFetcher {
                             + sourceAddress
                             + " no longer has the snapshot of shardIndex="
                             + snapshot.getManifest().shardIndex()
-                            + ": it has restarted, is low on disk space, or has found the shard damaged")));
+                            + ": it has restarted, is low on disk space, or has found the shard damaged; or it cannot send the files")));
     return download.getCompletion().acceptEither(stall, _ -> {});
   }
 }

@@ -60,6 +60,24 @@ final class LocalLimitsTest {
   }
 
   @Test
+  void joinerWaitsWhileItsSourceHasFewFreeDescriptors() throws Exception {
+    cluster.start(1, 8 << 20);
+    long processId = cluster.getNode(0).findProcess().orElseThrow().pid();
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + processId + "/fd"))) {
+      setDescriptorLimit(processId, descriptors.count() + 70);
+    }
+    cluster.startNode(JOINER);
+
+    var _ =
+        cluster.waitForStatus(
+            JOINER,
+            "reports its source's descriptors",
+            status -> status.waitReason().contains("too few free file descriptors"));
+    setDescriptorLimit(processId, 4096);
+    assertThat(cluster.waitUntilServing(JOINER).copyRestartCount()).isZero();
+  }
+
+  @Test
   void copyRateChangesWhileTheNodesRun() throws Exception {
     cluster.start(1, 48 << 20);
     assertThat(setCopyRate(0, "1KiB")).isEqualTo(ExitCode.INVALID_ARGUMENTS);

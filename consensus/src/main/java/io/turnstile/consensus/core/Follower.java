@@ -45,6 +45,11 @@ final class Follower {
       return;
     }
     ConsensusLog log = node.getLog();
+    if (log.findAppendPause().isPresent()
+        && (!request.batches().isEmpty() || request.fragment().isPresent())) {
+      respond.accept(new AppendResponse.Unavailable());
+      return;
+    }
     Optional<List<Batch>> batches =
         log.contains(request.previous())
             ? request.fragment().map(this::addFragment).orElse(Optional.of(request.batches()))

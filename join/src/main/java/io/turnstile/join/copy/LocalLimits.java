@@ -1,5 +1,6 @@
 package io.turnstile.join.copy;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.CopyProgress;
@@ -18,6 +19,8 @@ final class LocalLimits {
 
   /** The size of each absent shard's old files, which its copy either reuses or deletes. */
   private final Map<Integer, Long> oldFileBytes = new TreeMap<>();
+
+  private boolean isBlockedByLog;
 
   LocalLimits(CopyContext context) {
     this.context = context;
@@ -43,7 +46,13 @@ final class LocalLimits {
     long reservedBytes = CopyContext.computeReservedBytes(summary.totalBytes());
     long requiredBytes = Math.max(0, missingBytes) + reservedBytes;
     long freeBytes = context.getFreeBytes();
-    if (freeBytes < requiredBytes) {
+    boolean hasSpace = context.hasDiskSpace(requiredBytes);
+    isBlockedByLog =
+        !hasSpace
+            && freeBytes
+                    + context.changeLog().getSegmentBytesThrough(new LogPosition(Long.MAX_VALUE))
+                >= requiredBytes;
+    if (!hasSpace) {
       progress.setWaitReason(
           CopyLimit.DISK_SPACE,
           ("the disk of dataDirectory=%s has freeBytes=%d, but the rest of the copy needs"
@@ -61,10 +70,16 @@ final class LocalLimits {
     } else {
       progress.clearWaitReason(CopyLimit.FILE_DESCRIPTORS);
     }
-    return freeBytes >= requiredBytes && freeDescriptorCount >= MIN_FREE_DESCRIPTOR_COUNT;
+    return hasSpace && freeDescriptorCount >= MIN_FREE_DESCRIPTOR_COUNT;
+  }
+
+  /** Returns whether the last check lacked space, and would not have without the pinned log. */
+  boolean isBlockedByLog() {
+    return isBlockedByLog;
   }
 
   void clearWaitReasons() {
+    context.transfer().progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
     context.transfer().progress().clearWaitReason(CopyLimit.DISK_SPACE);
     context.transfer().progress().clearWaitReason(CopyLimit.FILE_DESCRIPTORS);
   }

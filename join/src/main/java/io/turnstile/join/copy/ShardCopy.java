@@ -4,6 +4,7 @@ import io.turnstile.join.JoinProgress;
 import io.turnstile.join.StepRunner;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Futures;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.CopyLimit;
@@ -18,6 +19,7 @@ import io.turnstile.snapshot.fetch.PartialSnapshot;
 import io.turnstile.storage.ShardException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -58,6 +60,9 @@ final class ShardCopy {
   private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration LOCAL_ERROR_DELAY = Duration.ofSeconds(1);
 
+  /** A shorter wait for a source is not reported in the node's status. */
+  private static final Duration SOURCE_REPORT_DELAY = Duration.ofSeconds(5);
+
   private final Services services;
   private final CopyContext context;
   private final TransferContext transfer;
@@ -76,6 +81,9 @@ final class ShardCopy {
   /** The last operation on the store or on the snapshot's directory. */
   private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
 
+  /** The next snapshot must not be older, because the log before it is no longer pinned. */
+  private LogPosition minimumPosition = LogPosition.ZERO;
+
   private int installationFailureCount;
   private boolean isCancelled;
   private State state = State.PREPARING;
@@ -91,13 +99,51 @@ final class ShardCopy {
   }
 
   void start() {
+    long startNanos = transfer.getNowNanos();
     steps.runStep(
         "open a snapshot of shardIndex=" + shardIndex,
         () ->
             openSnapshot()
                 .thenApply(Optional::of)
-                .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop()),
+                .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop())
+                .whenComplete((_, failure) -> reportOpenResult(startNanos, failure)),
         manifest -> manifest.ifPresentOrElse(this::createSnapshot, this::finishReopening));
+  }
+
+  private void reportOpenResult(long startNanos, @Nullable Throwable failure) {
+    if (failure == null) {
+      transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
+    } else if (!isCancelled && transfer.hasElapsed(SOURCE_REPORT_DELAY, startNanos)) {
+      String lastFailure = services.sources().getLastFailure();
+      transfer
+          .progress()
+          .setWaitReason(
+              CopyLimit.SOURCE_UNAVAILABLE,
+              "no node offers a snapshot of shardIndex="
+                  + shardIndex
+                  + ": "
+                  + (lastFailure.isEmpty()
+                      ? Futures.unwrapFailure(failure).getMessage()
+                      : lastFailure));
+    }
+  }
+
+  /**
+   * Continues with a new snapshot if the present one keeps log segments from being purged. Its
+   * complete files are reused.
+   */
+  void releasePinnedLog() {
+    if (download == null || state == State.INSTALLING || state == State.LOST_WHILE_INSTALLING) {
+      return;
+    }
+    ChangeLog changeLog = context.changeLog();
+    LogPosition end = changeLog.getBounds().orElseThrow().end().position();
+    if (changeLog.getSegmentBytesThrough(end)
+        > changeLog.getSegmentBytesThrough(download.getManifest().cursor().position())) {
+      minimumPosition = end;
+      pin.moveTo(end);
+      restart("the log since its snapshot takes the disk space that the copy needs");
+    }
   }
 
   void resume(PartialSnapshot partial) {
@@ -146,7 +192,12 @@ final class ShardCopy {
     return lastOperation
         .handle((_, _) -> true)
         .thenComposeAsync(
-            _ -> services.sources().openSnapshot(shardIndex, getLogStart().position()),
+            _ ->
+                services
+                    .sources()
+                    .openSnapshot(
+                        shardIndex,
+                        Collections.max(List.of(minimumPosition, getLogStart().position()))),
             transfer.loop())
         .thenApply(
             manifest -> {
@@ -249,6 +300,10 @@ final class ShardCopy {
       return;
     }
     state = State.STALLED;
+    if (download != null && download.isUndeliverable()) {
+      replaceUndeliveringSource(download);
+      return;
+    }
 
     steps.runStep(
         "replace the snapshot of shardIndex=" + shardIndex,
@@ -266,6 +321,33 @@ final class ShardCopy {
                             + " is unreachable or ended the lease");
                   }
                 }));
+  }
+
+  /** The download goes on meanwhile, and its source is kept if it recovers. */
+  private void replaceUndeliveringSource(Download stalled) {
+    int sourceNodeId = stalled.getManifest().sourceNodeId();
+    String reason = "sourceNodeId=" + sourceNodeId + " answers, but sends no intact chunk";
+    steps.runStep(
+        "replace the source of shardIndex=" + shardIndex,
+        () -> {
+          if (!stalled.isUndeliverable()) {
+            return CompletableFuture.completedFuture(false);
+          }
+          transfer
+              .progress()
+              .setWaitReason(
+                  CopyLimit.SOURCE_UNAVAILABLE,
+                  reason + " of shardIndex=" + shardIndex + "; waiting for another source");
+          return services.sources().findOtherSource(shardIndex, sourceNodeId);
+        },
+        hasOtherSource -> {
+          state = State.DOWNLOADING;
+          transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
+          if (hasOtherSource && stalled.isUndeliverable()) {
+            services.sources().avoidUndeliveringSource(sourceNodeId);
+            restart(reason);
+          }
+        });
   }
 
   private void install(Download complete) {
@@ -307,6 +389,7 @@ final class ShardCopy {
         manifest.sourceNodeId(),
         transfer.progress().getSummary().limit());
     transfer.progress().clearWaitReason(CopyLimit.DISK_ERROR);
+    transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
     pin.cancel();
     services.relay().retainInstalled(installed);
 

@@ -74,6 +74,7 @@ public final class SnapshotCopier {
   private boolean hasLoadedPartialSnapshots;
   private boolean isTicking;
   private boolean isBlocked;
+  private boolean isLogReleaseDue;
   private long lastCheckNanos;
   private long lastRetentionNanos;
   private int firstShardIndex;
@@ -277,6 +278,10 @@ public final class SnapshotCopier {
       lastRetentionNanos = transfer.getNowNanos();
       sources.requestLogRetention(context.changeLog().getDurablePosition());
     }
+    if (isLogReleaseDue) {
+      isLogReleaseDue = false;
+      copies.values().forEach(ShardCopy::releasePinnedLog);
+    }
     startQueuedCopies();
   }
 
@@ -325,6 +330,7 @@ public final class SnapshotCopier {
             (shardIndex, copy) ->
                 copy.getMissingBytes().ifPresent(_ -> localLimits.setOldFileBytes(shardIndex, 0)));
         isBlocked = !localLimits.checkLimits();
+        isLogReleaseDue = localLimits.isBlockedByLog();
       }
       return isBlocked;
     }

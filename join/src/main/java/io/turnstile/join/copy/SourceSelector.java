@@ -53,6 +53,9 @@ final class SourceSelector {
 
   private static final Duration AVOIDANCE_DURATION = Duration.ofSeconds(30);
 
+  /** Added for a source that sends no chunks, because finding that out takes up to a minute. */
+  private static final Duration EXTRA_AVOIDANCE_DURATION = Duration.ofMinutes(10);
+
   /** With this many nodes that do not vote, no voter is used as a source. */
   private static final int SUFFICIENT_SOURCE_COUNT = 4;
 
@@ -65,6 +68,7 @@ final class SourceSelector {
   private final TransferContext transfer;
   private final PeerShards peerShards;
   private final Map<Integer, Long> lastFailureNanos = new HashMap<>();
+  private String lastFailure = "";
 
   /** The nodes that have been asked to keep this node's log, whose pins must keep moving. */
   private final Set<Integer> logHolderNodeIds = new TreeSet<>();
@@ -87,7 +91,17 @@ final class SourceSelector {
   }
 
   private void avoidSource(int sourceNodeId) {
-    lastFailureNanos.put(sourceNodeId, transfer.getNowNanos());
+    lastFailureNanos.merge(sourceNodeId, transfer.getNowNanos(), Math::max);
+  }
+
+  /** Avoids a source that answers, but fails to send chunks, for as long as there are others. */
+  void avoidUndeliveringSource(int sourceNodeId) {
+    lastFailureNanos.put(sourceNodeId, transfer.getNowNanos() + EXTRA_AVOIDANCE_DURATION.toNanos());
+  }
+
+  /** Describes the last request that a source has refused or not answered; empty if none has. */
+  String getLastFailure() {
+    return lastFailure;
   }
 
   /** Avoids the source of a snapshot that could not be installed, and tells it so. */
@@ -179,9 +193,23 @@ final class SourceSelector {
 
   /** Fails unless some node offers a snapshot of the shard. */
   CompletableFuture<Boolean> findAvailableSource(int shardIndex) {
-    return findServingSource()
+    return findOtherSource(shardIndex, context.localNode().getNodeId());
+  }
+
+  /** Like {@link #findAvailableSource}, but does not count {@code excludedNodeId}. */
+  CompletableFuture<Boolean> findOtherSource(int shardIndex, int excludedNodeId) {
+    return findServingSource(excludedNodeId)
         .exceptionallyComposeAsync(
-            _ -> findRepairSource(shardIndex).thenApply(_ -> true), transfer.loop());
+            _ ->
+                findRepairSource(shardIndex)
+                    .thenApply(
+                        source -> {
+                          if (source.nodeId() == excludedNodeId) {
+                            throw createNoSourceFailure();
+                          }
+                          return true;
+                        }),
+            transfer.loop());
   }
 
   private CompletableFuture<SnapshotManifest> openRepairSnapshot(
@@ -225,12 +253,13 @@ final class SourceSelector {
             });
   }
 
-  private CompletableFuture<Boolean> findServingSource() {
+  private CompletableFuture<Boolean> findServingSource(int excludedNodeId) {
     var answer = new CompletableFuture<Boolean>();
     var _ =
         Futures.collectAll(
                 context
                     .listOtherServingMembers()
+                    .filter(member -> member.nodeId() != excludedNodeId)
                     .map(
                         member ->
                             transfer
@@ -400,6 +429,11 @@ final class SourceSelector {
             (_, failure) -> {
               if (failure != null) {
                 avoidSource(source.nodeId());
+                lastFailure =
+                    "nodeId="
+                        + source.nodeId()
+                        + " failed: "
+                        + Futures.unwrapFailure(failure).getMessage();
               }
             },
             transfer.loop());

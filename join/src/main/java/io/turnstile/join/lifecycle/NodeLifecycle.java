@@ -447,7 +447,10 @@ public final class NodeLifecycle {
     var continuation = new CompletableFuture<Boolean>();
     Registration registration = node.changeLog().addListener(_ -> continuation.complete(true));
     LogPosition endPosition = node.changeLog().getBounds().orElseThrow().end().position();
-    if (hasStartedLog || !endPosition.isBefore(getAnnouncer().getStart().barrier().position())) {
+    // Appends pause only after the tail has continued, and resume only after the copy has begun.
+    if (hasStartedLog
+        || node.changeLog().findAppendPause().isPresent()
+        || !endPosition.isBefore(getAnnouncer().getStart().barrier().position())) {
       continuation.complete(true);
     }
     return continuation.thenRunAsync(registration::cancel, loop);

@@ -81,6 +81,7 @@ final class ChunkFetch {
                 link.suspendAfterRelayFailure(context.getNowNanos());
               } else {
                 suspendLink(SOURCE_SUSPENSION.toNanos());
+                link.recordSourceFailure(context.getNowNanos());
               }
               finish();
             });
@@ -112,6 +113,8 @@ final class ChunkFetch {
             result -> {
               if (result == Download.WriteResult.CORRUPT) {
                 handleCorruption(address);
+              } else {
+                link.clearSourceFailures();
               }
               finish();
             });
@@ -125,6 +128,7 @@ final class ChunkFetch {
         address);
     if (!isRelayed) {
       session.reportSuspectChunk(chunkIndex);
+      link.recordSourceFailure(context.getNowNanos());
     }
     suspendLink((isRelayed ? CORRUPTION_SUSPENSION : SOURCE_SUSPENSION).toNanos());
   }

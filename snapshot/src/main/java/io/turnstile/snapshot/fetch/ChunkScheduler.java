@@ -66,7 +66,8 @@ public final class ChunkScheduler {
   /**
    * Fetches what {@code contents} lacks.
    *
-   * @param onStalled runs repeatedly while the source does not answer and no chunk arrives
+   * @param onStalled runs repeatedly while no chunk arrives, and the source does not answer or is
+   *     {@link Download#isUndeliverable unable to send}
    */
   public Download startDownload(
       PartialSnapshot snapshot, PartialSnapshot.Contents contents, Runnable onStalled) {
@@ -109,6 +110,7 @@ public final class ChunkScheduler {
     sendClaims();
     context.progress().recordLimit(findLimit());
     for (Entry entry : List.copyOf(entries)) {
+      entry.session().checkDelivery();
       if (entry.session().isStalled() && !entry.session().getDownload().getCompletion().isDone()) {
         entry.onStalled().run();
       }
@@ -157,8 +159,7 @@ public final class ChunkScheduler {
             ? receiver.findRelayAddress(chunk.holderNodeId())
             : Optional.of(manifest.sourceAddress());
     if (address.isEmpty()) {
-      // The holder has registered more recently than this node's membership view.
-      link.suspendUntil(context.getNowNanos() + 4 * TICK_PERIOD.toNanos());
+      link.suspendUnknownRelay(context.getNowNanos());
       session.releaseChunk(chunk.chunkIndex());
       return;
     }

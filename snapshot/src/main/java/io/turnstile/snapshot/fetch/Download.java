@@ -55,6 +55,7 @@ public final class Download {
   private long lastProgressNanos;
   private long lastProgressSyncNanos;
   private boolean isPaused;
+  private boolean isUndeliverable;
 
   /** Creates a download that takes over {@code contents}. */
   Download(
@@ -115,6 +116,15 @@ public final class Download {
 
   public long getMissingBytes() {
     return sizeBytes - storedBytes;
+  }
+
+  /** Returns whether the source answers claims, but keeps failing to send the missing chunks. */
+  public boolean isUndeliverable() {
+    return isUndeliverable;
+  }
+
+  void setUndeliverable(boolean value) {
+    isUndeliverable = value;
   }
 
   /** Stops storing and syncing chunks. Operations that are running still finish. */

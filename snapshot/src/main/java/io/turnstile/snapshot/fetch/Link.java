@@ -13,15 +13,26 @@ final class Link {
   private static final long MIN_RELAY_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_RELAY_SUSPENSION_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  private static final long MIN_UNKNOWN_RELAY_SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final int[] connectionRequestCounts = new int[MAX_CONNECTION_COUNT];
 
   private int requestCount;
   private int overdueCount;
   private long suspendedUntilNanos;
+  private long relaySuspendedUntilNanos;
   private long relaySuspensionNanos = MIN_RELAY_SUSPENSION_NANOS;
+  private long unknownRelaySuspensionNanos = MIN_UNKNOWN_RELAY_SUSPENSION_NANOS;
+
+  /** Whether the node has failed as a source since it last sent an intact chunk. */
+  private boolean hasSourceFailures;
+
+  private long firstSourceFailureNanos;
+  private long lastSourceFailureNanos;
 
   Link(long nowNanos) {
     suspendedUntilNanos = nowNanos;
+    relaySuspendedUntilNanos = nowNanos;
   }
 
   int getRequestCount() {
@@ -32,6 +43,11 @@ final class Link {
    * Returns whether the node is neither slow nor suspended, so that its chunks can be counted on.
    */
   boolean isHealthy(long nowNanos) {
+    return isHealthyAsSource(nowNanos) && nowNanos - relaySuspendedUntilNanos >= 0;
+  }
+
+  /** A node that has restarted fails as a relay, but can be the source of a new snapshot. */
+  boolean isHealthyAsSource(long nowNanos) {
     return overdueCount == 0 && nowNanos - suspendedUntilNanos >= 0;
   }
 
@@ -63,10 +79,41 @@ final class Link {
    */
   void suspendAfterRelayFailure(long nowNanos) {
     // Requests that were in flight together count as one failure.
-    if (nowNanos - suspendedUntilNanos >= 0) {
-      suspendUntil(nowNanos + relaySuspensionNanos);
+    if (nowNanos - relaySuspendedUntilNanos >= 0) {
+      relaySuspendedUntilNanos = nowNanos + relaySuspensionNanos;
       relaySuspensionNanos = Math.min(2 * relaySuspensionNanos, MAX_RELAY_SUSPENSION_NANOS);
     }
+  }
+
+  /**
+   * Like {@link #suspendAfterRelayFailure}, for a holder that is not in the membership view. It has
+   * been removed, or has just registered, so the first suspension is short.
+   */
+  void suspendUnknownRelay(long nowNanos) {
+    if (nowNanos - relaySuspendedUntilNanos >= 0) {
+      relaySuspendedUntilNanos = nowNanos + unknownRelaySuspensionNanos;
+      unknownRelaySuspensionNanos =
+          Math.min(2 * unknownRelaySuspensionNanos, MAX_RELAY_SUSPENSION_NANOS);
+    }
+  }
+
+  /** Records that the node, as a source, has not sent a chunk or has sent it damaged. */
+  void recordSourceFailure(long nowNanos) {
+    firstSourceFailureNanos = hasSourceFailures ? firstSourceFailureNanos : nowNanos;
+    lastSourceFailureNanos = nowNanos;
+    hasSourceFailures = true;
+  }
+
+  void clearSourceFailures() {
+    hasSourceFailures = false;
+  }
+
+  /** Returns for how long after {@code sinceNanos} the node has kept failing as a source. */
+  long getFailureSpanNanos(long sinceNanos) {
+    return hasSourceFailures
+        ? Math.min(
+            lastSourceFailureNanos - firstSourceFailureNanos, lastSourceFailureNanos - sinceNanos)
+        : 0;
   }
 
   void recordSuccess() {

@@ -31,12 +31,14 @@ final class Links {
     return loads;
   }
 
-  List<Integer> listExcludedNodeIds() {
+  List<Integer> listExcludedNodeIds(int sourceNodeId) {
     long nowNanos = context.getNowNanos();
     List<Integer> nodeIds = new ArrayList<>();
     links.forEach(
         (nodeId, link) -> {
-          if (!link.isHealthy(nowNanos)) {
+          if (!(nodeId == sourceNodeId
+              ? link.isHealthyAsSource(nowNanos)
+              : link.isHealthy(nowNanos))) {
             nodeIds.add(nodeId);
           }
         });

@@ -32,6 +32,15 @@ final class SourceSession {
   private static final long MIN_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /**
+   * How long chunk requests must keep failing, from the first failure on. Requests that time out
+   * together, as after a pause of this process, do not reach it.
+   */
+  private static final long MIN_FAILURE_SPAN_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** Three timeouts of a chunk request, which take a minute, span this. */
+  private static final long MAX_FAILURE_SPAN_NANOS = TimeUnit.SECONDS.toNanos(35);
+
   private final TransferContext context;
   private final Download download;
   private final RequestWindow window;
@@ -129,7 +138,10 @@ final class SourceSession {
     if (!isClaimPending && context.hasElapsed(delay, lastAnswerNanos)) {
       sendClaim(
           new SnapshotProtocol.Demand(
-              chunkCount, totalOfferedCount, links.listLoads(), links.listExcludedNodeIds()));
+              chunkCount,
+              totalOfferedCount,
+              links.listLoads(),
+              links.listExcludedNodeIds(download.getManifest().sourceNodeId())));
     }
   }
 
@@ -153,7 +165,26 @@ final class SourceSession {
             hasLeaseEnded ? 0 : download.getLastProgressNanos() - download.getStartNanos(),
             MIN_STALL_NANOS,
             MAX_STALL_NANOS);
-    return isSourceFailing && context.getNowNanos() - download.getLastProgressNanos() >= stallNanos;
+    return download.isUndeliverable()
+        || (isSourceFailing
+            && context.getNowNanos() - download.getLastProgressNanos() >= stallNanos);
+  }
+
+  /**
+   * Gives up a source that answers claims, if its chunks of any snapshot keep failing while this
+   * download does not advance.
+   */
+  void checkDelivery() {
+    long spanNanos =
+        Math.clamp(
+            download.getLastProgressNanos() - download.getStartNanos(),
+            MIN_FAILURE_SPAN_NANOS,
+            MAX_FAILURE_SPAN_NANOS);
+    Link link = links.getLink(download.getManifest().sourceNodeId());
+    download.setUndeliverable(
+        !isSourceFailing
+            && download.getMissingBytes() > 0
+            && link.getFailureSpanNanos(download.getLastProgressNanos()) >= spanNanos);
   }
 
   private void sendClaim(SnapshotProtocol.Demand demand) {
@@ -198,6 +229,10 @@ final class SourceSession {
     lastAnswerNanos = context.getNowNanos();
     hasLeaseEnded = grant instanceof Grant.LeaseEnded;
     isSourceFailing = grant == null || hasLeaseEnded;
+    if (grant == null) {
+      // This node can be the one that is cut off, so the failed chunks are no evidence.
+      links.getLink(download.getManifest().sourceNodeId()).clearSourceFailures();
+    }
     if (grant instanceof Grant.Chunks chunks) {
       sequenceNumber++;
       sourceLimit = chunks.limit();

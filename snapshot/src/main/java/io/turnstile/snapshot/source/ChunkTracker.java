@@ -44,12 +44,17 @@ final class ChunkTracker {
   /** How long a claim describes its receiver. */
   private static final long CLAIM_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A receiver that is running claims every second. */
+  private static final long MAX_CLAIM_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final long MIN_SEED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SEED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final int chunkCount;
   private final int sourceNodeId;
   private final RandomGenerator random;
+  private final SeedDurations seedDurations;
+  private final IntPredicate isLargeChunk;
   private final Map<Integer, ReceiverSession> sessions = new LinkedHashMap<>();
   private final @Nullable Seed[] seeds;
 
@@ -58,7 +63,15 @@ final class ChunkTracker {
   /** The mean time from the grant of a seed until its receiver reports it. */
   private long averageSeedNanos = MIN_SEED_TIMEOUT_NANOS / 4;
 
-  ChunkTracker(int chunkCount, int sourceNodeId, RandomGenerator random) {
+  /** Creates a tracker that measures the chunks which satisfy {@code isLargeChunk}. */
+  ChunkTracker(
+      int chunkCount,
+      int sourceNodeId,
+      RandomGenerator random,
+      SeedDurations seedDurations,
+      IntPredicate isLargeChunk) {
+    this.seedDurations = seedDurations;
+    this.isLargeChunk = isLargeChunk;
     this.chunkCount = chunkCount;
     this.sourceNodeId = sourceNodeId;
     this.random = random;
@@ -127,7 +140,9 @@ final class ChunkTracker {
 
     session.congestedNodeIds.clear();
     session.congestedNodeIds.addAll(claim.demand().excludedNodeIds());
+    session.isAwaitingSource = false;
     for (SnapshotProtocol.LinkLoad load : claim.demand().linkLoads()) {
+      session.isAwaitingSource |= load.nodeId() == sourceNodeId;
       if (load.chunkCount() >= linkWindowSize) {
         session.congestedNodeIds.add(load.nodeId());
       }
@@ -146,6 +161,9 @@ final class ChunkTracker {
               if (seed != null && seed.receiverId() == session.receiverId) {
                 long durationNanos = Math.min(nowNanos - seed.grantNanos(), getSeedTimeoutNanos(1));
                 averageSeedNanos += (durationNanos - averageSeedNanos) / 8;
+                if (isLargeChunk.test(chunkIndex)) {
+                  seedDurations.recordDuration(nowNanos - seed.grantNanos());
+                }
                 seeds[chunkIndex] = null;
               }
             });
@@ -171,7 +189,10 @@ final class ChunkTracker {
       IntPredicate needsSeed,
       IntPredicate tryReserveUpload,
       int joinerCount) {
-    int windowSize = Math.max(2, SOURCE_WINDOW_SIZE / joinerCount);
+    int windowSize =
+        joinerCount > 1 && seedDurations.isLinkSaturated()
+            ? 1
+            : Math.max(2, SOURCE_WINDOW_SIZE / joinerCount);
     while (!grant.isFull()
         && grant.getLinkLoad(sourceNodeId) < windowSize
         && !candidates.isEmpty()) {
@@ -198,7 +219,19 @@ final class ChunkTracker {
     return !session.usesRelays()
         || seed == null
         || seed.receiverId() == session.receiverId
-        || nowNanos - seed.grantNanos() >= getSeedTimeoutNanos(seed.attemptCount());
+        || (nowNanos - seed.grantNanos() >= getSeedTimeoutNanos(seed.attemptCount())
+            && !isQueuedOnLink(seed, nowNanos));
+  }
+
+  /**
+   * Returns whether the receiver still waits for the source, and not much longer than others have.
+   */
+  private boolean isQueuedOnLink(Seed seed, long nowNanos) {
+    ReceiverSession receiver = sessions.get(seed.receiverId());
+    return receiver != null
+        && receiver.isAwaitingSource
+        && nowNanos - receiver.lastClaimNanos < MAX_CLAIM_SILENCE_NANOS
+        && nowNanos - seed.grantNanos() < seedDurations.getTimeoutNanos();
   }
 
   /** Follows the measured time of seeds, so that a slow network causes no repeated uploads. */
@@ -213,6 +246,7 @@ final class ChunkTracker {
       session.neededChunks.clear(chunk.chunkIndex());
 
       if (chunk.holderNodeId() == sourceNodeId && session.usesRelays()) {
+        session.isAwaitingSource = true;
         Seed previous = seeds[chunk.chunkIndex()];
         seeds[chunk.chunkIndex()] =
             new Seed(

@@ -20,6 +20,9 @@ final class ReceiverSession {
   /** The nodes for which the last claim had a full link window, or which it excluded. */
   final Set<Integer> congestedNodeIds = new HashSet<>();
 
+  /** Whether the receiver had a request to the source, of any snapshot, after its last claim. */
+  boolean isAwaitingSource;
+
   long lastClaimNanos;
   long nextSequenceNumber;
 

@@ -39,6 +39,7 @@ final class SnapshotLease {
   private final LogPosition minimumPosition;
   private final Path directory;
   private final long createdNanos;
+  private final SeedDurations seedDurations;
 
   /**
    * Keeps the log for joiners that arrive within the sharing window and start their tail at this
@@ -60,8 +61,10 @@ final class SnapshotLease {
       CopyContext context,
       Path snapshotsDirectory,
       SnapshotProtocol.OpenRequest request,
-      Cursor appliedCursor) {
+      Cursor appliedCursor,
+      SeedDurations seedDurations) {
     this.context = context;
+    this.seedDurations = seedDurations;
     transfer = context.transfer();
     snapshotId = transfer.environment().generateUuid();
     shardIndex = request.shardIndex();
@@ -207,6 +210,12 @@ final class SnapshotLease {
     return new Contents(
         manifest,
         chunks,
-        new ChunkTracker(chunks.getChunkCount(), nodeId, transfer.environment().getRandom()));
+        new ChunkTracker(
+            chunks.getChunkCount(),
+            nodeId,
+            transfer.environment().getRandom(),
+            seedDurations,
+            chunkIndex ->
+                chunks.getChunk(chunkIndex).lengthBytes() >= manifest.chunkSizeBytes() / 4));
   }
 }

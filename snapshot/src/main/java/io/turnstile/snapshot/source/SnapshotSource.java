@@ -49,6 +49,7 @@ public final class SnapshotSource {
   private final Path snapshotsDirectory;
 
   private final JoinerLogPins logPins;
+  private final SeedDurations seedDurations = new SeedDurations();
 
   /** In order of creation. */
   private final Map<UUID, SnapshotLease> leases = new LinkedHashMap<>();
@@ -139,8 +140,15 @@ public final class SnapshotSource {
 
   /** The exception fails the request. */
   private void checkCanBeSource() {
-    if (!context.localNode().isServing() || context.isDiskSpaceLow()) {
-      throw new IllegalStateException("the node is not serving, or is low on disk space");
+    if (!context.localNode().isServing()) {
+      throw new IllegalStateException("the node is not serving");
+    }
+    if (context.isDiskSpaceLow()) {
+      throw new IllegalStateException(
+          "the node is low on disk space: it has freeBytes=%d, and keeps reservedBytes=%d for its own writes"
+              .formatted(
+                  context.getFreeBytes(),
+                  CopyContext.computeReservedBytes(context.store().getDiskBytes())));
     }
   }
 
@@ -178,7 +186,9 @@ public final class SnapshotSource {
             .filter(candidate -> candidate.satisfies(request))
             .reduce((_, newer) -> newer)
             .orElseGet(
-                () -> new SnapshotLease(context, snapshotsDirectory, request, appliedCursor));
+                () ->
+                    new SnapshotLease(
+                        context, snapshotsDirectory, request, appliedCursor, seedDurations));
     leases.put(lease.getSnapshotId(), lease);
     lease.renew(false);
     return lease.getContents().thenApply(SnapshotLease.Contents::manifest);
@@ -298,6 +308,9 @@ public final class SnapshotSource {
   private void endLease(SnapshotLease lease) {
     if (leases.remove(lease.getSnapshotId()) != null) {
       lease.deleteSnapshot();
+    }
+    if (leases.isEmpty()) {
+      seedDurations.clearDurations();
     }
   }
 }

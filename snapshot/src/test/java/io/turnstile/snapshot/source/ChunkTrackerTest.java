@@ -25,7 +25,8 @@ class ChunkTrackerTest {
   private static final int FULL_LOAD = 100;
 
   private final Random random = new Random(1);
-  private final ChunkTracker tracker = new ChunkTracker(CHUNK_COUNT, SOURCE_NODE_ID, random);
+  private final ChunkTracker tracker =
+      new ChunkTracker(CHUNK_COUNT, SOURCE_NODE_ID, random, new SeedDurations(), _ -> true);
   private long nowNanos;
   private boolean hasBudget = true;
 

@@ -65,6 +65,7 @@ final class CommitScanner {
     switch (read) {
       case ChangeLog.ReadResult.Batches(List<Batch> batches) -> {
         batches.forEach(this::scanBatch);
+        pin.moveTo(cursor.position());
         if (cursor.position().value() >= endPosition) {
           result.complete(commitPositions);
         } else {
