@@ -2,12 +2,16 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +94,50 @@ class PostgresDifferentialTest {
       }
     }
     assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  /** The last statement of each scenario shows an open bug. */
+  static Stream<List<String>> listKnownIssues() {
+    String sequence = "CREATE SEQUENCE s";
+    String table =
+        "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1), (2, 1)";
+    return Stream.of(
+        List.of(
+            sequence, table, "SELECT nextval('s') IN (a + 5, a + 6) FROM t", "SELECT nextval('s')"),
+        List.of(
+            sequence,
+            table,
+            "SELECT lag(id, 1, nextval('s')::int) OVER (ORDER BY id) IS NULL FROM t",
+            "SELECT nextval('s')"),
+        List.of(
+            sequence,
+            table,
+            "SELECT nextval('s') * 0 FROM t ORDER BY nextval('s')",
+            "SELECT nextval('s')"),
+        List.of(
+            table,
+            "SELECT (SELECT max(u.id) FROM t u WHERE u.a = t.a) FROM t GROUP BY (SELECT max(id) FROM t u WHERE u.a = t.a)"),
+        List.of(
+            table,
+            "ALTER TABLE t ADD UNIQUE (id); CREATE TABLE child (id int REFERENCES t (id))",
+            "ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE",
+            "INSERT INTO child VALUES (9)"),
+        List.of(
+            "CREATE TYPE e AS ENUM ('a', 'z')",
+            IntStream.range(0, 400)
+                .mapToObj(index -> "ALTER TYPE e ADD VALUE 'v" + index + "' BEFORE 'z'")
+                .collect(Collectors.joining("; "))));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listKnownIssues")
+  void knownIssueStillDiffers(List<String> statements) {
+    statements.subList(0, statements.size() - 1).forEach(this::compareOutcomes);
+    assertThat(differences).isEmpty();
+    Outcome expected = postgres.execute(statements.getLast());
+    assertThat(expected.sqlState()).isEmpty();
+    KnownIssue.expectFailure(
+        () -> assertThat(session.execute(statements.getLast())).isEqualTo(expected));
   }
 
   static LongStream getSeeds() {

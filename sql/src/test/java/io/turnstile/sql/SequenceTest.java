@@ -2,6 +2,7 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,6 +66,17 @@ class SequenceTest {
     long otherValue = takeValues(otherNode, 500).getLast();
     assertThat(Long.parseLong(database.query("SELECT setval('s', nextval('s') + 99)")))
         .isGreaterThan(otherValue + 99);
+  }
+
+  @Test
+  void setvalFromAnEarlierNextvalStillMovesBelowTheValuesOfOtherNodes() {
+    database.query("CREATE SEQUENCE s");
+    takeValues(database, 2);
+    long otherValue = takeValues(otherNode, 500).getLast();
+    long newValue =
+        Long.parseLong(
+            database.query("SELECT setval('s', 99 + " + takeValues(database, 1).getFirst() + ")"));
+    KnownIssue.expectFailure(() -> assertThat(newValue).isGreaterThan(otherValue));
   }
 
   @Test
