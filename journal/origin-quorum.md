@@ -101,6 +101,6 @@ I ran it once with each of two defects on all nodes. `ORIGIN_COUNTS_MINORITY` lo
 `READ_INDEX_WITHOUT_EARLY_REPLIES`.** The likely reason is that all links have the same delay, so the sequencer learns of a commit when the origin does, before a read can ask it. That rule
 still depends on the simulator.
 
-`OriginQuorumTest.followerPublishesWhatItHasCountedAndStrictReadsCoverIt` fails for 4 of 60 seeds, though not for its own. In two, the follower has the batch and never publishes it;
-`commitAcknowledged` is not repeated if the count precedes its own append. In two, the origin never counts the majority; a follower that had no poll when the append arrived notifies nobody. Both causes
-were found by reading. Each only leaves the commit to the sequencer, whose links that test cuts. Neither is fixed.
+`OriginQuorumTest.followerPublishesWhatItHasCountedAndStrictReadsCoverIt` passed with its one seed, and failed with 2 of the first 60. The product was wrong twice.
+A follower that counted the majority before its own append arrived forgot that count. And a follower chose whom to notify before its fsync, so it missed an origin whose first poll came during it.
+Either only left the commit to the sequencer, whose links that test cuts: a delay, never a wrong answer. With both fixed, 400 seeds pass, and the test runs 60.

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 /** Five voters and one replica, whose commits the sequencer always answers early. */
@@ -26,25 +28,31 @@ final class OriginQuorumTest {
   /** Exceeds any commit, and is below the election timeout. */
   private static final Duration STEP_DURATION = Duration.ofMillis(300);
 
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          new Scenario(
-              Scenario.Focus.CONSENSUS,
-              1,
-              4096,
-              1e6,
-              ChangeLogConfiguration.createDefault(1 << 30),
-              ConsensusTuning.DEFAULT,
-              new SequencerConfiguration(1024, 1 << 20, Duration.ZERO),
-              TransactionLimits.DEFAULT));
+  private Simulation simulation;
+  private SimulatedCluster cluster;
   private SimulatedNode leader;
   private SimulatedNode replica;
   private List<SimulatedNode> followers;
 
   @BeforeEach
   void startCluster() {
+    startCluster(1);
+  }
+
+  private void startCluster(long seed) {
+    simulation = new Simulation(seed);
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            new Scenario(
+                Scenario.Focus.CONSENSUS,
+                1,
+                4096,
+                1e6,
+                ChangeLogConfiguration.createDefault(1 << 30),
+                ConsensusTuning.DEFAULT,
+                new SequencerConfiguration(1024, 1 << 20, Duration.ZERO),
+                TransactionLimits.DEFAULT));
     var operator = new Operator(cluster);
     for (int nodeCount : List.of(1, 5)) {
       cluster.addNodes(nodeCount, 0);
@@ -108,8 +116,10 @@ final class OriginQuorumTest {
     assertThat(cluster.getModel().getCommittedPosition()).isLessThan(droppedPosition);
   }
 
-  @Test
-  void followerPublishesWhatItHasCountedAndStrictReadsCoverIt() {
+  /** The seeds vary the order of the append, the polls and the acknowledgments. */
+  @RepeatedTest(60)
+  void followerPublishesWhatItHasCountedAndStrictReadsCoverIt(RepetitionInfo repetition) {
+    startCluster(repetition.getCurrentRepetition());
     SimulatedNode origin = followers.getFirst();
     followers.subList(1, 4).forEach(follower -> blockDirection(follower, leader));
 

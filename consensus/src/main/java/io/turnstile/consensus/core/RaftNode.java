@@ -52,6 +52,9 @@ public final class RaftNode {
   private LogPosition syncedPosition = LogPosition.ZERO;
   private long lastSyncTick;
 
+  /** The last argument of {@link #commitAcknowledged}, until the log has reached it. */
+  private @Nullable EntryId acknowledgedEntry;
+
   /** The log's reset count at the last tick with an open gate. Only a reset closes the gate. */
   private volatile int openGateResetCount = -1;
 
@@ -177,6 +180,9 @@ public final class RaftNode {
     }
     recordLeaderContact(request.leaderNodeId(), request.quorumSilenceTicks());
     follower.handleAppend(request, respond);
+    if (acknowledgedEntry != null) {
+      commitAcknowledged(acknowledgedEntry);
+    }
   }
 
   /**
@@ -185,6 +191,7 @@ public final class RaftNode {
    */
   public void commitAcknowledged(EntryId entry) {
     LogState state = checkLog();
+    acknowledgedEntry = EntryId.getLast(state).isBefore(entry) ? entry : null;
     if (leader == null && state.lastTerm() == entry.term()) {
       log.commit(LogPosition.min(entry.position(), state.last().position()));
     }

@@ -12,6 +12,7 @@ import io.turnstile.log.Mutation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -53,14 +54,16 @@ final class AcknowledgmentPublisher {
   /** {@code response} is the one for the leader. It completes on the event loop. */
   void publishWhenAcknowledged(AppendRequest request, CompletableFuture<AppendResponse> response) {
     // This runs during the fsync.
-    Set<Integer> originNodeIds = polls.isEmpty() ? Set.of() : findOrigins(request);
+    Optional<Set<Integer>> originNodeIds = findOrigins(request);
     var _ =
         response.thenAccept(
             result -> {
               if (result instanceof AppendResponse.Appended(LogPosition position)) {
                 var entry = new EntryId(request.term(), position);
                 lastEntry = lastEntry.isBefore(entry) ? entry : lastEntry;
-                originNodeIds.forEach(this::notifyOrigin);
+                originNodeIds
+                    .orElseGet(() -> new TreeSet<>(polls.keySet()))
+                    .forEach(this::notifyOrigin);
               }
             });
   }
@@ -74,11 +77,15 @@ final class AcknowledgmentPublisher {
     }
   }
 
-  private Set<Integer> findOrigins(AppendRequest request) {
-    if (request.fragment().isPresent()
+  /**
+   * Returns empty for all origins, which includes those whose first poll comes during the fsync.
+   */
+  private Optional<Set<Integer>> findOrigins(AppendRequest request) {
+    if (polls.isEmpty()
+        || request.fragment().isPresent()
         || request.batches().stream().mapToLong(Batch::getUncompressedBytes).sum()
             > MAX_DECODED_BYTES) {
-      return new TreeSet<>(polls.keySet());
+      return Optional.empty();
     }
     Set<Integer> originNodeIds = new TreeSet<>();
     var visitor =
@@ -101,6 +108,6 @@ final class AcknowledgmentPublisher {
           public void visitControlRecord(LogRecord record) {}
         };
     request.batches().forEach(batch -> batch.visitRecords(visitor));
-    return originNodeIds;
+    return Optional.of(originNodeIds);
   }
 }
