@@ -2,6 +2,7 @@ package io.turnstile.transaction.snapshot;
 
 import io.turnstile.log.Mutation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -32,8 +33,9 @@ public final class OwnCommits {
     return state.recoveryCount() == recoveryCount ? state : new State(recoveryCount, 0, List.of());
   }
 
-  /** Adds the commit at {@code position}, whose record has {@code mutations}. */
+  /** Adds the commit at {@code position}, whose record has {@code mutations}, in any order. */
   public synchronized void add(long recoveryCount, long position, List<Mutation> mutations) {
+    State previous = getState(recoveryCount);
     long sizeBytes = 0;
     for (Mutation mutation : mutations) {
       sizeBytes += MUTATION_OVERHEAD_BYTES + mutation.key().length + mutation.value().length;
@@ -41,13 +43,17 @@ public final class OwnCommits {
       if (sizeBytes > MAX_TOTAL_BYTES
           || mutation.kind() == Mutation.Kind.DELETE_RANGE
           || Keys.getRelationId(mutation.key()) < 0) {
-        state = new State(recoveryCount, position, List.of());
+        long lastPosition =
+            previous.commits().stream().mapToLong(Commit::position).reduce(position, Math::max);
+        state =
+            new State(
+                recoveryCount, Math.max(lastPosition, previous.requiredPosition()), List.of());
         return;
       }
     }
-    State previous = getState(recoveryCount);
     List<Commit> commits = new ArrayList<>(previous.commits());
     commits.add(new Commit(position, mutations, sizeBytes));
+    commits.sort(Comparator.comparingLong(Commit::position));
     long totalBytes = 0;
     for (Commit commit : commits) {
       totalBytes += commit.sizeBytes();
@@ -56,7 +62,7 @@ public final class OwnCommits {
     while (commits.size() > MAX_COMMIT_COUNT || totalBytes > MAX_TOTAL_BYTES) {
       Commit oldest = commits.removeFirst();
       totalBytes -= oldest.sizeBytes();
-      requiredPosition = oldest.position();
+      requiredPosition = Math.max(requiredPosition, oldest.position());
     }
     state = new State(recoveryCount, requiredPosition, commits);
   }
