@@ -7,6 +7,7 @@ import io.turnstile.log.NodeDescriptor;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.util.Optional;
+import java.util.UUID;
 
 /** The messages between {@link RemoteSequencerClient} and {@link MembershipEditor}. */
 final class ControlProtocol {
@@ -36,6 +37,9 @@ final class ControlProtocol {
    */
   record Request(LogPosition viewPosition, Command command) {}
 
+  /** A request, with an ID that all attempts of its command share. */
+  record Attempt(UUID callId, Request request) {}
+
   sealed interface Response {
     /** The command is committed in the batch that ends at {@code cursor}. */
     record Committed(Cursor cursor, Optional<Membership> membership) implements Response {}
@@ -46,8 +50,8 @@ final class ControlProtocol {
     record Rejected(String reason, Optional<Membership> membership) implements Response {}
   }
 
-  static final RpcMethod<Request, Response> EXECUTE =
-      RpcMethod.of("sequencer.control.v1", TrafficClass.CONTROL, Request.class, Response.class);
+  static final RpcMethod<Attempt, Response> EXECUTE =
+      RpcMethod.of("sequencer.control.v1", TrafficClass.CONTROL, Attempt.class, Response.class);
 
   private ControlProtocol() {}
 }

@@ -11,16 +11,20 @@ import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.conflict.ConflictChecker;
 import io.turnstile.sequencer.lock.LockUse;
 import io.turnstile.sequencer.protocol.CommitProtocol;
+import io.turnstile.sequencer.protocol.CommitProtocol.CallCount;
+import io.turnstile.sequencer.protocol.CommitProtocol.OpenRequest;
 import io.turnstile.sequencer.protocol.CommitProtocol.OpenResponse;
 import io.turnstile.sequencer.protocol.CommitProtocol.Replies;
 import io.turnstile.sequencer.protocol.CommitProtocol.Requests;
 import io.turnstile.sequencer.protocol.CommitProtocol.SessionId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** All state of one term that this node leads. Owned by the sequencer's event loop. */
@@ -34,6 +38,7 @@ final class LeaderTerm {
       SequencerStatistics statistics) {}
 
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
+  private static final Duration COMMAND_RETENTION = Duration.ofMinutes(1);
 
   /** A count and not a timeout, so that a pause of this node ends no session. */
   private static final int MAX_UNANSWERED_PROBE_COUNT = 15;
@@ -49,6 +54,8 @@ final class LeaderTerm {
   private final Credits credits = new Credits();
   private final Map<Integer, OriginSession> sessions = new TreeMap<>();
   private final PendingResponses<OpenResponse> openResponses = new PendingResponses<>();
+  private final Map<UUID, CompletableFuture<ControlProtocol.Response>> commandResponses =
+      new HashMap<>();
   private Set<Integer> blockingNodeIds = Set.of();
 
   /** Starts the term. {@code membership} is the view at {@code endCursor}. */
@@ -80,10 +87,6 @@ final class LeaderTerm {
     groupCommit.append(new LogRecord.TermStart(term, nodeId), 0);
   }
 
-  MembershipEditor getMembershipEditor() {
-    return membershipEditor;
-  }
-
   GroupCommit getGroupCommit() {
     return groupCommit;
   }
@@ -111,8 +114,41 @@ final class LeaderTerm {
     }
   }
 
-  CompletableFuture<OpenResponse> openSession(SessionId id) {
+  /** Answers the repetitions of a command as its first attempt, whose commit can take longer. */
+  CompletableFuture<ControlProtocol.Response> executeCommand(ControlProtocol.Attempt attempt) {
+    UUID callId = attempt.callId();
+    CompletableFuture<ControlProtocol.Response> earlier = commandResponses.get(callId);
+    if (earlier != null
+        && !(earlier.isDone() && earlier.join() instanceof ControlProtocol.Response.Retry)) {
+      return earlier;
+    }
+    CompletableFuture<ControlProtocol.Response> response =
+        membershipEditor.execute(attempt.request());
+    commandResponses.put(callId, response);
+    var _ =
+        dependencies
+            .eventLoop()
+            .schedule(COMMAND_RETENTION, () -> commandResponses.remove(callId, response));
+    return response;
+  }
+
+  CompletableFuture<OpenResponse> openSession(OpenRequest request) {
+    SessionId id = request.sessionId();
     OriginSession previous = sessions.get(id.nodeId());
+    CallCount receivedCalls =
+        previous != null && previous.getId().incarnation() == id.incarnation()
+            ? previous.getReceivedCalls()
+            : CallCount.ZERO;
+    if (request.sentCalls().isBefore(receivedCalls)) {
+      // Its reserved row IDs and sequence values may have been used since.
+      return CompletableFuture.completedFuture(
+          new OpenResponse.Fenced(
+              "this process is a copy or an earlier state of nodeId=%d, which has sent later requests"
+                  .formatted(id.nodeId())));
+    }
+    if (previous != null && previous.getId().equals(id) && !previous.isClosed()) {
+      return previous.repeatOpenResponse();
+    }
     if (id.term() != term
         || (previous != null
             && previous.getId().incarnation() == id.incarnation()
@@ -141,7 +177,9 @@ final class LeaderTerm {
             dependencies.eventLoop(),
             dependencies.clock(),
             credits.createAccount(),
-            replier::getProgress));
+            replier::getProgress,
+            response,
+            receivedCalls));
     long position =
         groupCommit.append(
             new LogRecord.EpochStart(id.nodeId(), new LogPosition(id.incarnation()), id.epoch()),
@@ -152,7 +190,10 @@ final class LeaderTerm {
 
   CompletableFuture<Replies> exchange(Requests requests) {
     OriginSession session = sessions.get(requests.sessionId().nodeId());
-    if (session == null || !session.getId().equals(requests.sessionId())) {
+    // Only a copy of the origin's process repeats a sequence number.
+    if (session == null
+        || !session.getId().equals(requests.sessionId())
+        || session.hasReceivedCall(requests.sequenceNumber())) {
       return CompletableFuture.completedFuture(Replies.SESSION_CLOSED);
     }
     var call = new CompletableFuture<Replies>();
@@ -163,6 +204,9 @@ final class LeaderTerm {
 
       session.getCreditAccount().setReceivedBytes(requests.sentBytes());
       requests.requests().forEach(request -> processor.processRequest(session, request));
+      if (requests.isAcknowledgmentDue()) {
+        session.scheduleFlush();
+      }
     } else {
       processor.closeSession(session);
       call.complete(Replies.SESSION_CLOSED);

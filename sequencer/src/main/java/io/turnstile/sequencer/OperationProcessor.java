@@ -41,6 +41,10 @@ final class OperationProcessor {
   void processRequest(OriginSession session, Request request) {
     long requestId = request.requestId();
     switch (request.operation()) {
+      case Operation.Fragment fragment ->
+          session
+              .addFragment(fragment)
+              .ifPresent(operation -> processRequest(session, new Request(requestId, operation)));
       case Operation.ReadIndex _ -> replyWithReadIndex(session, requestId);
       case Operation.Commit commit -> admit(Submission.create(session, requestId, commit));
       case Operation.Lock lock -> locks.lockKeys(session, requestId, lock);

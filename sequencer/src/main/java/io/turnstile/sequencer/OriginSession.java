@@ -4,18 +4,24 @@ import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.protocol.CommitBytes;
 import io.turnstile.sequencer.protocol.CommitProtocol;
+import io.turnstile.sequencer.protocol.CommitProtocol.CallCount;
+import io.turnstile.sequencer.protocol.CommitProtocol.OpenResponse;
 import io.turnstile.sequencer.protocol.CommitProtocol.Progress;
 import io.turnstile.sequencer.protocol.CommitProtocol.Replies;
 import io.turnstile.sequencer.protocol.CommitProtocol.Reply;
 import io.turnstile.sequencer.protocol.CommitProtocol.SessionId;
+import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -31,6 +37,12 @@ final class OriginSession {
   private final Supplier<Progress> progressSource;
   private final Deque<CompletableFuture<Replies>> heldCalls = new ArrayDeque<>();
   private final Map<Long, TransactionState> transactions = new LinkedHashMap<>();
+  private final CompletableFuture<OpenResponse> openResponse;
+  private final CallCount earlierCalls;
+
+  /** The encoded requests of which fragments have arrived, by {@link Operation.Fragment#isBulk}. */
+  private final Map<Boolean, byte[]> partialRequests = new HashMap<>();
+
   private List<Reply> readyReplies = new ArrayList<>();
   private long nextSequenceNumber;
   private long lastEarlyPosition;
@@ -51,7 +63,11 @@ final class OriginSession {
       EventLoop eventLoop,
       Clock clock,
       Credits.Account creditAccount,
-      Supplier<Progress> progressSource) {
+      Supplier<Progress> progressSource,
+      CompletableFuture<OpenResponse> openResponse,
+      CallCount earlierCalls) {
+    this.openResponse = openResponse;
+    this.earlierCalls = earlierCalls;
     this.progressSource = progressSource;
     this.creditAccount = creditAccount;
     this.id = id;
@@ -65,6 +81,35 @@ final class OriginSession {
 
   SessionId getId() {
     return id;
+  }
+
+  /** Answers a repeated request to open this session, whose origin is evidently still waiting. */
+  CompletableFuture<OpenResponse> repeatOpenResponse() {
+    lastCallNanos = clock.getMonotonicNanos();
+    return openResponse;
+  }
+
+  /** Returns the last call of this incarnation that the term has received. */
+  CallCount getReceivedCalls() {
+    return nextSequenceNumber == 0 ? earlierCalls : new CallCount(id.epoch(), nextSequenceNumber);
+  }
+
+  boolean hasReceivedCall(long sequenceNumber) {
+    return sequenceNumber < nextSequenceNumber;
+  }
+
+  /** Returns the operation that {@code fragment} completes, if any. */
+  Optional<Operation> addFragment(Operation.Fragment fragment) {
+    if (fragment.offset() == 0) {
+      partialRequests.put(fragment.isBulk(), new byte[fragment.totalBytes()]);
+    }
+    byte[] encoded = Objects.requireNonNull(partialRequests.get(fragment.isBulk()));
+    System.arraycopy(fragment.bytes(), 0, encoded, fragment.offset(), fragment.bytes().length);
+    if (!fragment.isLast()) {
+      return Optional.empty();
+    }
+    partialRequests.remove(fragment.isBulk());
+    return Optional.of(CommitProtocol.Request.CODEC.decode(encoded).operation());
   }
 
   /** Returns the transactions that hold locks or a watch, by transaction ID. */
@@ -163,6 +208,7 @@ final class OriginSession {
   void close() {
     flushReplies();
     isClosed = true;
+    partialRequests.clear();
     heldCalls.forEach(call -> call.complete(Replies.SESSION_CLOSED));
     heldCalls.clear();
   }
@@ -187,12 +233,16 @@ final class OriginSession {
     CommitBytes credit = creditAccount.getCredit();
     heldCalls
         .removeFirst()
-        .complete(new Replies(true, callIntervalMicros, credit, progress, readyReplies));
+        .complete(
+            new Replies(
+                true, nextSequenceNumber, callIntervalMicros, credit, progress, readyReplies));
     readyReplies = new ArrayList<>();
     while (heldCalls.size() > CommitProtocol.HELD_CALL_COUNT) {
       heldCalls
           .removeFirst()
-          .complete(new Replies(true, callIntervalMicros, credit, progress, List.of()));
+          .complete(
+              new Replies(
+                  true, nextSequenceNumber, callIntervalMicros, credit, progress, List.of()));
     }
   }
 }

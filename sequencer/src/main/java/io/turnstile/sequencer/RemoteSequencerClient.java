@@ -13,6 +13,7 @@ import io.turnstile.sequencer.ControlProtocol.Response;
 import io.turnstile.transport.Network;
 import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -22,12 +23,14 @@ public final class RemoteSequencerClient implements SequencerClient {
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 250;
 
+  private final Environment environment;
   private final Network network;
   private final MembershipView membershipView;
   private final EventLoop eventLoop;
 
   public RemoteSequencerClient(
       Environment environment, Network network, MembershipView membershipView) {
+    this.environment = environment;
     this.network = network;
     this.membershipView = membershipView;
     eventLoop = environment.createEventLoop("sequencer-client");
@@ -101,6 +104,7 @@ public final class RemoteSequencerClient implements SequencerClient {
 
   /** One command and its attempts, owned by the event loop. */
   private final class Call {
+    private final UUID id = environment.generateUuid();
     private final Command command;
     private final CompletableFuture<Response.Committed> result = new CompletableFuture<>();
     private long backoffMillis = MIN_BACKOFF_MILLIS;
@@ -123,7 +127,8 @@ public final class RemoteSequencerClient implements SequencerClient {
           network.call(
               sequencer.getPeerAddress(),
               ControlProtocol.EXECUTE,
-              new ControlProtocol.Request(view.position(), command),
+              new ControlProtocol.Attempt(
+                  id, new ControlProtocol.Request(view.position(), command)),
               CALL_TIMEOUT),
           this::handleResponse,
           _ -> scheduleRetry());

@@ -61,7 +61,7 @@ public final class Sequencer implements Consensus.Listener {
     registerHandler(
         network,
         ControlProtocol.EXECUTE,
-        (term, request) -> term.getMembershipEditor().execute(request),
+        LeaderTerm::executeCommand,
         () -> new ControlProtocol.Response.Retry(membershipView.getMembership()));
   }
 

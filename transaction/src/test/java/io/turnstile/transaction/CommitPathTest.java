@@ -281,4 +281,20 @@ final class CommitPathTest {
           throw new AssertionError(failure);
         });
   }
+
+  /** A second origin of one incarnation is that process as it was before its first session. */
+  @Test
+  void copyOfARunningProcessIsFencedAndDisplacesNobody() {
+    TestCluster.Node original = cluster.nodes.get(2);
+    cluster.commitPut(2, KEY, 1);
+    TestCluster.Node copy = cluster.new Node(TestCluster.createDescriptor(3));
+
+    copy.origin.start(original.start);
+    copy.origin.setNotServingReason(Optional.empty());
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(copy.origin.getNotServingReason()).get().asString().contains("is a copy");
+    cluster.commitPut(2, KEY, 2);
+    assertThat(original.origin.getStatistics().getSessionCount()).isEqualTo(1);
+  }
 }

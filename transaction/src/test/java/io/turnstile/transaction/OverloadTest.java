@@ -7,6 +7,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerStatistics;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -128,5 +129,63 @@ final class OverloadTest {
         failure -> {
           throw new AssertionError(failure);
         });
+  }
+
+  @Test
+  void commitThatNeedsMinutesOnASlowLinkKeepsTheSessionAndDelaysNoSmallOne() {
+    TestCluster.Node node = cluster.nodes.get(1);
+    cluster.simulation.await(commitBulkValue(createKey(1, 0)));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    node.endpoint.setRequestBytesPerSecond(32 << 10);
+    List<CompletableFuture<LogPosition>> commits =
+        IntStream.range(1, 4).mapToObj(i -> commitBulkValue(createKey(1, i))).toList();
+
+    for (int i = 0; i < 20; i++) {
+      CompletableFuture<LogPosition> smallCommit =
+          cluster.runWithRetries(1, transaction -> transaction.put(createKey(2, 1), new byte[1]));
+      cluster.simulation.runFor(Duration.ofSeconds(6));
+      assertThat(smallCommit).isCompleted();
+    }
+
+    assertThat(commits).allSatisfy(commit -> assertThat(commit).isCompleted());
+    assertThat(node.origin.getStatistics().getSessionCount()).isEqualTo(1);
+    assertThat(cluster.beginStrict(2).get(createKey(1, 3))).isEqualTo(BULK_VALUE);
+  }
+
+  @Test
+  void fragmentedCommitStartsAgainAfterAFailover() {
+    cluster.nodes.get(1).endpoint.setRequestBytesPerSecond(256 << 10);
+    CompletableFuture<LogPosition> commit = commitBulkValue(createKey(1, 1));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    cluster.electLeader(2, Duration.ZERO);
+
+    cluster.simulation.await(commit);
+    assertThat(cluster.beginStrict(2).get(createKey(1, 1))).isEqualTo(BULK_VALUE);
+  }
+
+  @Test
+  void sessionOpensWhileEachCommitTakesLongerThanACall() {
+    cluster.fsyncMicros = 7_000_000;
+    cluster.electLeader(2, Duration.ZERO);
+
+    CompletableFuture<LogPosition> commit =
+        cluster.runWithRetries(1, transaction -> transaction.put(createKey(2, 1), new byte[1]));
+
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void nodeStartsOnceWhileEachCommitTakesLongerThanACall() {
+    cluster.fsyncMicros = 7_000_000;
+    TestCluster.Node node = cluster.nodes.get(2);
+
+    var start = node.client.startNode(node.descriptor, OptionalInt.of(3));
+
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(start).isCompleted();
+    assertThat(cluster.getMembership().findMember(3).orElseThrow().incarnation())
+        .isEqualTo(start.resultNow().incarnation());
   }
 }

@@ -142,6 +142,9 @@ final class TestCluster {
   private List<Integer> voterNodeIds = List.of();
   int confirmationCount;
 
+  /** Added to the time in which a batch commits. */
+  long fsyncMicros;
+
   /** Whether batches are only synced by the leader, which then replies early, and never commit. */
   boolean isQuorumStalled;
 
@@ -177,7 +180,8 @@ final class TestCluster {
         new SequencerConfiguration(
             windowWriteCount, SequencerConfiguration.DEFAULT.maxLockWaitingBytes(), Duration.ZERO);
     quorumChannel =
-        createOrderedChannel(() -> random.nextInt(minQuorumMicros, 2 * minQuorumMicros));
+        createOrderedChannel(
+            () -> fsyncMicros + random.nextInt(minQuorumMicros, 2 * minQuorumMicros));
     var founder = new Member(1, createDescriptor(0), LogPosition.ZERO, Optional.empty(), true);
     membership =
         new Membership(INITIAL_CURSOR.clusterId(), LogPosition.ZERO, 1, 0, 1, 2, List.of(founder));

@@ -28,8 +28,26 @@ public final class CommitProtocol {
    */
   public static final CommitBytes INITIAL_CREDIT = new CommitBytes(4 << 20, 4 << 20);
 
-  /** Identifies a session. {@code epoch} increases with each attempt to open one. */
+  /**
+   * Identifies a session. {@code epoch} increases with each session that an origin tries to open.
+   */
   public record SessionId(int nodeId, long incarnation, long term, long epoch) {}
+
+  /** The number of calls in the session of {@code epoch}, an incarnation's last one with any. */
+  public record CallCount(long epoch, long count) {
+    public static final CallCount ZERO = new CallCount(0, 0);
+
+    public boolean isBefore(CallCount other) {
+      return epoch < other.epoch || (epoch == other.epoch && count < other.count);
+    }
+  }
+
+  /**
+   * The request of {@link #OPEN_SESSION}. A repetition gets the same response.
+   *
+   * @param sentCalls if the sequencer has received later calls, the sender is a copy of a process
+   */
+  public record OpenRequest(SessionId sessionId, CallCount sentCalls) {}
 
   /** The response to {@link #OPEN_SESSION}. */
   public sealed interface OpenResponse {
@@ -39,7 +57,7 @@ public final class CommitProtocol {
     /** The receiver does not lead that term, or has opened a later epoch. */
     record Unavailable() implements OpenResponse {}
 
-    /** The node was removed, or has a later incarnation. */
+    /** The node was removed, has a later incarnation, or is a copy of a process. */
     record Fenced(String reason) implements OpenResponse {}
   }
 
@@ -61,12 +79,14 @@ public final class CommitProtocol {
    * @param sequenceNumber counts the session's calls from 0; a gap ends the session
    * @param appliedPosition the applied watermark of a serving origin, or 0
    * @param sentBytes the session's total, this call included
+   * @param isAcknowledgmentDue whether the origin needs {@link Replies#receivedCallCount} at once
    */
   public record Requests(
       SessionId sessionId,
       long sequenceNumber,
       long appliedPosition,
       CommitBytes sentBytes,
+      boolean isAcknowledgmentDue,
       List<Request> requests) {}
 
   /**
@@ -88,17 +108,18 @@ public final class CommitProtocol {
    */
   public record Replies(
       boolean isSessionOpen,
+      long receivedCallCount,
       int callIntervalMicros,
       CommitBytes credit,
       Progress progress,
       List<Reply> replies) {
     public static final Replies SESSION_CLOSED =
-        new Replies(false, 0, CommitBytes.ZERO, new Progress(0, 0, List.of()), List.of());
+        new Replies(false, 0, 0, CommitBytes.ZERO, new Progress(0, 0, List.of()), List.of());
   }
 
-  public static final RpcMethod<SessionId, OpenResponse> OPEN_SESSION =
+  public static final RpcMethod<OpenRequest, OpenResponse> OPEN_SESSION =
       RpcMethod.of(
-          "sequencer.openSession.v1", TrafficClass.COMMIT, SessionId.class, OpenResponse.class);
+          "sequencer.openSession.v1", TrafficClass.COMMIT, OpenRequest.class, OpenResponse.class);
 
   public static final RpcMethod<Requests, Replies> EXCHANGE =
       RpcMethod.of("sequencer.exchange.v1", TrafficClass.COMMIT, Requests.class, Replies.class);

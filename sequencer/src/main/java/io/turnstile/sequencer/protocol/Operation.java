@@ -69,4 +69,15 @@ public sealed interface Operation {
 
   /** Ends a {@link YieldLocks}; {@link Outcome.LockNotAvailable} if the locks are lost. */
   record ConfirmLocks(long transactionId) implements Operation {}
+
+  /**
+   * The {@code bytes} at {@code offset} of an encoded {@link CommitProtocol.Request}. The last
+   * fragment has the outcome of that operation, and the others have none. The fragments of one bulk
+   * commit and of one other operation can interleave.
+   */
+  record Fragment(boolean isBulk, int totalBytes, int offset, byte[] bytes) implements Operation {
+    public boolean isLast() {
+      return offset + bytes.length == totalBytes;
+    }
+  }
 }

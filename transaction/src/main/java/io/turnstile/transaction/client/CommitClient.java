@@ -50,7 +50,6 @@ public final class CommitClient implements SessionClient.Listener {
   private static final Duration LOG_RESET_RETRY_DELAY = Duration.ofMillis(100);
 
   private static final long ANY_RECOVERY_COUNT = -1;
-  private static final int MAX_CALL_BYTES = 1 << 20;
 
   /** A {@code CancelWait} or {@code Release} of the operation that has {@code outcome}. */
   private record Interruption(Operation operation, CompletableFuture<Outcome> outcome) {}
@@ -98,7 +97,12 @@ public final class CommitClient implements SessionClient.Listener {
     lastResponseNanos = nextSendNanos;
     sessionClient =
         new SessionClient(
-            context.network(), context.membershipView(), context.eventLoop(), nodeStart, this);
+            context.clock(),
+            context.network(),
+            context.membershipView(),
+            context.eventLoop(),
+            nodeStart,
+            this);
   }
 
   public void start() {
@@ -310,33 +314,45 @@ public final class CommitClient implements SessionClient.Listener {
         sendTimer = context.eventLoop().schedule(LOG_RESET_RETRY_DELAY, this::sendSubmitted);
         return;
       }
-      PendingOperation pending = pollSendable();
-      if (pending == null) {
+      if (!sendCall(bounds.get().end())) {
         return;
       }
-      Cursor logEnd = bounds.get().end();
-      List<Request> requests = new ArrayList<>();
-      long sizeBytes = 0;
-      while (pending != null) {
+    }
+  }
+
+  /**
+   * Sends what the credit and the window allow in one call, and returns false if that is nothing.
+   */
+  private boolean sendCall(Cursor logEnd) {
+    int maxBytes = sessionClient.getCallBytes();
+    List<Request> requests = new ArrayList<>();
+    long sizeBytes = 0;
+    for (PendingOperation pending; sizeBytes < maxBytes && (pending = findSendable()) != null; ) {
+      SendQueue.Part part = sendQueue.pollPart(pending, maxBytes);
+      if (part.isLast()) {
         pending.scanStart = logEnd;
         if (pending.hasOutcome()) {
           awaitingReply.put(nextRequestId, pending);
         }
-        requests.add(new Request(nextRequestId++, pending.operation));
-        sizeBytes += pending.estimateMessageBytes();
-        pending = sizeBytes < MAX_CALL_BYTES ? pollSendable() : null;
       }
-      nextSendNanos = context.getNowNanos() + callIntervalNanos;
-      sessionClient.send(requests);
+      requests.add(new Request(nextRequestId++, part.operation()));
+      sizeBytes += part.sizeBytes();
     }
+    if (requests.isEmpty()) {
+      return false;
+    }
+    nextSendNanos = context.getNowNanos() + callIntervalNanos;
+    sessionClient.send(requests, sizeBytes);
+    return true;
   }
 
-  /** Removes the next operation to send, and fails those from before a forced recovery. */
-  private @Nullable PendingOperation pollSendable() {
+  /** Returns the next operation to send, and fails those from before a forced recovery. */
+  private @Nullable PendingOperation findSendable() {
     PendingOperation pending;
-    while ((pending = sendQueue.pollSendable()) != null
+    while ((pending = sendQueue.findSendable()) != null
         && pending.recoveryCount != ANY_RECOVERY_COUNT
         && pending.recoveryCount != sessionRecoveryCount) {
+      sendQueue.removeFirst(pending);
       pending.outcome.completeExceptionally(SnapshotSource.createRecoveryConflict());
     }
     return pending;

@@ -1,9 +1,11 @@
 package io.turnstile.transaction.client;
 
 import io.turnstile.log.Cursor;
+import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Outcome;
+import io.turnstile.sequencer.protocol.ReadFootprint;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,14 @@ final class PendingOperation {
 
   /** The size of a commit's written keys and values, or 0. */
   final long writeBytes;
+
+  /** The approximate size of its request. */
+  final long messageBytes;
+
+  /** The request while its fragments are being sent, of which {@link #fragmentOffset} is next. */
+  byte @Nullable [] encodedRequest;
+
+  int fragmentOffset;
 
   /** The start of the current wait for a session or for a scan of the change log. */
   long waitingSinceNanos;
@@ -35,6 +45,7 @@ final class PendingOperation {
       }
     }
     writeBytes = sizeBytes;
+    messageBytes = 32 + writeBytes + estimateReadBytes(operation);
   }
 
   boolean hasOutcome() {
@@ -53,9 +64,27 @@ final class PendingOperation {
     return ((Operation.Commit) operation).transactionId();
   }
 
-  long estimateMessageBytes() {
-    int pointReadCount =
-        operation instanceof Operation.Commit commit ? commit.reads().points().values().length : 0;
-    return 32 + writeBytes + (long) Long.BYTES * pointReadCount;
+  /** Makes the next transmission start from the first fragment. */
+  void discardEncoding() {
+    encodedRequest = null;
+    fragmentOffset = 0;
+  }
+
+  private static long estimateReadBytes(Operation operation) {
+    return switch (operation) {
+      case Operation.Commit commit -> estimateFootprintBytes(commit.reads());
+      case Operation.ProtectReads protect -> estimateFootprintBytes(protect.reads());
+      case Operation.Lock lock -> (long) Long.BYTES * lock.keys().values().length;
+      case Operation.LockAvailable lock -> (long) Long.BYTES * lock.candidates().values().length;
+      default -> 0;
+    };
+  }
+
+  private static long estimateFootprintBytes(ReadFootprint reads) {
+    long sizeBytes = (long) Long.BYTES * reads.points().values().length;
+    for (KeyRange range : reads.ranges()) {
+      sizeBytes += range.start().length + range.end().length;
+    }
+    return sizeBytes;
   }
 }

@@ -2,8 +2,11 @@ package io.turnstile.transaction.client;
 
 import io.turnstile.sequencer.protocol.CommitBytes;
 import io.turnstile.sequencer.protocol.CommitProtocol;
+import io.turnstile.sequencer.protocol.CommitProtocol.Request;
+import io.turnstile.sequencer.protocol.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,8 +18,15 @@ import org.jspecify.annotations.Nullable;
  * queue, which all other operations overtake. Owned by the origin's event loop.
  */
 final class SendQueue {
+  /** A whole operation, or one of its fragments. */
+  record Part(Operation operation, long sizeBytes, boolean isLast) {}
+
+  /** After this many bytes of other operations, a bulk commit sends one part. */
+  private static final int MAX_OVERTAKING_BYTES = 64 << 10;
+
   private final Deque<PendingOperation> smallOperations = new ArrayDeque<>();
   private final Deque<PendingOperation> bulkCommits = new ArrayDeque<>();
+  private long overtakingBytes;
   private CommitBytes sentBytes = CommitBytes.ZERO;
   private CommitBytes credit = CommitProtocol.INITIAL_CREDIT;
 
@@ -32,16 +42,51 @@ final class SendQueue {
     getQueue(pending).addLast(pending);
   }
 
-  /** Removes the next operation that the credit allows, if any, and counts it as sent. */
-  @Nullable PendingOperation pollSendable() {
-    PendingOperation pending = sentBytes.small() < credit.small() ? smallOperations.poll() : null;
-    if (pending == null && sentBytes.bulk() < credit.bulk()) {
-      pending = bulkCommits.poll();
+  /** Returns the next operation that the credit allows, if any. */
+  @Nullable PendingOperation findSendable() {
+    PendingOperation small = sentBytes.small() < credit.small() ? smallOperations.peek() : null;
+    PendingOperation bulk = sentBytes.bulk() < credit.bulk() ? bulkCommits.peek() : null;
+    return bulk != null && (small == null || overtakingBytes >= MAX_OVERTAKING_BYTES)
+        ? bulk
+        : small;
+  }
+
+  /** Removes {@code pending}, the result of {@link #findSendable}. */
+  void removeFirst(PendingOperation pending) {
+    getQueue(pending).removeFirst();
+    pending.discardEncoding();
+  }
+
+  /**
+   * Returns {@code pending}, the result of {@link #findSendable}, or its next fragment if it
+   * exceeds {@code maxBytes}. With its last part it is removed, and counted as sent.
+   */
+  Part pollPart(PendingOperation pending, int maxBytes) {
+    boolean isBulk = CommitBytes.isBulk(pending.writeBytes);
+    Part part;
+    if (pending.encodedRequest == null && pending.messageBytes <= maxBytes) {
+      part = new Part(pending.operation, pending.messageBytes, true);
+    } else {
+      if (pending.encodedRequest == null) {
+        pending.encodedRequest = Request.CODEC.encode(new Request(0, pending.operation));
+      }
+      byte[] encoded = pending.encodedRequest;
+      int offset = pending.fragmentOffset;
+      pending.fragmentOffset = Math.min(offset + maxBytes, encoded.length);
+      var fragment =
+          new Operation.Fragment(
+              isBulk,
+              encoded.length,
+              offset,
+              Arrays.copyOfRange(encoded, offset, pending.fragmentOffset));
+      part = new Part(fragment, fragment.bytes().length, fragment.isLast());
     }
-    if (pending != null) {
+    overtakingBytes = isBulk || bulkCommits.isEmpty() ? 0 : overtakingBytes + part.sizeBytes();
+    if (part.isLast()) {
+      removeFirst(pending);
       sentBytes = sentBytes.plusCommit(pending.writeBytes);
     }
-    return pending;
+    return part;
   }
 
   CommitBytes getSentBytes() {
@@ -57,7 +102,11 @@ final class SendQueue {
     sentBytes = CommitBytes.ZERO;
     credit = CommitProtocol.INITIAL_CREDIT;
     Stream.concat(smallOperations.stream(), bulkCommits.stream())
-        .forEach(pending -> pending.waitingSinceNanos = nowNanos);
+        .forEach(
+            pending -> {
+              pending.waitingSinceNanos = nowNanos;
+              pending.discardEncoding();
+            });
   }
 
   /** Removes and returns the operations that satisfy {@code condition}. */

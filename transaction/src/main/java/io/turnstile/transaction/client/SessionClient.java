@@ -3,10 +3,13 @@ package io.turnstile.transaction.client;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.replication.MembershipView;
+import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.protocol.CommitBytes;
 import io.turnstile.sequencer.protocol.CommitProtocol;
+import io.turnstile.sequencer.protocol.CommitProtocol.CallCount;
+import io.turnstile.sequencer.protocol.CommitProtocol.OpenRequest;
 import io.turnstile.sequencer.protocol.CommitProtocol.OpenResponse;
 import io.turnstile.sequencer.protocol.CommitProtocol.Replies;
 import io.turnstile.sequencer.protocol.CommitProtocol.Request;
@@ -55,16 +58,19 @@ final class SessionClient {
   private static final class Session {
     private final SessionId id;
     private final Address address;
+    private final SendWindow window;
     private boolean isOpen;
     private long nextSequenceNumber;
     private int outstandingCallCount;
 
-    Session(SessionId id, Address address) {
+    Session(SessionId id, Address address, SendWindow window) {
+      this.window = window;
       this.id = id;
       this.address = address;
     }
   }
 
+  private final Clock clock;
   private final Network network;
   private final MembershipView membershipView;
   private final EventLoop eventLoop;
@@ -72,15 +78,23 @@ final class SessionClient {
   private final Listener listener;
   private @Nullable Session session;
   private long nextEpoch = 1;
+  private CallCount sentCalls = CallCount.ZERO;
+
+  /** The last session whose opening got no response. The sequencer may still be committing it. */
+  private @Nullable SessionId unansweredId;
+
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean isFenced;
+  private boolean wasCongested;
 
   SessionClient(
+      Clock clock,
       Network network,
       MembershipView membershipView,
       EventLoop eventLoop,
       SequencerClient.NodeStart nodeStart,
       Listener listener) {
+    this.clock = clock;
     this.network = network;
     this.membershipView = membershipView;
     this.eventLoop = eventLoop;
@@ -102,9 +116,18 @@ final class SessionClient {
     return session != null && session.outstandingCallCount < CommitProtocol.HELD_CALL_COUNT;
   }
 
-  /** Sends {@code requests} in the open session. */
-  void send(List<Request> requests) {
+  /** See {@link SendWindow#getCallBytes}. Returns 0 without an open session. */
+  int getCallBytes() {
+    return session != null && session.isOpen
+        ? session.window.getCallBytes(clock.getMonotonicNanos())
+        : 0;
+  }
+
+  /** Sends {@code requests}, of about {@code sizeBytes}, in the open session. */
+  void send(List<Request> requests, long sizeBytes) {
     Session current = Objects.requireNonNull(session);
+    long sequenceNumber = current.nextSequenceNumber++;
+    sentCalls = new CallCount(current.id.epoch(), current.nextSequenceNumber);
     current.outstandingCallCount++;
     eventLoop.onCompletion(
         network.call(
@@ -112,9 +135,10 @@ final class SessionClient {
             CommitProtocol.EXCHANGE,
             new Requests(
                 current.id,
-                current.nextSequenceNumber++,
+                sequenceNumber,
                 listener.getAppliedPosition(),
                 listener.getSentBytes(),
+                current.window.addCall(sequenceNumber, sizeBytes, clock.getMonotonicNanos()),
                 requests),
             CommitProtocol.SESSION_TIMEOUT),
         replies -> handleReplies(current, replies),
@@ -134,13 +158,20 @@ final class SessionClient {
     }
     Membership view = membershipView.getMembership().orElseThrow();
     Member sequencer = view.findMember(view.sequencerNodeId()).orElseThrow();
-    var id =
-        new SessionId(
-            nodeStart.nodeId(), nodeStart.incarnation().value(), view.term(), nextEpoch++);
-    var opening = new Session(id, sequencer.getPeerAddress());
+    SessionId id =
+        unansweredId != null && unansweredId.term() == view.term()
+            ? unansweredId
+            : new SessionId(
+                nodeStart.nodeId(), nodeStart.incarnation().value(), view.term(), nextEpoch++);
+    var opening = new Session(id, sequencer.getPeerAddress(), new SendWindow(wasCongested));
     session = opening;
+    unansweredId = id;
     eventLoop.onCompletion(
-        network.call(opening.address, CommitProtocol.OPEN_SESSION, id, OPEN_TIMEOUT),
+        network.call(
+            opening.address,
+            CommitProtocol.OPEN_SESSION,
+            new OpenRequest(id, sentCalls),
+            OPEN_TIMEOUT),
         response -> handleOpenResponse(opening, response),
         failure -> abandonSession(opening, String.valueOf(failure.getMessage())));
   }
@@ -149,6 +180,7 @@ final class SessionClient {
     if (!opening.equals(session)) {
       return;
     }
+    unansweredId = null;
     switch (response) {
       case OpenResponse.Opened opened -> {
         opening.isOpen = true;
@@ -172,6 +204,7 @@ final class SessionClient {
     }
     if (replies.isSessionOpen()) {
       source.outstandingCallCount--;
+      source.window.acknowledgeCalls(replies.receivedCallCount(), clock.getMonotonicNanos());
       listener.onReplies(replies);
       replenishCalls(source);
     } else {
@@ -181,7 +214,7 @@ final class SessionClient {
 
   private void replenishCalls(Session current) {
     while (current.outstandingCallCount < CommitProtocol.HELD_CALL_COUNT) {
-      send(List.of());
+      send(List.of(), 0);
     }
   }
 
@@ -191,6 +224,7 @@ final class SessionClient {
     }
     session = null;
     if (failed.isOpen) {
+      wasCongested = failed.window.isCongested();
       logger.info(
           "Lost the session of term={} with sequencer={}: {}",
           failed.id.term(),
