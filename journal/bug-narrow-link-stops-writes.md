@@ -9,12 +9,13 @@ that node committed: they waited, or got `40003` and `57P03`.
 clients share. The next session sent it again.
 
 **Fix.** Large operations are sent in fragments, between which other operations pass. `SendWindow` limits the unacknowledged bytes
-to what the link carries in a few hundred milliseconds, so that no call waits long behind others. A session that ends with a
-backlog is followed by one with the least window, 32 KiB. A longer timeout would have slowed every failover, and small commits
-would still have waited behind the large one.
+to what the link carries in a few hundred milliseconds, so that no call waits long behind others. A longer timeout would have
+slowed every failover. Fragments alone let the small commits through, but not the large one: beside 32 bulk connections, TCP
+stalled for over 5 s at a time. So a node also starts no upload while a call is unacknowledged for over a second.
 
 **Cost.** After an idle second, a commit above 128 KiB takes one more round trip for each doubling of its size. Fragments are
-copied once more on each side. The peer messages changed. A link needs about 7 kB/s.
+copied once more on each side. A link needs about 7 kB/s. A sequencer that hangs pauses the uploads of writing nodes for a few
+seconds. The peer messages changed.
 
-**Test.** `OverloadTest.commitThatNeedsMinutesOnASlowLinkKeepsTheSessionAndDelaysNoSmallOne` and
-`fragmentedCommitStartsAgainAfterAFailover`.
+**Test.** In `OverloadTest`: `commitThatNeedsMinutesOnASlowLinkKeepsTheSessionAndDelaysNoSmallOne`,
+`fragmentedCommitStartsAgainAfterAFailover` and `reportsCongestionOnlyWhileRequestsWaitOnTheLink`.

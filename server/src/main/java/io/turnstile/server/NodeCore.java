@@ -140,6 +140,7 @@ public final class NodeCore {
             configuration.seedAddresses(),
             liveness,
             new LifecycleListener());
+    origin.setCongestionListener(lifecycle::pauseUploads);
   }
 
   /**

@@ -26,6 +26,13 @@ public final class RateLimiter {
     nextFreeNanos = clock.getMonotonicNanos();
   }
 
+  /** Makes {@link #getDelay} at least {@code duration}. */
+  void pauseFor(Duration duration) {
+    if (getDelay().compareTo(duration) < 0) {
+      nextFreeNanos = clock.getMonotonicNanos() + duration.toNanos();
+    }
+  }
+
   /** Returns how long the next transfer must wait. */
   public Duration getDelay() {
     return Duration.ofNanos(Math.max(0, nextFreeNanos - clock.getMonotonicNanos()));

@@ -30,6 +30,7 @@ public record TransferContext(
     RateLimiter downloadLimiter,
     CopyProgress progress) {
   private static final Logger logger = LoggerFactory.getLogger(TransferContext.class);
+  private static final Duration UPLOAD_PAUSE = Duration.ofSeconds(3);
 
   public static TransferContext create(
       Environment environment,
@@ -56,6 +57,11 @@ public record TransferContext(
           uploadLimiter.setBytesPerSecond(bytesPerSecond);
           downloadLimiter.setBytesPerSecond(bytesPerSecond);
         });
+  }
+
+  /** Starts no upload for {@link #UPLOAD_PAUSE}. Callable on any thread. */
+  public void pauseUploads() {
+    loop.execute(() -> uploadLimiter.pauseFor(UPLOAD_PAUSE));
   }
 
   public Disk getDisk() {

@@ -72,6 +72,7 @@ public final class Origin implements TransactionManager {
   private final Map<Long, RemoteTransaction> startingRetries = new ConcurrentHashMap<>();
   private volatile @Nullable OriginServices services;
   private volatile @Nullable ReadIndex lastReadIndex;
+  private volatile Runnable congestionListener = () -> {};
 
   /**
    * Creates an origin whose read gate is closed.
@@ -138,6 +139,13 @@ public final class Origin implements TransactionManager {
   /** Opens the read gate, or closes it with a reason. Closing also fails open transactions. */
   public void setNotServingReason(Optional<String> reason) {
     gate.setNotServingReason(reason);
+  }
+
+  /**
+   * {@code listener} runs every 100 ms while requests take over a second to reach the sequencer.
+   */
+  public void setCongestionListener(Runnable listener) {
+    congestionListener = listener;
   }
 
   public OriginStatistics getStatistics() {
@@ -315,6 +323,9 @@ public final class Origin implements TransactionManager {
   private void checkTimeouts() {
     long nowNanos = context.getNowNanos();
     openTransactions.values().forEach(open -> open.checkTimeouts(nowNanos));
+    if (getServices().client().isLinkCongested()) {
+      congestionListener.run();
+    }
     if (gate.measureStall(nowNanos).compareTo(MAX_STALL) >= 0
         || workers.getOldestTaskAge().compareTo(MAX_STALL) >= 0) {
       openTransactions.values().forEach(OriginTransaction::yieldLocks);

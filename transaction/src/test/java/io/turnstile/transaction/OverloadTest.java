@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -187,5 +188,24 @@ final class OverloadTest {
     assertThat(start).isCompleted();
     assertThat(cluster.getMembership().findMember(3).orElseThrow().incarnation())
         .isEqualTo(start.resultNow().incarnation());
+  }
+
+  @Test
+  void reportsCongestionOnlyWhileRequestsWaitOnTheLink() {
+    TestCluster.Node node = cluster.nodes.get(1);
+    var reportCount = new AtomicInteger();
+    node.origin.setCongestionListener(reportCount::incrementAndGet);
+    node.endpoint.setRequestBytesPerSecond(1 << 20);
+    for (int i = 0; i < 10; i++) {
+      cluster.simulation.await(commitBulkValue(createKey(1, i)));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(reportCount).hasValue(0);
+
+    node.endpoint.setRequestBytesPerSecond(16 << 10);
+    var _ = commitBulkValue(createKey(1, 0));
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(reportCount).hasPositiveValue();
   }
 }

@@ -147,6 +147,10 @@ public final class SnapshotCopier {
     transfer.setMaxBytesPerSecond(bytesPerSecond);
   }
 
+  public void pauseUploads() {
+    transfer.pauseUploads();
+  }
+
   /** Must precede {@link #copyShards} for a shard that the store has reported lost. */
   public void handleShardLost(int shardIndex) {
     source.endLeases(shardIndex);

@@ -179,6 +179,11 @@ public final class NodeLifecycle {
     copier.setMaxBytesPerSecond(bytesPerSecond);
   }
 
+  /** Leaves the node's link to its commits for a few seconds. Callable on any thread. */
+  public void pauseUploads() {
+    copier.pauseUploads();
+  }
+
   /** Completes with a message for the operator if the node can never serve from this directory. */
   public CompletableFuture<String> getFailure() {
     return failure;

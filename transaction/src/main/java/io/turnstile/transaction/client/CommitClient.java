@@ -180,6 +180,13 @@ public final class CommitClient implements SessionClient.Listener {
     return Duration.ofNanos(isDisconnected() ? 0 : context.getNowNanos() - connectedSinceNanos);
   }
 
+  /**
+   * Returns whether requests take over a second to reach the sequencer. Call it on the event loop.
+   */
+  public boolean isLinkCongested() {
+    return sessionClient.hasOverdueCall();
+  }
+
   private boolean isDisconnected() {
     return context.getNowNanos() - lastResponseNanos > CommitProtocol.SESSION_TIMEOUT.toNanos();
   }

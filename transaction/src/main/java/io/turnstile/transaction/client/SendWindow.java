@@ -18,6 +18,7 @@ final class SendWindow {
   private static final long MAX_GROWTH_DELAY_NANOS = 100_000_000;
 
   private static final long MIN_SHRINK_DELAY_NANOS = 400_000_000;
+  private static final long OVERDUE_NANOS = 1_000_000_000;
 
   /** A window that was not half full for this long is no evidence of the link's rate. */
   private static final long IDLE_NANOS = 1_000_000_000;
@@ -46,6 +47,12 @@ final class SendWindow {
       windowBytes = INITIAL_WINDOW_BYTES;
     }
     return unacknowledgedBytes < windowBytes ? (int) (windowBytes / CALLS_PER_WINDOW) : 0;
+  }
+
+  /** Returns whether a call has been unacknowledged for longer than a full window explains. */
+  boolean isOverdue(long nowNanos) {
+    return !unacknowledgedCalls.isEmpty()
+        && nowNanos - unacknowledgedCalls.getFirst().sentNanos() > OVERDUE_NANOS;
   }
 
   /** Records a call, and returns whether the sequencer must acknowledge it at once. */

@@ -20,6 +20,7 @@ import io.turnstile.transport.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,6 +87,7 @@ final class SessionClient {
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean isFenced;
   private boolean wasCongested;
+  private OptionalLong overdueLossNanos = OptionalLong.empty();
 
   SessionClient(
       Clock clock,
@@ -114,6 +116,18 @@ final class SessionClient {
   /** Returns whether a call is about to be sent anyway, to replace one that was answered. */
   boolean isCallDue() {
     return session != null && session.outstandingCallCount < CommitProtocol.HELD_CALL_COUNT;
+  }
+
+  /**
+   * See {@link SendWindow#isOverdue}. A session that was lost with such a call counts until the
+   * next one opens, or for {@link CommitClient#RECOVERY_TIMEOUT}.
+   */
+  boolean hasOverdueCall() {
+    long nowNanos = clock.getMonotonicNanos();
+    return session != null && session.isOpen
+        ? session.window.isOverdue(nowNanos)
+        : overdueLossNanos.isPresent()
+            && nowNanos - overdueLossNanos.getAsLong() < CommitClient.RECOVERY_TIMEOUT.toNanos();
   }
 
   /** See {@link SendWindow#getCallBytes}. Returns 0 without an open session. */
@@ -225,6 +239,9 @@ final class SessionClient {
     session = null;
     if (failed.isOpen) {
       wasCongested = failed.window.isCongested();
+      long nowNanos = clock.getMonotonicNanos();
+      overdueLossNanos =
+          failed.window.isOverdue(nowNanos) ? OptionalLong.of(nowNanos) : OptionalLong.empty();
       logger.info(
           "Lost the session of term={} with sequencer={}: {}",
           failed.id.term(),
