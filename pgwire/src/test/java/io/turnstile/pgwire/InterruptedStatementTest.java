@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code ROLLBACK TO} after a statement that was interrupted while it waited. */
+/**
+ * What {@code ROLLBACK TO} and the end of a block wait for, also after an interrupted statement.
+ */
 final class InterruptedStatementTest extends ServerTestBase {
   @Test
   void cursorIsNotReadWhileAnAbandonedRefreshRuns() throws Exception {
@@ -48,5 +52,19 @@ final class InterruptedStatementTest extends ServerTestBase {
 
     assertThat(client.query("BEGIN; SELECT total FROM items; SAVEPOINT s; ROLLBACK TO s"))
         .isEqualTo("C:BEGIN T D:10 C:SELECT 1 C:SAVEPOINT C:ROLLBACK Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "COMMIT", "ROLLBACK TO s"})
+  void endOfALockingBlockWaitsForTheRelease(String command) throws Exception {
+    client.query("BEGIN; SAVEPOINT s; SELECT id FROM items FOR UPDATE");
+    var confirmation = new CompletableFuture<Void>();
+    replica.releaseConfirmation = confirmation;
+
+    client.addMessage('Q', command).send();
+
+    waitUntil("the command waits", () -> confirmation.getNumberOfDependents() > 0);
+    confirmation.complete(null);
+    assertThat(client.readUntil('Z')).startsWith("C:" + command.replace(" TO s", ""));
   }
 }

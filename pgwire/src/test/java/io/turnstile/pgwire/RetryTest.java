@@ -251,4 +251,16 @@ final class RetryTest extends ServerTestBase {
     replica.freezeLocalSnapshot();
     assertThat(connect().query("BEGIN; " + statements + "; COMMIT")).endsWith("C:COMMIT Z:I");
   }
+
+  @Test
+  void starvingImplicitTransactionProtectsTheReadsThatPrecedeItsWrite() throws IOException {
+    replica.isClientStarving = true;
+
+    assertThat(client.query("SELECT sum(total) FROM items")).endsWith("C:SELECT 1 Z:I");
+    assertThat(replica.readProtectionCount).hasValue(0);
+
+    assertThat(client.query("SELECT sum(total) FROM items; UPDATE items SET total = 11"))
+        .endsWith("C:UPDATE 1 Z:I");
+    assertThat(replica.readProtectionCount).hasValue(2);
+  }
 }

@@ -13,12 +13,17 @@ import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Logs a submission, queues it for locks, or refuses it. Owned by the sequencer's event loop. */
 final class CommitProcessor {
   private static final int MAX_SUCCESSOR_COUNT = 128;
+
+  /** After this many restarts, age decides a commit's deadlocks, so that it cannot starve. */
+  private static final int MAX_PREFERRED_RESTART_COUNT = 3;
 
   private final GroupCommit groupCommit;
   private final CommitReplier replier;
@@ -111,7 +116,20 @@ final class CommitProcessor {
         lockHashes.add(keyHash);
       }
     }
-    return lockHashes.build().toArray();
+    long[] blockingHashes = lockHashes.build().toArray();
+    if (blockingHashes.length == 0 || !wasRestarted(submission)) {
+      return blockingHashes;
+    }
+    Set<Long> writtenHashes = submission.getLockableHashes().boxed().collect(Collectors.toSet());
+    return LongStream.concat(
+            LongStream.of(blockingHashes).filter(hash -> !writtenHashes.contains(hash)),
+            submission.getLockableHashes())
+        .toArray();
+  }
+
+  private static boolean wasRestarted(Submission submission) {
+    TransactionState state = submission.findState();
+    return state != null && state.restartCount > 0;
   }
 
   private void appendCommit(Submission submission) {
@@ -136,7 +154,8 @@ final class CommitProcessor {
   }
 
   private void refuseCommit(Submission submission, ConflictChecker.Conflicts conflicts) {
-    boolean shouldLockAll = submission.commit().lockPolicy() == LockPolicy.ALL;
+    boolean shouldLockAll =
+        submission.commit().lockPolicy() == LockPolicy.ALL || wasRestarted(submission);
     statistics.staleCount.increment();
     acquireForCommit(
         submission,
@@ -221,6 +240,8 @@ final class CommitProcessor {
       long[] keyHashes,
       Runnable onGranted,
       Runnable onRestart) {
+    state.lockOwner.setPreferredVictim(
+        !state.hasExplicitLocks && state.restartCount < MAX_PREFERRED_RESTART_COUNT);
     lockTable.acquire(
         state.lockOwner,
         keyHashes,
@@ -233,6 +254,7 @@ final class CommitProcessor {
             onGranted.run();
           } else if (result == LockTable.Result.DEADLOCK && !state.hasExplicitLocks) {
             protections.releaseReads(state.lockOwner);
+            state.restartCount++;
             onRestart.run();
           } else {
             locks.replyLockFailure(session, requestId, state, result);

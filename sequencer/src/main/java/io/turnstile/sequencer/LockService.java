@@ -22,13 +22,22 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class LockService {
+  /** A transaction can have this many locks whatever the others hold. */
+  private static final int LOCK_ALLOWANCE_COUNT = 1024;
+
+  private final int maxLockCount;
   private final GroupCommit groupCommit;
   private final ConflictChecker checker;
   private final SequencerStatistics statistics;
   private final LockTable lockTable = new LockTable();
   private final ReadProtections protections = new ReadProtections(lockTable);
 
-  LockService(GroupCommit groupCommit, ConflictChecker checker, SequencerStatistics statistics) {
+  LockService(
+      GroupCommit groupCommit,
+      ConflictChecker checker,
+      SequencerStatistics statistics,
+      int maxLockCount) {
+    this.maxLockCount = maxLockCount;
     this.groupCommit = groupCommit;
     this.checker = checker;
     this.statistics = statistics;
@@ -57,7 +66,12 @@ final class LockService {
       session.sendReply(requestId, new Outcome.LockNotAvailable());
       return;
     }
+    if (exceedsLockLimit(state, lock.keys().values().length)) {
+      session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
+      return;
+    }
     state.hasExplicitLocks = true;
+    state.lockOwner.setPreferredVictim(false);
     lockTable.acquire(
         state.lockOwner,
         lock.keys().values(),
@@ -75,6 +89,10 @@ final class LockService {
 
   void lockAvailableKeys(OriginSession session, long requestId, Operation.LockAvailable lock) {
     TransactionState state = session.getOrCreateTransaction(lock.transactionId());
+    if (exceedsLockLimit(state, Math.min(lock.count(), lock.candidates().values().length))) {
+      session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
+      return;
+    }
     state.hasExplicitLocks = true;
     long[] candidates = lock.candidates().values();
     List<Integer> indexes = new ArrayList<>();
@@ -99,6 +117,13 @@ final class LockService {
     protections.protectReads(
         session.getOrCreateTransaction(protect.transactionId()).lockOwner, protect.reads());
     replyWithLastWrite(session, requestId, protect.reads());
+  }
+
+  void unlockKeys(OriginSession session, Operation.Unlock unlock) {
+    TransactionState state = session.getTransactions().get(unlock.transactionId());
+    if (state != null) {
+      lockTable.releaseKeys(state.lockOwner, unlock.keys().values());
+    }
   }
 
   void cancelWait(OriginSession session, long transactionId) {
@@ -177,6 +202,11 @@ final class LockService {
     } else {
       session.sendReply(requestId, new Outcome.LockNotAvailable());
     }
+  }
+
+  private boolean exceedsLockLimit(TransactionState state, int requestedCount) {
+    return state.lockOwner.getHeldCount() + requestedCount > LOCK_ALLOWANCE_COUNT
+        && lockTable.getLockCount() + requestedCount > maxLockCount;
   }
 
   private void replyWithLastWrite(OriginSession session, long requestId, ReadFootprint reads) {

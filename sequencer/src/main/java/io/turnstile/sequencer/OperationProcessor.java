@@ -24,7 +24,7 @@ final class OperationProcessor {
       SequencerStatistics statistics) {
     this.groupCommit = groupCommit;
     this.replier = replier;
-    locks = new LockService(groupCommit, checker, statistics);
+    locks = new LockService(groupCommit, checker, statistics, configuration.maxLockCount());
     var commits =
         new CommitProcessor(
             groupCommit,
@@ -45,12 +45,14 @@ final class OperationProcessor {
           session
               .addFragment(fragment)
               .ifPresent(operation -> processRequest(session, new Request(requestId, operation)));
+      case Operation.Ping _ -> session.sendReply(requestId, new Outcome.Success(0));
       case Operation.ReadIndex _ -> replyWithReadIndex(session, requestId);
       case Operation.Commit commit -> admit(Submission.create(session, requestId, commit));
       case Operation.Lock lock -> locks.lockKeys(session, requestId, lock);
       case Operation.LockAvailable lock -> locks.lockAvailableKeys(session, requestId, lock);
       case Operation.ProtectReads protect -> locks.protectReads(session, requestId, protect);
       case Operation.CancelWait cancel -> locks.cancelWait(session, cancel.transactionId());
+      case Operation.Unlock unlock -> locks.unlockKeys(session, unlock);
       case Operation.YieldLocks idle -> locks.yieldLocks(session, idle.transactionId());
       case Operation.ConfirmLocks confirm ->
           locks.confirmLocks(session, requestId, confirm.transactionId());

@@ -15,6 +15,12 @@ final class TransactionState {
   /** Whether the origin asked for a lock. Otherwise a deadlock is resolved without an error. */
   boolean hasExplicitLocks;
 
+  /**
+   * How often a deadlock has taken its locks without an error. After that, a commit that must wait
+   * locks all its keys, in key order.
+   */
+  int restartCount;
+
   TransactionState(int nodeId, long transactionId) {
     lockOwner = new LockTable.Owner(nodeId, transactionId);
   }

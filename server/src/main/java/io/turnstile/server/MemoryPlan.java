@@ -16,6 +16,7 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   record ClientBudgets(MemoryBudget transactions, MemoryBudget queries, MemoryBudget messages) {}
 
   private static final int WINDOW_BYTES_PER_WRITE = 80;
+  private static final int BYTES_PER_LOCK = 160;
 
   /** The Raft log's cached segments, the statement cache, and all small structures. */
   private static final long FIXED_BYTES = 80 << 20;
@@ -89,7 +90,8 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   SequencerConfiguration configureSequencer() {
     long writeCount = Long.highestOneBit(heapBytes / 16 / WINDOW_BYTES_PER_WRITE);
     return new SequencerConfiguration(
-        (int) Math.min(writeCount, SequencerConfiguration.DEFAULT.windowWriteCount()));
+            (int) Math.min(writeCount, SequencerConfiguration.DEFAULT.windowWriteCount()))
+        .limitLockCount(heapBytes / 8 / BYTES_PER_LOCK);
   }
 
   private long getChangeLogCacheBytes() {

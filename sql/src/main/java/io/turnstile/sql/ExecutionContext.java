@@ -25,4 +25,9 @@ public interface ExecutionContext extends FunctionContext {
   @Nullable SqlException findInterruption();
 
   Optional<Duration> getLockTimeout();
+
+  /** Returns whether a later statement of the same query or pipeline may write. */
+  default boolean canLaterStatementWrite() {
+    return false;
+  }
 }

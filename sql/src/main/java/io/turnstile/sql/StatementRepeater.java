@@ -25,8 +25,10 @@ public final class StatementRepeater {
       boolean isReadOnly,
       Supplier<StatementResult> statement) {
     // The commit of a statement whose results are still unvalidated queues for its locks by itself.
+    boolean mayWrite =
+        !isReadOnly || (transaction.isStarving() && context.canLaterStatementWrite());
     boolean shouldLock =
-        (context.isInWritableBlock() || (!isReadOnly && transaction.isSnapshotStrict()))
+        (context.isInWritableBlock() || (mayWrite && transaction.isSnapshotStrict()))
             && transaction.shouldLockReads();
     StatementResult result =
         repeatUntilCurrent(

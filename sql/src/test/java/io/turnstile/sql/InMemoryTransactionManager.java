@@ -82,6 +82,15 @@ public final class InMemoryTransactionManager implements TransactionManager {
   /** Delays the end of each {@code restartFrom}, after its reads were compared, until complete. */
   public volatile CompletableFuture<Void> restartDelay = CompletableFuture.completedFuture(null);
 
+  /** Whether transactions ask to protect their reads, which {@link #readProtectionCount} counts. */
+  public volatile boolean isClientStarving;
+
+  public final AtomicInteger readProtectionCount = new AtomicInteger();
+
+  /** The result of {@code confirmRelease}. */
+  public volatile CompletableFuture<Void> releaseConfirmation =
+      CompletableFuture.completedFuture(null);
+
   /** Counts the calls of {@code getLastCall}. */
   public final AtomicInteger lastCallRequestCount = new AtomicInteger();
 
@@ -405,6 +414,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
+    public CompletableFuture<Void> confirmRelease() {
+      return releaseConfirmation;
+    }
+
+    @Override
     public void cancelLockWait() {
       lockWaitEnd.complete(null);
     }
@@ -436,12 +450,18 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public boolean shouldLockReads() {
-      return false;
+      return isClientStarving;
+    }
+
+    @Override
+    public boolean isStarving() {
+      return isClientStarving;
     }
 
     @Override
     public CompletableFuture<Boolean> lockContendedReads(Savepoint statementStart) {
-      throw new UnsupportedOperationException("this transaction never asks to lock its reads");
+      readProtectionCount.incrementAndGet();
+      return CompletableFuture.completedFuture(true);
     }
 
     @Override

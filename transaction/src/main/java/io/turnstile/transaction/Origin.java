@@ -54,8 +54,14 @@ public final class Origin implements TransactionManager {
    */
   private static final Duration MAX_STALL = Duration.ofSeconds(5);
 
+  /** After the apply has stalled this long, its waiters fail, so that they can use another node. */
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+
   private static final int WORKER_THREAD_COUNT = 4;
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** {@link #MAX_STALL} as a number of calls of {@link OriginTransaction#checkTimeouts}. */
+  public static final long MAX_STALLED_CHECK_COUNT = MAX_STALL.dividedBy(TIMEOUT_CHECK_INTERVAL);
 
   private static final Duration HISTORY_POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -326,7 +332,11 @@ public final class Origin implements TransactionManager {
     if (getServices().client().isLinkCongested()) {
       congestionListener.run();
     }
-    if (gate.measureStall(nowNanos).compareTo(MAX_STALL) >= 0
+    Duration applyStall = gate.measureStall(nowNanos);
+    if (applyStall.compareTo(APPLY_TIMEOUT) >= 0) {
+      gate.failStalledWaiters();
+    }
+    if (applyStall.compareTo(MAX_STALL) >= 0
         || workers.getOldestTaskAge().compareTo(MAX_STALL) >= 0) {
       openTransactions.values().forEach(OriginTransaction::yieldLocks);
       startingRetries.values().forEach(RemoteTransaction::yieldLocksUnlessRequestIsPending);

@@ -68,7 +68,10 @@ public interface Transaction extends AutoCloseable {
    */
   void releaseSavepoint(Savepoint savepoint);
 
-  /** Discards the later writes. The later reads stay recorded, because the client saw them. */
+  /**
+   * Discards the later writes, and releases the later locks on keys. The later reads stay recorded,
+   * because the client saw them.
+   */
   void rollbackTo(Savepoint savepoint);
 
   /**
@@ -85,7 +88,8 @@ public interface Transaction extends AutoCloseable {
   void startStatement(long statementId);
 
   /**
-   * Locks keys until the transaction ends. Locks only reduce conflicts; failover can drop them.
+   * Locks keys until the transaction ends or rolls back to an earlier savepoint. Locks only reduce
+   * conflicts; failover can drop them.
    *
    * @param shouldWait whether to queue; otherwise a held lock fails with {@code LOCK_NOT_AVAILABLE}
    * @return true if no key was written after the snapshot; otherwise the caller repeats its
@@ -118,6 +122,9 @@ public interface Transaction extends AutoCloseable {
 
   /** Returns whether the statement should finish its reads and call {@link #lockContendedReads}. */
   boolean shouldLockReads();
+
+  /** Returns whether its client has lost so often that {@link #lockContendedReads} locks all. */
+  boolean isStarving();
 
   /**
    * Locks those reads since {@code statementStart} that {@link ContentionPolicy} expects to
@@ -214,6 +221,15 @@ public interface Transaction extends AutoCloseable {
    * this call precedes {@link #close}.
    */
   CompletableFuture<Transaction> retry();
+
+  /**
+   * Completes once other nodes can take the locks that {@link #rollbackTo}, {@link #commit} or
+   * {@link #close} has released, or after a few seconds without a sequencer. Never fails. It is
+   * complete if no lock was released, or a commit with writes has succeeded.
+   */
+  default CompletableFuture<Void> confirmRelease() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Rolls back, unless {@link #commit} was called, and releases snapshot and locks. Idempotent. */
   @Override

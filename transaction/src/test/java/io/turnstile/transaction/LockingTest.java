@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -377,5 +378,213 @@ final class LockingTest {
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(origin.getConnectedDuration())
         .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(2));
+  }
+
+  @Test
+  void rollbackToASavepointReleasesOnlyTheLaterLocks() {
+    byte[] selectedKey = createKey(1, 3);
+    Transaction holder = beginAndLock(0, FIRST_KEY);
+    Transaction.Savepoint savepoint = holder.createSavepoint();
+    simulation.await(holder.lock(List.of(FIRST_KEY, SECOND_KEY), true));
+    simulation.await(holder.lockAvailable(List.of(FIRST_KEY, selectedKey), 2));
+    Transaction other = cluster.beginStrict(1);
+    CompletableFuture<Boolean> wait = other.lock(List.of(SECOND_KEY), true);
+    simulation.await(holder.restartFrom(savepoint));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(wait).isNotDone();
+
+    holder.rollbackTo(savepoint);
+
+    simulation.await(wait);
+    assertThat(
+            simulation
+                .await(other.lockAvailable(List.of(FIRST_KEY, selectedKey), 2))
+                .lockedIndexes())
+        .containsExactly(1);
+    cluster.assertFails(holder.lock(List.of(SECOND_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+  }
+
+  @Test
+  void rollbackToASavepointReleasesThePartOfACanceledRequest() {
+    beginAndLock(0, SECOND_KEY);
+    Transaction waiter = cluster.beginStrict(1);
+    Transaction.Savepoint savepoint = waiter.createSavepoint();
+    waiter.setLockTimeout(Optional.of(Duration.ofSeconds(1)));
+    cluster.assertFails(
+        waiter.lock(List.of(FIRST_KEY, SECOND_KEY), true), Reason.LOCK_NOT_AVAILABLE);
+
+    waiter.rollbackTo(savepoint);
+
+    simulation.await(cluster.beginStrict(2).lock(List.of(FIRST_KEY), true));
+  }
+
+  @ParameterizedTest(name = "isTableLocked={0}")
+  @ValueSource(booleans = {false, true})
+  void lockThatAFailoverDroppedReportsTheLaterWrite(boolean isTableLocked) {
+    Transaction holder = beginAndLock(1, FIRST_KEY);
+    if (isTableLocked) {
+      simulation.await(holder.lockRelations(Set.of(1L)));
+    }
+    cluster.electLeader(2, Duration.ZERO);
+    cluster.commitPut(0, FIRST_KEY, 1);
+
+    assertThat(simulation.await(holder.lockAvailable(List.of(FIRST_KEY), 1)).changedIndexes())
+        .containsExactly(0);
+    assertThat(simulation.await(holder.lock(List.of(FIRST_KEY), false))).isFalse();
+  }
+
+  @Test
+  void sequencerRefusesManyLocksBeyondItsLimitButNotAFew() {
+    Transaction holder = cluster.beginStrict(0);
+    simulation.await(holder.lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
+
+    cluster.assertFails(holder.lock(List.of(FIRST_KEY), true), Reason.LIMIT_EXCEEDED);
+    cluster.assertFails(holder.lockAvailable(List.of(FIRST_KEY), 1), Reason.LIMIT_EXCEEDED);
+    Transaction other = cluster.beginStrict(1);
+    cluster.assertFails(other.lock(createKeys(3, 2000), true), Reason.LIMIT_EXCEEDED);
+    simulation.await(other.lock(createKeys(3, 1000), true));
+    holder.close();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.await(other.lock(createKeys(3, 2000), true));
+  }
+
+  @Test
+  void locksCountTowardTheMemoryOfTheirOrigin() {
+    var smallCluster = new TestCluster(1, 3, 1024, TransactionLimits.DEFAULT, 1 << 20);
+    Transaction holder = smallCluster.beginStrict(1);
+    smallCluster.simulation.await(holder.lock(createKeys(2, 20_000), true));
+
+    smallCluster.assertFails(holder.lock(List.of(FIRST_KEY), true), Reason.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void commitThatTookItsLocksOutOfOrderGivesWayToABlock() {
+    Transaction first = beginAndLock(0, SECOND_KEY);
+    first.put(SECOND_KEY, encodeValue(1));
+    CompletableFuture<LogPosition> batch =
+        cluster.runWithRetries(
+            1,
+            transaction -> {
+              for (byte[] key : List.of(FIRST_KEY, SECOND_KEY)) {
+                transaction.put(key, encodeValue(decodeValue(transaction.get(key)) + 1));
+              }
+            });
+    simulation.runFor(Duration.ofSeconds(1));
+    Transaction second = beginAndLock(2, FIRST_KEY);
+    simulation.await(first.commit());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    simulation.await(second.lock(List.of(SECOND_KEY), true));
+
+    second.close();
+    simulation.await(batch);
+    assertThat(decodeValue(cluster.beginStrict(0).get(SECOND_KEY))).isEqualTo(2);
+  }
+
+  @Test
+  void requestForSeveralKeysFormsNoCycleWithLocksInKeyOrder() {
+    List<byte[]> keys = createKeys(1, 20);
+    Transaction holder = beginAndLock(0, keys.getFirst());
+    CompletableFuture<Boolean> wait = cluster.beginStrict(1).lock(keys.reversed(), true);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    keys.forEach(key -> simulation.await(holder.lock(List.of(key), true)));
+    holder.close();
+
+    assertThat(simulation.await(wait)).isTrue();
+  }
+
+  @ParameterizedTest(name = "readMillis={0}")
+  @ValueSource(ints = {1000, 10_000})
+  void holderWhoseReadsStallLosesItsLockToAWaiter(int readMillis) {
+    Transaction holder = beginAndLock(2, FIRST_KEY);
+    holder.get(FIRST_KEY);
+    CompletableFuture<Boolean> wait = cluster.beginStrict(1).lock(List.of(FIRST_KEY), true);
+    TestReplica replica = cluster.nodes.get(2).replica;
+
+    for (int i = 0; i < 10_000 / readMillis; i++) {
+      assertThat(wait.isDone() && i * readMillis < 5000).isFalse();
+      replica.readListener =
+          () -> {
+            replica.readListener = () -> {};
+            simulation.runFor(Duration.ofMillis(readMillis));
+          };
+      holder.get(createKey(2, i));
+    }
+
+    assertThat(wait).isCompleted();
+  }
+
+  @Test
+  void transactionFailsOnceTheApplyThatItWaitsForHasStalled() {
+    cluster.nodes.get(2).isTailPaused = true;
+    cluster.commitPut(0, FIRST_KEY, 1);
+    CompletableFuture<Transaction> begin =
+        cluster.nodes.get(2).origin.begin(new Freshness.Strict());
+    simulation.runFor(Duration.ofSeconds(29));
+    assertThat(begin).isNotDone();
+
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(begin).isDone();
+    cluster.assertFails(begin, Reason.NOT_SERVING);
+    cluster.nodes.get(2).resumeTail();
+    assertThat(decodeValue(cluster.beginStrict(2).get(FIRST_KEY))).isEqualTo(1);
+  }
+
+  private static List<byte[]> createKeys(long relationId, int count) {
+    return IntStream.range(0, count).mapToObj(i -> createKey(relationId, i)).toList();
+  }
+
+  @ParameterizedTest(name = "hasSavepoint={0}")
+  @ValueSource(booleans = {false, true})
+  void releaseIsConfirmedOnlyOnceOtherNodesCanLock(boolean hasSavepoint) {
+    Transaction other = cluster.beginStrict(2);
+    Transaction holder = cluster.beginStrict(1);
+    Transaction.Savepoint savepoint = holder.createSavepoint();
+    simulation.await(holder.lock(List.of(FIRST_KEY), true));
+    cluster.links.blockDirection("node1", "node0");
+    if (hasSavepoint) {
+      holder.rollbackTo(savepoint);
+    } else {
+      holder.close();
+    }
+
+    CompletableFuture<Void> release = holder.confirmRelease();
+
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(release).isNotDone();
+    cluster.links.unblockAll();
+    simulation.await(release);
+    assertThat(simulation.await(other.lock(List.of(FIRST_KEY), false))).isTrue();
+  }
+
+  @Test
+  void commitWithWritesNeedsNoConfirmationOfItsRelease() {
+    Transaction holder = beginAndLock(1, FIRST_KEY);
+    holder.put(FIRST_KEY, encodeValue(1));
+    simulation.await(holder.commit());
+
+    assertThat(holder.confirmRelease()).isDone();
+  }
+
+  @Test
+  void readerKeepsItsSnapshotAlthoughItsClientHasLostBefore() {
+    var history = ClientHistory.create(_ -> true);
+    try (Transaction loser = cluster.beginStrict(1, history)) {
+      simulation.await(cluster.runStatement(loser, 7, () -> loser.get(FIRST_KEY)));
+      loser.put(FIRST_KEY, encodeValue(9));
+      cluster.commitPut(2, FIRST_KEY, 1);
+      cluster.assertFails(loser.commit(), Reason.CONFLICT);
+    }
+    Transaction reader = cluster.beginStrict(1, history);
+    simulation.await(cluster.runStatement(reader, 8, () -> reader.get(SECOND_KEY)));
+    cluster.commitPut(2, SECOND_KEY, 2);
+    cluster.commitPut(2, FIRST_KEY, 2);
+
+    simulation.await(cluster.runStatement(reader, 7, () -> reader.get(FIRST_KEY)));
+
+    assertThat(decodeValue(reader.get(FIRST_KEY))).isEqualTo(1);
+    simulation.await(reader.commit());
   }
 }

@@ -16,7 +16,9 @@ import io.turnstile.transaction.staging.StageDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -242,5 +244,47 @@ final class StagingTest {
     simulation.runUntil(
         () -> replica.getContents().headMap(createKey(0)).isEmpty(), Duration.ofMinutes(2));
     assertThat(replica.getContents()).hasSize(expectedKeyCount);
+  }
+
+  @Test
+  void transactionOverThousandsOfRelationsNeedsFewRecords() {
+    int relationCount = 2000;
+    var limits = new TransactionLimits(10_000, 16 << 10, 1 << 20);
+    var largeCluster = new TestCluster(1, 2, 1 << 14, limits);
+    Transaction transaction = largeCluster.beginStrict(1);
+    for (int relationId = 1; relationId <= relationCount; relationId++) {
+      transaction.put(createKey(relationId, 1), encodeValue(relationId));
+    }
+
+    assertThat(largeCluster.simulation.await(transaction.commit()).value()).isLessThan(100);
+
+    TestReplica replica = largeCluster.nodes.get(1).replica;
+    largeCluster.simulation.runUntil(
+        () -> replica.getContents().headMap(createKey(0)).isEmpty(), Duration.ofMinutes(2));
+    assertThat(largeCluster.getCommittedCursor().position().value()).isLessThan(relationCount / 4);
+    assertThat(replica.getContents()).hasSize(relationCount);
+    assertThat(decodeValue(largeCluster.beginStrict(0).get(createKey(77, 1)))).isEqualTo(77);
+  }
+
+  /** The origin takes a worker's task that lasts for seconds for a hung disk. */
+  @Test
+  void scanOfALargeRelationIsValidatedInSeveralTasks() {
+    var largeCluster =
+        new TestCluster(1, 3, 1024, new TransactionLimits(1 << 20, 1 << 18, 8 << 20));
+    for (int i = 0; i < 20; i++) {
+      byte[] key = createKey(2, i);
+      largeCluster.simulation.await(
+          largeCluster.runWithRetries(1, writer -> writer.put(key, new byte[300_000])));
+    }
+    Transaction change = largeCluster.beginStrict(1);
+    assertThat(TestKeys.countRows(change, 2)).isEqualTo(20);
+    change.put(createKey(1, 1), new byte[2 << 20]);
+    Set<Long> readTimesNanos = new HashSet<>();
+    largeCluster.nodes.get(1).replica.readListener =
+        () -> readTimesNanos.add(largeCluster.simulation.getNowNanos());
+
+    largeCluster.simulation.await(change.commit());
+
+    assertThat(readTimesNanos).hasSizeGreaterThanOrEqualTo(20);
   }
 }

@@ -156,4 +156,17 @@ final class StarvationTest {
   private static void incrementParent(Transaction transaction) {
     transaction.put(PARENT_KEY, encodeValue(decodeValue(transaction.get(PARENT_KEY)) + 1));
   }
+
+  @Test
+  void commitUnderATableLockProtectsItsReadOfAHotParent() {
+    startIncrements();
+    cluster.nodes.get(1).applyLagMicros = 50_000;
+    Transaction change = insertChild(1);
+    simulation.await(change.lockRelations(Set.of(1L)));
+
+    var commit = change.commit();
+
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(commit).isCompleted();
+  }
 }

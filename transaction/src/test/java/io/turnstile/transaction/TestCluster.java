@@ -122,6 +122,8 @@ final class TestCluster {
 
   private static final Cursor INITIAL_CURSOR = Cursor.createInitial(new UUID(1, 1));
 
+  static final int MAX_LOCK_COUNT = 50_000;
+
   final Simulation simulation;
   final NetworkLinks links;
 
@@ -178,7 +180,10 @@ final class TestCluster {
     int minQuorumMicros = (int) Math.round(2000 * minHopMillis / 0.9);
     configuration =
         new SequencerConfiguration(
-            windowWriteCount, SequencerConfiguration.DEFAULT.maxLockWaitingBytes(), Duration.ZERO);
+                windowWriteCount,
+                SequencerConfiguration.DEFAULT.maxLockWaitingBytes(),
+                Duration.ZERO)
+            .limitLockCount(MAX_LOCK_COUNT);
     quorumChannel =
         createOrderedChannel(
             () -> fsyncMicros + random.nextInt(minQuorumMicros, 2 * minQuorumMicros));

@@ -42,6 +42,9 @@ final class TestReplica {
   private int openViewCount;
   private boolean isShardClosed;
 
+  /** Runs in each point read, and at the start of each scan. */
+  Runnable readListener = () -> {};
+
   TestReplica(Cursor initialCursor, Supplier<Membership> clusterView, Executor applyChannel) {
     this.initialCursor = initialCursor;
     this.clusterView = clusterView;
@@ -201,6 +204,7 @@ final class TestReplica {
       if (isShardClosed) {
         throw new ShardException(ShardException.Kind.CLOSED, "the shard is closed");
       }
+      readListener.run();
       return entries.get(key);
     }
 
@@ -217,6 +221,7 @@ final class TestReplica {
     @Override
     public KeyValueIterator scan(KeyRange range, boolean isReverse) {
       assertThat(isClosed).isFalse();
+      readListener.run();
       return new MapIterator(entries.subMap(range.start(), true, range.end(), false), isReverse);
     }
 

@@ -2,9 +2,9 @@ package io.turnstile.sequencer.lock;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exclusive locks on key hashes, granted in arrival order. Not thread-safe.
  *
- * <p>An owner acquires its keys in hash order and waits for one at a time. The wait graph therefore
- * has one edge per owner, and a deadlock is found by following the holders.
+ * <p>An owner acquires its keys in the given order and waits for one at a time. The wait graph
+ * therefore has one edge per owner, and a deadlock is found by following the holders.
  */
 public final class LockTable {
   /** How a request ended. */
   public enum Result {
     GRANTED,
     CANCELED,
-    /** The owner was the youngest in a cycle, and has lost all its locks. */
+    /** The owner was the victim of a cycle, and has lost all its locks. */
     DEADLOCK
   }
 
@@ -37,6 +37,7 @@ public final class LockTable {
     private @Nullable Lock awaitedLock;
     private boolean isYielding;
     private boolean hasLostYieldedLocks;
+    private boolean isPreferredVictim;
 
     public Owner(int nodeId, long startMicros) {
       this.nodeId = nodeId;
@@ -45,6 +46,21 @@ public final class LockTable {
 
     public int getNodeId() {
       return nodeId;
+    }
+
+    public int getHeldCount() {
+      return heldLocks.size();
+    }
+
+    /** A deadlock's victim is the youngest of its preferred owners, or else of all. */
+    public void setPreferredVictim(boolean isPreferred) {
+      isPreferredVictim = isPreferred;
+    }
+
+    private boolean isBetterVictimThan(Owner other) {
+      return isPreferredVictim == other.isPreferredVictim
+          ? startMicros > other.startMicros
+          : isPreferredVictim;
     }
 
     public boolean isHoldingOrWaiting() {
@@ -82,6 +98,10 @@ public final class LockTable {
   private final Map<Long, Lock> locks = new HashMap<>();
   private final Deque<Runnable> continuations = new ArrayDeque<>();
   private boolean isRunningContinuations;
+
+  public int getLockCount() {
+    return locks.size();
+  }
 
   public boolean isLockedByOther(long keyHash, @Nullable Owner owner) {
     Lock lock = locks.isEmpty() ? null : locks.get(keyHash);
@@ -125,9 +145,7 @@ public final class LockTable {
   /** Acquires all keys. {@code callback} runs exactly once, possibly before this call returns. */
   public void acquire(Owner owner, long[] keyHashes, Consumer<Result> callback) {
     endRequest(owner, Result.CANCELED);
-    long[] sortedHashes = keyHashes.clone();
-    Arrays.sort(sortedHashes);
-    owner.request = new Request(sortedHashes, callback);
+    owner.request = new Request(keyHashes, callback);
     continueRequest(owner);
     runContinuations();
   }
@@ -160,6 +178,23 @@ public final class LockTable {
     runContinuations();
   }
 
+  /** Passes on those of the keys that {@code owner} holds, which are usually its newest locks. */
+  public void releaseKeys(Owner owner, long[] keyHashes) {
+    Set<Lock> released = new LinkedHashSet<>();
+    for (long keyHash : keyHashes) {
+      if (isHeldBy(keyHash, owner)) {
+        released.add(Objects.requireNonNull(locks.get(keyHash)));
+      }
+    }
+    int fromIndex = owner.heldLocks.size();
+    for (int remainingCount = released.size(); remainingCount > 0; ) {
+      remainingCount -= released.contains(owner.heldLocks.get(--fromIndex)) ? 1 : 0;
+    }
+    owner.heldLocks.subList(fromIndex, owner.heldLocks.size()).removeIf(released::contains);
+    released.forEach(this::passToNextWaiter);
+    runContinuations();
+  }
+
   private void continueRequest(Owner owner) {
     Request request = owner.request;
     if (request == null || owner.awaitedLock != null) {
@@ -185,15 +220,15 @@ public final class LockTable {
 
   /** The graph had no cycle before {@code waiter} began to wait, so any cycle includes it. */
   private void resolveDeadlock(Owner waiter) {
-    Owner youngest = waiter;
+    Owner victim = waiter;
     for (Lock lock = waiter.awaitedLock; lock != null; lock = lock.holder.awaitedLock) {
       if (lock.holder.equals(waiter)) {
-        endRequest(youngest, Result.DEADLOCK);
-        releaseLocks(youngest);
+        endRequest(victim, Result.DEADLOCK);
+        releaseLocks(victim);
         return;
       }
-      if (lock.holder.startMicros > youngest.startMicros) {
-        youngest = lock.holder;
+      if (lock.holder.isBetterVictimThan(victim)) {
+        victim = lock.holder;
       }
     }
   }
@@ -218,23 +253,25 @@ public final class LockTable {
   }
 
   private void releaseLocks(Owner owner) {
-    for (Lock lock : owner.heldLocks) {
-      Owner next = lock.waiters.pollFirst();
-      if (next == null) {
-        locks.remove(lock.keyHash);
-      } else {
-        lock.holder = next;
-        next.awaitedLock = null;
-        next.heldLocks.add(lock);
-        continuations.addLast(
-            () -> {
-              continueRequest(next);
-              // A promoted waiter has no pending request at its origin, so it may have yielded.
-              releaseYieldedLocksIfAwaited(next);
-            });
-      }
-    }
+    owner.heldLocks.forEach(this::passToNextWaiter);
     owner.heldLocks.clear();
+  }
+
+  private void passToNextWaiter(Lock lock) {
+    Owner next = lock.waiters.pollFirst();
+    if (next == null) {
+      locks.remove(lock.keyHash);
+    } else {
+      lock.holder = next;
+      next.awaitedLock = null;
+      next.heldLocks.add(lock);
+      continuations.addLast(
+          () -> {
+            continueRequest(next);
+            // A promoted waiter has no pending request at its origin, so it may have yielded.
+            releaseYieldedLocksIfAwaited(next);
+          });
+    }
   }
 
   /** Callbacks call this table again; queueing them keeps a long handoff chain off the stack. */

@@ -24,6 +24,9 @@ public sealed interface Operation {
   /** Asks for a position that includes every transaction that any client has seen. */
   record ReadIndex() implements Operation {}
 
+  /** Is answered at once. The session's earlier releases of locks have then taken effect. */
+  record Ping() implements Operation {}
+
   /**
    * Validates the reads and logs the mutations, if there are any.
    *
@@ -41,7 +44,7 @@ public sealed interface Operation {
       List<Outcome.ForwardedValue> assumedValues)
       implements Operation {}
 
-  /** Locks all keys, and reports the position of their last write. */
+  /** Locks all keys, in their order, and reports the position of their last write. */
   record Lock(long transactionId, long snapshotPosition, KeyHashes keys, boolean shouldWait)
       implements Operation {}
 
@@ -57,6 +60,9 @@ public sealed interface Operation {
 
   /** Fails the transaction's operation if it is waiting for a lock. Has no outcome. */
   record CancelWait(long transactionId) implements Operation {}
+
+  /** Releases those of {@code keys} that the transaction holds. Has no outcome. */
+  record Unlock(long transactionId, KeyHashes keys) implements Operation {}
 
   /** Releases the transaction's locks and registered reads. Has no outcome. */
   record Release(long transactionId) implements Operation {}

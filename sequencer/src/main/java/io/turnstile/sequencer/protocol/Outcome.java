@@ -38,6 +38,9 @@ public sealed interface Outcome {
   /** Another transaction holds a lock, and the operation did not wait or its wait was canceled. */
   record LockNotAvailable() implements Outcome {}
 
+  /** The locks of all transactions would exceed {@code maxLockCount}. None was taken. */
+  record TooManyLocks(int maxLockCount) implements Outcome {}
+
   /** The transaction was the youngest in a wait cycle, and has lost its locks. */
   record Deadlock() implements Outcome {}
 

@@ -149,6 +149,7 @@ public final class Session implements AutoCloseable {
   /** Starts a portal on behalf of the running statement, or of {@link #execute}. */
   public Portal startPortal(
       PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
+    context.setLastStatement(isLastStatement);
     try {
       var portal =
           new Portal(

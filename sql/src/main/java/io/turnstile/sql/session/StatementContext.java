@@ -48,6 +48,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private long deadlineNanos;
   private int checkCount;
   private boolean isInBlock;
+  private boolean isLastStatement = true;
 
   private volatile boolean isCancelRequested;
   private volatile boolean isTerminated;
@@ -98,6 +99,15 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   @Override
   public boolean isInWritableBlock() {
     return isInBlock && !settings.isReadOnly();
+  }
+
+  void setLastStatement(boolean isLast) {
+    isLastStatement = isLast;
+  }
+
+  @Override
+  public boolean canLaterStatementWrite() {
+    return !isLastStatement && !settings.isReadOnly();
   }
 
   void requestCancellation(boolean isPermanent) {

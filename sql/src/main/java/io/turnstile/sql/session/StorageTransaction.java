@@ -62,6 +62,7 @@ final class StorageTransaction {
   private boolean hasWritten;
   private boolean hasCommitConflict;
   private boolean isStrictSnapshotRequired;
+  private CompletableFuture<Void> lockRelease = CompletableFuture.completedFuture(null);
   private OptionalLong lastWriteNanos = OptionalLong.empty();
 
   StorageTransaction(TransactionManager manager, StatementContext context, Settings settings) {
@@ -172,6 +173,22 @@ final class StorageTransaction {
   void rollbackTo(Transaction.@Nullable Savepoint savepoint) {
     if (transaction != null) {
       transaction.rollbackTo(savepoint != null ? savepoint : requireNonNull(initialSavepoint));
+      addLockRelease(transaction.confirmRelease());
+    }
+  }
+
+  /**
+   * Waits until other nodes can take the locks that were released, so that no client acts on the
+   * end of a transaction that still holds them. An interruption only ends the wait.
+   */
+  void awaitLockRelease() {
+    var _ = context.waitForCompletion(lockRelease);
+  }
+
+  /** A later confirmation also covers the earlier releases. */
+  private void addLockRelease(CompletableFuture<Void> confirmation) {
+    if (!confirmation.isDone()) {
+      lockRelease = confirmation;
     }
   }
 
@@ -230,6 +247,7 @@ final class StorageTransaction {
   void close() {
     if (transaction != null) {
       transaction.close();
+      addLockRelease(transaction.confirmRelease());
     }
     transaction = null;
     initialSavepoint = null;

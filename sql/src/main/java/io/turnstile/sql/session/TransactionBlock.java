@@ -207,6 +207,7 @@ final class TransactionBlock {
       advisoryLocks.addFence(transaction);
     }
     storage.commit();
+    storage.awaitLockRelease();
     cursors.finishCommit();
     settings.discardLocalValues();
     clearTransactionState();
@@ -216,6 +217,7 @@ final class TransactionBlock {
   void rollback() {
     discardSessionState();
     storage.close();
+    storage.awaitLockRelease();
     context.getAdvisoryLocks().endTransaction();
   }
 
@@ -243,6 +245,7 @@ final class TransactionBlock {
       closePortals();
       cursors.closeSince(0);
       storage.close();
+      storage.awaitLockRelease();
       context.getAdvisoryLocks().endTransaction();
     }
   }
@@ -293,6 +296,7 @@ final class TransactionBlock {
     cursors.closeSince(savepoints.getLast().number);
     materializePortals();
     storage.rollbackTo(savepoints.getLast().writes);
+    storage.awaitLockRelease();
     savepoints.getLast().restoreLocksAndConstraints.run();
     settings.restoreState(savepoints.getLast().settings);
     status = TransactionStatus.EXPLICIT;

@@ -121,11 +121,19 @@ final class AttemptCommitter {
         throw TransactionException.createReadConflict(Keys.getRelationId(value.key()));
       }
     }
-    return refresher
-        .refresh(remote.getRequiredPosition())
+    return protectReadsIfStarving()
+        .thenCompose(_ -> refresher.refresh(remote.getRequiredPosition()))
         .thenComposeAsync(
             _ -> shouldStageForCommit() ? stageAndSubmitWrites() : submitWrites(false),
             context.workers());
+  }
+
+  /** The commit of a transaction that has locked relations bypasses locks, and so takes none. */
+  private CompletableFuture<Void> protectReadsIfStarving() {
+    return remote.getLockedRelationIds().isEmpty()
+            || attempt.contention().chooseCommitLocks(false) != LockPolicy.ALL
+        ? CompletableFuture.completedFuture(null)
+        : remote.protectSubmittedReads();
   }
 
   private CommitPlan createPlan() {

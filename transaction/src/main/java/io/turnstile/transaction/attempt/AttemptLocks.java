@@ -124,12 +124,12 @@ final class AttemptLocks {
                     : CompletableFuture.completedFuture(isCurrent))
         .thenCompose(
             isCurrent ->
-                isCurrent || !isSpeculative() || !refresher.isSnapshotStrict()
+                isCurrent || hasWritesOrRequestedLocks() || !refresher.isSnapshotStrict()
                     ? CompletableFuture.completedFuture(isCurrent)
                     : keepSnapshotIfEarlierReadsChanged(firstReadIndex))
         .exceptionallyCompose(
             failure ->
-                isSpeculative() && Attempt.hasReason(failure, Reason.DEADLOCK)
+                !hasWritesOrRequestedLocks() && Attempt.hasReason(failure, Reason.DEADLOCK)
                     ? TRUE
                     : CompletableFuture.failedFuture(failure));
   }
@@ -182,10 +182,6 @@ final class AttemptLocks {
 
   boolean hasWritesOrRequestedLocks() {
     return hasRequestedLocks || !attempt.writes().isEmpty();
-  }
-
-  private boolean isSpeculative() {
-    return contention.isSpeculative(hasWritesOrRequestedLocks());
   }
 
   private CompletableFuture<Boolean> protectReads(int firstReadIndex) {

@@ -112,7 +112,16 @@ public final class CommitPlan {
   }
 
   public void discardStage(Stage stage) {
-    updateDirectory(directory -> directory.withReplaced(stage.withState(Stage.State.DISCARDED)));
+    discardStages(List.of(stage));
+  }
+
+  public void discardStages(List<Stage> stages) {
+    if (!stages.isEmpty()) {
+      updateDirectory(
+          directory ->
+              directory.withReplaced(
+                  stages.stream().map(stage -> stage.withState(Stage.State.DISCARDED)).toList()));
+    }
   }
 
   public List<Mutation> getMutations() {

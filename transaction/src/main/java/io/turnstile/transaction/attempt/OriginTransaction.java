@@ -48,6 +48,10 @@ public final class OriginTransaction implements Transaction {
   private int largestValueBytes;
   private volatile boolean isLongReader;
 
+  // Used only by checkTimeouts().
+  private long observedReadNumber;
+  private long stalledCheckCount;
+
   public OriginTransaction(
       Origin origin,
       OriginServices services,
@@ -154,7 +158,7 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public Savepoint createSavepoint() {
-    return writes.createMark();
+    return writes.createMark(remote.getKeyLockCount());
   }
 
   @Override
@@ -165,6 +169,7 @@ public final class OriginTransaction implements Transaction {
   @Override
   public void rollbackTo(Savepoint savepoint) {
     writes.rollbackTo((WriteSet.Mark) savepoint);
+    remote.unlockKeysAfter(((WriteSet.Mark) savepoint).getKeyLockCount());
   }
 
   @Override
@@ -172,7 +177,7 @@ public final class OriginTransaction implements Transaction {
     return runWhileActive(
         () -> {
           reads.truncate(((WriteSet.Mark) savepoint).getReadCount());
-          rollbackTo(savepoint);
+          writes.rollbackTo((WriteSet.Mark) savepoint);
           return refresher.refreshAfterLocks();
         });
   }
@@ -185,7 +190,11 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait) {
-    return runWhileActive(() -> locks.lock(keys, shouldWait));
+    return runWhileActive(
+        () -> {
+          reserveLockMemory();
+          return locks.lock(keys, shouldWait);
+        });
   }
 
   @Override
@@ -195,7 +204,11 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
-    return runWhileActive(() -> locks.lockAvailable(candidateKeys, count));
+    return runWhileActive(
+        () -> {
+          reserveLockMemory();
+          return locks.lockAvailable(candidateKeys, count);
+        });
   }
 
   @Override
@@ -211,6 +224,11 @@ public final class OriginTransaction implements Transaction {
   @Override
   public boolean shouldLockReads() {
     return attempt.contention().shouldLockReads(statementId);
+  }
+
+  @Override
+  public boolean isStarving() {
+    return attempt.contention().shouldLockEverything();
   }
 
   @Override
@@ -296,12 +314,18 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public CompletableFuture<Void> confirmRelease() {
+    return remote.confirmRelease();
+  }
+
+  @Override
   public void close() {
     lifecycle.close();
   }
 
   /**
-   * Ends an attempt that is too old, and yields the locks of an idle one. Any thread may call this.
+   * Ends an attempt that is too old, and yields the locks of one that is idle or whose reads stall.
+   * The origin's event loop calls this.
    */
   public void checkTimeouts(long nowNanos) {
     lifecycle.expireIfDue(nowNanos);
@@ -312,6 +336,19 @@ public final class OriginTransaction implements Transaction {
       lifecycle.limitDuration();
     }
     locks.yieldIfIdleAt(nowNanos);
+    yieldLocksIfReadsStall();
+  }
+
+  /** A check counts as stalled if one read has lasted since the previous one. Others offset it. */
+  private void yieldLocksIfReadsStall() {
+    long readNumber = lifecycle.getSnapshot().getStoredView().getRunningReadNumber();
+    boolean isStalled = readNumber != 0 && readNumber == observedReadNumber;
+    observedReadNumber = readNumber;
+    stalledCheckCount =
+        Math.clamp(stalledCheckCount + (isStalled ? 1 : -1), 0, Origin.MAX_STALLED_CHECK_COUNT);
+    if (stalledCheckCount == Origin.MAX_STALLED_CHECK_COUNT) {
+      yieldLocks();
+    }
   }
 
   /** See {@link RemoteTransaction#yieldLocksUnlessRequestIsPending}. */
@@ -373,10 +410,18 @@ public final class OriginTransaction implements Transaction {
     writes.add(mutation);
   }
 
+  /** Charges the locks of the earlier requests. */
+  private void reserveLockMemory() {
+    if (!tryReserveMemory()) {
+      throw attempt.createMemoryException();
+    }
+  }
+
   private boolean tryReserveMemory() {
     return memory.tryResize(
         reads.estimateHeapBytes()
             + writes.estimateHeapBytes()
+            + remote.estimateHeapBytes()
             + COPIES_PER_SENT_VALUE * largestValueBytes);
   }
 

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +65,19 @@ public final class ReadSet {
       return read instanceof ExistenceRead;
     }
 
-    /** Throws {@code CONFLICT} if the read's result differs in {@code snapshot}. */
-    public void checkResult(Snapshot snapshot) {
-      checkSameResult(read, snapshot);
+    /** Fails with {@code CONFLICT} if a result differs in {@code snapshot}. Runs in short tasks. */
+    public static CompletableFuture<Void> checkResults(
+        List<PrefixRead> reads, Snapshot snapshot, Executor workers) {
+      return new ReadComparison(
+              reads.stream().map(PrefixRead::read).toList(), snapshot, workers, () -> {})
+          .findChangedRead()
+          .thenAccept(
+              changedKey -> {
+                if (changedKey.isPresent()) {
+                  throw TransactionException.createReadConflict(
+                      Keys.getRelationId(changedKey.get()));
+                }
+              });
     }
   }
 
@@ -362,12 +374,6 @@ public final class ReadSet {
 
   void addTo(CommitPlan plan, int fromIndex) {
     getReadsFrom(fromIndex).forEach(read -> read.addTo(plan));
-  }
-
-  private static void checkSameResult(Read read, Snapshot snapshot) {
-    if (!read.hasSameResult(snapshot)) {
-      throw TransactionException.createReadConflict(Keys.getRelationId(read.getFirstKey()));
-    }
   }
 
   private List<Read> getReadsFrom(int index) {

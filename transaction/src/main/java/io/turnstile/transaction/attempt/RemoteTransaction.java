@@ -20,7 +20,9 @@ import io.turnstile.transaction.snapshot.Keys;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -36,12 +38,21 @@ public final class RemoteTransaction {
   /** A canceled operation may not have begun to wait yet, so the request is repeated. */
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
+  private static final int HEAP_BYTES_PER_LOCK = 80;
+
   private final CommitClient client;
   private final OriginContext context;
   private final long id;
   private final String userName;
   private final long recoveryCount;
-  private final Set<Long> lockedHashes = new HashSet<>();
+
+  /** The keys that it has asked for, in that order, and whether each is known to be locked. */
+  private final LinkedHashMap<Long, Boolean> isLockedByHash = new LinkedHashMap<>();
+
+  /** Keys that the sequencer has reported as changed, so that any lock on them was lost. */
+  private final Set<Long> changedHashes = new HashSet<>();
+
+  private long sessionCount;
   private Set<Long> lockedRelationIds = Set.of();
   private Optional<Duration> lockTimeout = Optional.empty();
   private long requiredPosition;
@@ -51,6 +62,7 @@ public final class RemoteTransaction {
   private volatile boolean hasSequencerState;
   private volatile boolean hasYielded;
   private volatile boolean isReleased;
+  private volatile boolean hasUnconfirmedRelease;
 
   private volatile @Nullable CompletableFuture<Outcome> lastOutcome;
 
@@ -61,6 +73,7 @@ public final class RemoteTransaction {
     this.id = id;
     this.userName = userName;
     this.recoveryCount = recoveryCount;
+    sessionCount = context.statistics().getSessionCount();
   }
 
   public long getId() {
@@ -102,27 +115,63 @@ public final class RemoteTransaction {
 
   /** Locks {@code keys}, and returns whether none was written after the snapshot. */
   CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait, long snapshotPosition) {
-    if (hasYielded) {
-      lockedHashes.clear();
+    if (hasYielded || sessionCount != context.statistics().getSessionCount()) {
+      forgetLocks();
     }
+    // The sequencer locks them in this order, which forms no cycle with clients that use key order.
     long[] hashes =
         keys.stream()
-            .filter(
-                key ->
-                    lockedRelationIds.isEmpty()
-                        || !lockedRelationIds.contains(Keys.getRelationId(key)))
+            .filter(this::needsLockRequest)
+            .sorted(Arrays::compareUnsigned)
             .mapToLong(KeyHashes::hashKey)
-            .filter(hash -> !lockedHashes.contains(hash))
             .toArray();
+    changedHashes.clear();
     if (hashes.length == 0) {
       return CompletableFuture.completedFuture(requiredPosition <= snapshotPosition);
+    }
+    if (shouldWait) {
+      // A canceled request keeps the locks that it has received.
+      Arrays.stream(hashes).forEach(hash -> isLockedByHash.putIfAbsent(hash, false));
     }
     return submit(new Operation.Lock(id, snapshotPosition, new KeyHashes(hashes), shouldWait))
         .thenApply(
             outcome -> {
-              Arrays.stream(hashes).forEach(lockedHashes::add);
+              Arrays.stream(hashes).forEach(hash -> isLockedByHash.put(hash, true));
               return requirePosition(outcome) <= snapshotPosition;
             });
+  }
+
+  private boolean needsLockRequest(byte[] key) {
+    long hash = KeyHashes.hashKey(key);
+    return changedHashes.contains(hash)
+        || !(isLockedByHash.getOrDefault(hash, false)
+            || (!lockedRelationIds.isEmpty()
+                && lockedRelationIds.contains(Keys.getRelationId(key))));
+  }
+
+  /** Makes later requests ask again for the locks that may have been lost. */
+  private void forgetLocks() {
+    sessionCount = context.statistics().getSessionCount();
+    isLockedByHash.replaceAll((_, _) -> false);
+  }
+
+  /** Returns the number of keys that it has locked or waited for. */
+  int getKeyLockCount() {
+    return isLockedByHash.size();
+  }
+
+  long estimateHeapBytes() {
+    return (long) HEAP_BYTES_PER_LOCK * getKeyLockCount();
+  }
+
+  /** Releases the keys that it has first asked for since {@link #getKeyLockCount} was that. */
+  void unlockKeysAfter(int keyLockCount) {
+    if (getKeyLockCount() > keyLockCount) {
+      long[] hashes = new long[getKeyLockCount() - keyLockCount];
+      Arrays.setAll(hashes, _ -> isLockedByHash.pollLastEntry().getKey());
+      client.sendOneWay(new Operation.Unlock(id, new KeyHashes(hashes)));
+      hasUnconfirmedRelease = true;
+    }
   }
 
   CompletableFuture<Transaction.Selection> lockAvailable(
@@ -132,7 +181,12 @@ public final class RemoteTransaction {
         .thenApply(
             outcome -> {
               var selected = (Outcome.Selected) outcome;
-              selected.indexes().forEach(index -> lockedHashes.add(candidates.values()[index]));
+              selected
+                  .indexes()
+                  .forEach(index -> isLockedByHash.put(candidates.values()[index], true));
+              selected
+                  .changedIndexes()
+                  .forEach(index -> changedHashes.add(candidates.values()[index]));
               return new Transaction.Selection(selected.indexes(), selected.changedIndexes());
             });
   }
@@ -168,6 +222,14 @@ public final class RemoteTransaction {
                   requirePosition(outcome) > reads.snapshotPosition() && !isRepetition;
               return !wasProtectionStale;
             });
+  }
+
+  /** Protects the reads of the last {@link #commit}, which was refused. */
+  CompletableFuture<Void> protectSubmittedReads() {
+    return submit(
+            new Operation.ProtectReads(
+                id, Objects.requireNonNull(lastSubmittedReads).withoutIncludedPositions()))
+        .thenAccept(this::requirePosition);
   }
 
   /** Like {@link #commit}, for an internal transaction, which neither takes nor awaits locks. */
@@ -258,6 +320,16 @@ public final class RemoteTransaction {
   private void sendRelease() {
     hasSequencerState = false;
     client.interruptOperation(id, new Operation.Release(id), lastOutcome);
+    hasUnconfirmedRelease = true;
+  }
+
+  /** See {@link Transaction#confirmRelease}. */
+  CompletableFuture<Void> confirmRelease() {
+    if (!hasUnconfirmedRelease) {
+      return CompletableFuture.completedFuture(null);
+    }
+    hasUnconfirmedRelease = false;
+    return client.pingSequencer();
   }
 
   private long requirePosition(Outcome outcome) {
@@ -273,7 +345,7 @@ public final class RemoteTransaction {
     hasSequencerState = true;
     if (hasYielded) {
       hasYielded = false;
-      lockedHashes.clear();
+      forgetLocks();
     }
     OriginStatistics statistics = context.statistics();
     (operation instanceof Operation.Commit
@@ -310,9 +382,14 @@ public final class RemoteTransaction {
   private Outcome throwIfLockFailed(Outcome outcome) {
 
     if (outcome instanceof Outcome.Deadlock) {
-      lockedHashes.clear();
+      forgetLocks();
       lockedRelationIds = Set.of();
       throw new TransactionException(Reason.DEADLOCK, "deadlock detected");
+    }
+    if (outcome instanceof Outcome.TooManyLocks(int maxLockCount)) {
+      throw new TransactionException(
+          Reason.LIMIT_EXCEEDED,
+          "the row locks of all open transactions exceed maxLockCount=" + maxLockCount);
     }
     if (outcome instanceof Outcome.LockNotAvailable) {
       throw new TransactionException(

@@ -14,7 +14,6 @@ import io.turnstile.transaction.staging.StageDirectory;
 import io.turnstile.transaction.staging.StageWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +33,7 @@ final class WriteSet implements AutoCloseable {
     private final int layerIndex;
     private final int writeVersion;
     private final int readCount;
+    private final int keyLockCount;
     private final long bufferedBytes;
     private final @Nullable Mark previous;
 
@@ -41,13 +41,19 @@ final class WriteSet implements AutoCloseable {
         int layerIndex,
         int writeVersion,
         int readCount,
+        int keyLockCount,
         long bufferedBytes,
         @Nullable Mark previous) {
+      this.keyLockCount = keyLockCount;
       this.layerIndex = layerIndex;
       this.writeVersion = writeVersion;
       this.readCount = readCount;
       this.bufferedBytes = bufferedBytes;
       this.previous = previous;
+    }
+
+    int getKeyLockCount() {
+      return keyLockCount;
     }
 
     int getReadCount() {
@@ -78,7 +84,7 @@ final class WriteSet implements AutoCloseable {
 
   private Set<Long> stageIds = Set.of();
   private Set<Long> lockedRelationIds = Set.of();
-  private Mark statementStart = new Mark(0, 0, 0, 0, null);
+  private Mark statementStart = new Mark(0, 0, 0, 0, 0, null);
   private long bufferedBytes;
   private long bufferedWriteCount;
   private int lastStagedReadIndex;
@@ -146,12 +152,13 @@ final class WriteSet implements AutoCloseable {
     bufferedWriteCount++;
   }
 
-  Mark createMark() {
+  Mark createMark(int keyLockCount) {
     statementStart =
         new Mark(
             layers.size() - 1,
             getTopBuffer().getVersion(),
             reads.getReadCount(),
+            keyLockCount,
             bufferedBytes,
             statementStart);
     return statementStart;
@@ -282,32 +289,42 @@ final class WriteSet implements AutoCloseable {
 
   /** Throws {@code CONFLICT} if a concurrent writer has invalidated a staged read. */
   void checkStagesAreOpen(Snapshot snapshot) {
-    stageIds.forEach(stageId -> snapshot.getDirectory().requireOpenStage(stageId));
+    if (!stageIds.isEmpty()) {
+      snapshot.getDirectory().requireOpenStages(stageIds);
+    }
   }
 
   /** Adds the buffered writes to {@code plan}, and publishes the stages between them. */
   void addTo(CommitPlan plan) {
     for (Layer layer : layers) {
       StageWriter staged = layer.staged();
-      for (Stage stage : staged == null ? List.<Stage>of() : staged.getStages()) {
-        if (Objects.requireNonNull(staged).hasWrites(stage)) {
-          Stage published =
-              plan.readDirectory()
-                  .requireOpenStage(stage.stageId())
-                  .withState(Stage.State.PUBLISHED);
-          plan.updateDirectory(directory -> directory.withLast(published));
-          plan.invalidateRelation(stage.relationId());
-        }
+      if (staged != null) {
+        publishStages(plan, staged);
       }
       layer.buffer().getMutations().forEach(mutation -> plan.addLogicalWrite(mutation, stageIds));
     }
-    for (StageWriter writer : stageWriters) {
-      for (Stage stage : writer.getStages()) {
-        plan.readDirectory()
-            .findStage(stage.stageId())
-            .filter(stored -> stored.state() == Stage.State.OPEN)
-            .ifPresent(plan::discardStage);
-      }
+    if (!stageIds.isEmpty()) {
+      plan.discardStages(
+          plan.readDirectory().stages().stream()
+              .filter(
+                  stage -> stage.state() == Stage.State.OPEN && stageIds.contains(stage.stageId()))
+              .toList());
+    }
+  }
+
+  private static void publishStages(CommitPlan plan, StageWriter writer) {
+    Set<Long> writtenStageIds =
+        writer.getStages().stream()
+            .filter(writer::hasWrites)
+            .map(Stage::stageId)
+            .collect(Collectors.toSet());
+    if (!writtenStageIds.isEmpty()) {
+      List<Stage> published =
+          plan.readDirectory().requireOpenStages(writtenStageIds).stream()
+              .map(stage -> stage.withState(Stage.State.PUBLISHED))
+              .toList();
+      plan.updateDirectory(directory -> directory.withLast(published));
+      published.forEach(stage -> plan.invalidateRelation(stage.relationId()));
     }
   }
 

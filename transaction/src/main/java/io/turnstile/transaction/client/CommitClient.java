@@ -164,6 +164,23 @@ public final class CommitClient implements SessionClient.Listener {
     sendOneWay(operation);
   }
 
+  /**
+   * Completes once the sequencer has answered a ping, or after a session's timeout. Never fails.
+   */
+  public CompletableFuture<Void> pingSequencer() {
+    var result = new CompletableFuture<Void>();
+    Registration timer =
+        context.eventLoop().schedule(CommitProtocol.SESSION_TIMEOUT, () -> result.complete(null));
+    var _ =
+        submit(new Operation.Ping(), ANY_RECOVERY_COUNT, true)
+            .whenComplete(
+                (_, _) -> {
+                  timer.cancel();
+                  result.complete(null);
+                });
+    return result;
+  }
+
   /** Returns a read index obtained after this call. */
   public CompletableFuture<Long> requestReadIndex() {
 

@@ -50,6 +50,7 @@ final class PendingOperation {
 
   boolean hasOutcome() {
     return !(operation instanceof Operation.Release
+        || operation instanceof Operation.Unlock
         || operation instanceof Operation.CancelWait
         || operation instanceof Operation.YieldLocks);
   }
@@ -75,6 +76,7 @@ final class PendingOperation {
       case Operation.Commit commit -> estimateFootprintBytes(commit.reads());
       case Operation.ProtectReads protect -> estimateFootprintBytes(protect.reads());
       case Operation.Lock lock -> (long) Long.BYTES * lock.keys().values().length;
+      case Operation.Unlock unlock -> (long) Long.BYTES * unlock.keys().values().length;
       case Operation.LockAvailable lock -> (long) Long.BYTES * lock.candidates().values().length;
       default -> 0;
     };

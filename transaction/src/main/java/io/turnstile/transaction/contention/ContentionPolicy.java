@@ -83,7 +83,7 @@ public final class ContentionPolicy {
   /**
    * Returns whether the locks are only a guess that the client will write, which nothing confirms.
    */
-  public boolean isSpeculative(boolean hasWritesOrRequestedLocks) {
+  private boolean isSpeculative(boolean hasWritesOrRequestedLocks) {
     return !hasWritesOrRequestedLocks && earlierLossCount == 0;
   }
 

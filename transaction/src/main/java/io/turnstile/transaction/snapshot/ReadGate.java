@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands out the store's views while the node serves. Thread-safe. */
 public final class ReadGate {
+  /** A longer interval between two observations is a pause of the process, and no stall. */
+  private static final long MAX_OBSERVED_NANOS = 1_000_000_000;
+
   private final Store store;
   private final OriginStatistics statistics;
 
@@ -25,7 +28,8 @@ public final class ReadGate {
 
   private long nextWaiterId;
   private long lastObservedPosition = -1;
-  private long lastProgressNanos;
+  private long lastObservationNanos;
+  private long stallNanos;
   private volatile Optional<String> notServingReason = Optional.of("the node is starting");
   private Optional<String> fencingReason = Optional.empty();
 
@@ -79,11 +83,23 @@ public final class ReadGate {
    */
   public Duration measureStall(long nowNanos) {
     long position = getServedPosition();
-    if (position != lastObservedPosition || !hasWaiters()) {
-      lastObservedPosition = position;
-      lastProgressNanos = nowNanos;
-    }
-    return Duration.ofNanos(nowNanos - lastProgressNanos);
+    boolean isStalled = position == lastObservedPosition && hasWaiters();
+    stallNanos =
+        isStalled ? stallNanos + Math.min(nowNanos - lastObservationNanos, MAX_OBSERVED_NANOS) : 0;
+    lastObservedPosition = position;
+    lastObservationNanos = nowNanos;
+    return Duration.ofNanos(stallNanos);
+  }
+
+  /** Fails the waiters with {@code NOT_SERVING}. The thread of {@link #measureStall} calls it. */
+  public void failStalledWaiters() {
+    long stallSeconds = Duration.ofNanos(stallNanos).toSeconds();
+    stallNanos = 0;
+    failWaiters(
+        new TransactionException(
+            Reason.NOT_SERVING,
+            "this node lacks commits that the transaction must see, and has applied none for stallSeconds="
+                + stallSeconds));
   }
 
   /** Completes once {@code position} is applied, or fails if the gate closes first. */

@@ -51,7 +51,7 @@ public final class SnapshotSource {
     }
   }
 
-  /** Returns the newest snapshot once it includes {@code position}, however long that takes. */
+  /** Returns the newest snapshot once it includes {@code position}, unless the apply stalls. */
   public CompletableFuture<Snapshot> acquireSnapshot(long position) {
     CompletableFuture<ReadView> view = gate.acquireView(historyReached, position);
     if (isEnded && !view.completeExceptionally(createRecoveryConflict())) {

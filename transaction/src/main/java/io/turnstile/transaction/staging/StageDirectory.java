@@ -9,7 +9,10 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.snapshot.Keys;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,31 +56,46 @@ public record StageDirectory(List<Stage> stages) {
         .toList();
   }
 
-  /** Returns the stored state of one of the caller's stages, or throws if it is no longer open. */
-  public Stage requireOpenStage(long stageId) {
-    return findStage(stageId)
-        .filter(stage -> stage.state() == Stage.State.OPEN)
-        .orElseThrow(
-            () ->
-                new TransactionException(
-                    TransactionException.Reason.CONFLICT,
-                    "could not serialize access: a concurrent transaction changed data that a bulk"
-                        + " write had read or written"));
+  /** Returns the stored states of the caller's stages, or throws if one is no longer open. */
+  public List<Stage> requireOpenStages(Set<Long> stageIds) {
+    Set<Long> requiredIds = Set.copyOf(stageIds);
+    List<Stage> openStages =
+        stages.stream()
+            .filter(
+                stage -> stage.state() == Stage.State.OPEN && requiredIds.contains(stage.stageId()))
+            .toList();
+    if (openStages.size() < requiredIds.size()) {
+      throw new TransactionException(
+          TransactionException.Reason.CONFLICT,
+          "could not serialize access: a concurrent transaction changed data that a bulk"
+              + " write had read or written");
+    }
+    return openStages;
   }
 
-  /** Adds {@code stage}, or moves it, to the end. */
-  public StageDirectory withLast(Stage stage) {
+  /** Adds {@code lastStages}, or moves them, to the end. */
+  public StageDirectory withLast(List<Stage> lastStages) {
+    Map<Long, Stage> stagesById = indexById(lastStages);
     return new StageDirectory(
-        Stream.concat(without(stage.stageId()).stages.stream(), Stream.of(stage)).toList());
+        Stream.concat(
+                stages.stream().filter(stage -> !stagesById.containsKey(stage.stageId())),
+                lastStages.stream())
+            .toList());
   }
 
-  /** Replaces the stage with the same ID, keeping its rank. */
-  public StageDirectory withReplaced(Stage stage) {
+  /** Replaces the stages with the same IDs, keeping their ranks. */
+  public StageDirectory withReplaced(List<Stage> replacements) {
+    Map<Long, Stage> stagesById = indexById(replacements);
     return new StageDirectory(
-        stages.stream().map(old -> old.stageId() == stage.stageId() ? stage : old).toList());
+        stages.stream().map(old -> stagesById.getOrDefault(old.stageId(), old)).toList());
   }
 
   StageDirectory without(long stageId) {
     return new StageDirectory(stages.stream().filter(stage -> stage.stageId() != stageId).toList());
+  }
+
+  static Map<Long, Stage> indexById(List<Stage> indexedStages) {
+    return indexedStages.stream()
+        .collect(Collectors.toMap(Stage::stageId, stage -> stage, (_, last) -> last));
   }
 }

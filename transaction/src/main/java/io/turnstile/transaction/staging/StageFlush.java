@@ -2,6 +2,7 @@ package io.turnstile.transaction.staging;
 
 import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.attempt.OriginServices;
+import io.turnstile.transaction.attempt.ReadSet;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,8 +17,11 @@ import java.util.concurrent.CompletableFuture;
  * finds them in its own validation. See journal/large-transactions.md.
  */
 final class StageFlush {
-  /** The stored keys of {@code accesses} that commit as one record. */
-  private record Chunk(StagedAccesses accesses, int fromIndex, int toIndex) {}
+  /** Consecutive stored keys of {@code accesses}. */
+  private record Slice(StagedAccesses accesses, int fromIndex, int toIndex) {}
+
+  /** The stored keys that commit as one record. */
+  private record Chunk(List<Slice> slices) {}
 
   /** Chunks commit in a few concurrent sequences, so that they never fill a connection. */
   private static final int SEQUENCE_COUNT = 4;
@@ -57,18 +61,26 @@ final class StageFlush {
 
   private List<Chunk> splitIntoChunks() {
     List<Chunk> chunks = new ArrayList<>();
+    List<Slice> slices = new ArrayList<>();
+    long sizeBytes = 0;
     for (StagedAccesses accesses : relations) {
       int fromIndex = 0;
-      long sizeBytes = 0;
       for (int i = 0; i < accesses.getStoredKeyCount(); i++) {
         sizeBytes += accesses.getStoredBytes(i);
-        if (sizeBytes >= services.context().limits().chunkBytes()
-            || i + 1 == accesses.getStoredKeyCount()) {
-          chunks.add(new Chunk(accesses, fromIndex, i + 1));
+        boolean isFull = sizeBytes >= services.context().limits().chunkBytes();
+        if (isFull || i + 1 == accesses.getStoredKeyCount()) {
+          slices.add(new Slice(accesses, fromIndex, i + 1));
           fromIndex = i + 1;
+        }
+        if (isFull) {
+          chunks.add(new Chunk(slices));
+          slices = new ArrayList<>();
           sizeBytes = 0;
         }
       }
+    }
+    if (!slices.isEmpty()) {
+      chunks.add(new Chunk(slices));
     }
     return chunks;
   }
@@ -81,8 +93,10 @@ final class StageFlush {
             plan -> {
               // Nothing would delete the keys of a chunk that followed its stage's deletion.
               requireOwnStagesOpen(plan.readDirectory());
-              for (int i = chunk.fromIndex(); i < chunk.toIndex(); i++) {
-                plan.addStoredWrite(chunk.accesses().createStoredWrite(i));
+              for (Slice slice : chunk.slices()) {
+                for (int i = slice.fromIndex(); i < slice.toIndex(); i++) {
+                  plan.addStoredWrite(slice.accesses().createStoredWrite(i));
+                }
               }
             });
   }
@@ -91,7 +105,23 @@ final class StageFlush {
     return services
         .snapshots()
         .acquireSnapshot(position)
+        .thenCompose(this::checkNonEmptyReads)
         .thenComposeAsync(this::validateOn, services.context().workers());
+  }
+
+  /** One task for a scan of a large table would be taken for a hung disk. */
+  private CompletableFuture<Snapshot> checkNonEmptyReads(Snapshot snapshot) {
+    return ReadSet.PrefixRead.checkResults(
+            relations.stream().flatMap(StagedAccesses::getNonEmptyReads).toList(),
+            snapshot,
+            services.context().workers())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                snapshot.close();
+              }
+            })
+        .thenApply(_ -> snapshot);
   }
 
   private CompletableFuture<Snapshot> validateOn(Snapshot snapshot) {
@@ -115,7 +145,7 @@ final class StageFlush {
 
   private List<Stage> checkReadsAndFindOverlaps(Snapshot snapshot) {
     requireOwnStagesOpen(snapshot.getDirectory());
-    relations.forEach(accesses -> accesses.checkReads(snapshot));
+    relations.forEach(accesses -> accesses.checkEmptyReads(snapshot));
     List<Stage> otherStages =
         snapshot.getDirectory().stages().stream()
             .filter(stage -> stage.state() == Stage.State.OPEN)
@@ -140,13 +170,13 @@ final class StageFlush {
             .filter(stage -> stage.state() == Stage.State.OPEN)
             .toList();
     if (openStages.stream().allMatch(stage -> lockedRelationIds.contains(stage.relationId()))) {
-      openStages.forEach(plan::discardStage);
+      plan.discardStages(openStages);
     } else {
-      ownStageIds.forEach(stageId -> plan.discardStage(directory.requireOpenStage(stageId)));
+      plan.discardStages(directory.requireOpenStages(ownStageIds));
     }
   }
 
   private void requireOwnStagesOpen(StageDirectory directory) {
-    ownStageIds.forEach(directory::requireOpenStage);
+    directory.requireOpenStages(ownStageIds);
   }
 }

@@ -10,6 +10,7 @@ import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.SnapshotSource;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ public final class StageService {
   private static final int MAX_WAIT_COUNT = 400;
 
   private static final Duration OPEN_RETRY_INTERVAL = Duration.ofMillis(50);
+
+  /** Each deletion rewrites the directory, which can have thousands of stages. */
+  private static final int MAX_STAGES_PER_STEP = 16;
 
   private record Observation(long heartbeat, long sinceNanos) {}
 
@@ -105,13 +109,16 @@ public final class StageService {
             plan -> {
               waitsForMover.set(
                   waitCount < MAX_WAIT_COUNT && isMoverBehind(plan.readDirectory(), stages));
-              for (Stage stage : waitsForMover.get() ? List.<Stage>of() : stages) {
+              if (waitsForMover.get() || stages.isEmpty()) {
+                return;
+              }
+              for (Stage stage : stages) {
                 if (waitCount == MAX_WAIT_COUNT) {
                   takeOverPublishedStages(plan, stage.relationId());
                 }
-                plan.updateDirectory(current -> current.withLast(stage));
                 plan.invalidateRelation(stage.relationId());
               }
+              plan.updateDirectory(current -> current.withLast(stages));
             })
         .thenCompose(
             position ->
@@ -122,8 +129,14 @@ public final class StageService {
 
   /** A slow mover keeps renewing its stages, and would otherwise make every later load wait. */
   private void takeOverPublishedStages(CommitPlan plan, long relationId) {
-    for (Stage stage : plan.readDirectory().findPublishedStages(relationId)) {
-      plan.updateDirectory(current -> current.withReplaced(stage.renewFor(owner)));
+    renewStages(plan, plan.readDirectory().findPublishedStages(relationId));
+  }
+
+  private void renewStages(CommitPlan plan, List<Stage> stages) {
+    if (!stages.isEmpty()) {
+      plan.updateDirectory(
+          current ->
+              current.withReplaced(stages.stream().map(stage -> stage.renewFor(owner)).toList()));
     }
   }
 
@@ -177,13 +190,18 @@ public final class StageService {
 
   /** One maintenance transaction. */
   private final class Step {
+    private final List<Runnable> commitActions = new ArrayList<>();
     private Runnable afterCommit = StageService.this::scheduleNextStep;
+    private long movedBytes;
 
     void plan(CommitPlan plan) {
       afterCommit = StageService.this::scheduleNextStep;
       StageDirectory directory = plan.getSnapshot().getDirectory();
-      observations.keySet().removeIf(id -> directory.findStage(id).isEmpty());
-      moveCursors.keySet().removeIf(id -> directory.findStage(id).isEmpty());
+      movedBytes = 0;
+      commitActions.clear();
+      Set<Long> stageIds = StageDirectory.indexById(directory.stages()).keySet();
+      observations.keySet().retainAll(stageIds);
+      moveCursors.keySet().retainAll(stageIds);
       long nowNanos = context.getNowNanos();
       boolean isHeartbeatDue = nowNanos - lastHeartbeatNanos > HEARTBEAT_INTERVAL.toNanos();
       List<Stage> renewedStages =
@@ -191,20 +209,27 @@ public final class StageService {
               .filter(stage -> stage.owner().equals(owner) ? isHeartbeatDue : isAbandoned(stage))
               .toList();
       if (!renewedStages.isEmpty()) {
-        renewedStages.forEach(
-            stage -> plan.updateDirectory(current -> current.withReplaced(stage.renewFor(owner))));
+        renewStages(plan, renewedStages);
         continueAfterCommit(() -> lastHeartbeatNanos = nowNanos);
         return;
       }
-      directory.stages().stream()
-          .filter(stage -> isReadyForMaintenance(stage, directory))
-          .findFirst()
-          .ifPresent(
-              stage -> {
-                if (stage.state() != Stage.State.PUBLISHED || !moveEntries(plan, stage)) {
-                  deleteStage(plan, stage);
-                }
-              });
+      List<Stage> readyStages =
+          directory.stages().stream()
+              .filter(stage -> isReadyForMaintenance(stage, directory))
+              .limit(MAX_STAGES_PER_STEP)
+              .toList();
+      for (Stage stage : readyStages) {
+        if (movedBytes >= getMaxMovedBytes()) {
+          return;
+        }
+        if (stage.state() != Stage.State.PUBLISHED || !moveEntries(plan, stage)) {
+          deleteStage(plan, stage);
+        }
+      }
+    }
+
+    private long getMaxMovedBytes() {
+      return 2L * context.limits().chunkBytes();
     }
 
     private boolean isReadyForMaintenance(Stage stage, StageDirectory directory) {
@@ -241,8 +266,7 @@ public final class StageService {
       byte[] lastKey = null;
       try (KeyValueIterator entries =
           plan.getSnapshot().getStoredView().scan(new KeyRange(start, allEntries.end()), false)) {
-        long sizeBytes = 0;
-        while (sizeBytes < 2L * context.limits().chunkBytes() && entries.advance()) {
+        while ((lastKey == null || movedBytes < getMaxMovedBytes()) && entries.advance()) {
           lastKey = entries.getKey();
           byte[] key = Keys.replaceRelationId(lastKey, stage.relationId());
           byte[] value = Stage.decodeEntry(entries.getValue());
@@ -250,7 +274,7 @@ public final class StageService {
               value == null
                   ? new Mutation(Mutation.Kind.DELETE, key, Keys.EMPTY_VALUE)
                   : new Mutation(Mutation.Kind.PUT, key, value));
-          sizeBytes += key.length + (value == null ? 0 : value.length);
+          movedBytes += key.length + (value == null ? 0 : value.length);
         }
       }
       if (lastKey == null) {
@@ -271,9 +295,10 @@ public final class StageService {
     }
 
     private void continueAfterCommit(Runnable action) {
+      commitActions.add(action);
       afterCommit =
           () -> {
-            action.run();
+            commitActions.forEach(Runnable::run);
             runMaintenanceStep();
           };
     }

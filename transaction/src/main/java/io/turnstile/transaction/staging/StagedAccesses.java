@@ -110,14 +110,17 @@ final class StagedAccesses {
     return new Mutation(Mutation.Kind.PUT, markerKey, Keys.EMPTY_VALUE);
   }
 
-  /** Throws {@code CONFLICT} if a read has another result in {@code snapshot}. */
-  void checkReads(Snapshot snapshot) {
+  /** Returns the reads that found something, each of which can be a whole table. */
+  Stream<ReadSet.PrefixRead> getNonEmptyReads() {
+    return reads.stream().filter(read -> !read.hasFoundNothing());
+  }
+
+  /** Throws {@code CONFLICT} if a read that found nothing finds a key in {@code snapshot}. */
+  void checkEmptyReads(Snapshot snapshot) {
     List<Probe> emptyReads = new ArrayList<>();
     for (ReadSet.PrefixRead read : reads) {
       if (read.hasFoundNothing()) {
         emptyReads.add(new Probe(read.prefix(), read.isRange()));
-      } else {
-        read.checkResult(snapshot);
       }
     }
     if (new KeyProbes(emptyReads).matchesAnyKey(new LogicalKeys(snapshot, stage.relationId()))) {
