@@ -100,6 +100,9 @@ public final class NodeLifecycle {
   /** Whether the tail was last lost because the log contradicts the sequencer's. */
   private boolean hasDiverged;
 
+  /** From the loss of the tail until the first installation, a shard's loss is only its result. */
+  private boolean areAllShardsObsolete;
+
   /** That of the log with which this process started. */
   private final long initialRecoveryCount;
 
@@ -513,12 +516,13 @@ public final class NodeLifecycle {
   }
 
   private void handleShardInstalled(int shardIndex) {
+    areAllShardsObsolete = false;
     handleEvent(new Event.ShardInstalled(shardIndex));
   }
 
   private void handleShardLost(int shardIndex, String reason) {
     copier.handleShardLost(shardIndex);
-    if (!machine.isTailLost()) {
+    if (!machine.isTailLost() && !areAllShardsObsolete) {
       progress.recordRestart("shardIndex=" + shardIndex + ": " + reason);
     }
     handleEvent(new Event.ShardLost(shardIndex));
@@ -528,6 +532,7 @@ public final class NodeLifecycle {
     if (!machine.isTailLost()) {
       planningSteps.cancelSteps();
       hasDiverged = loss.hasDiverged();
+      areAllShardsObsolete = true;
       progress.recordRestart("every shard: " + loss.reason());
       logSkipper.start();
       handleEvent(new Event.TailLost());
