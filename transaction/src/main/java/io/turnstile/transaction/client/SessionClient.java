@@ -124,10 +124,11 @@ final class SessionClient {
    */
   boolean hasOverdueCall() {
     long nowNanos = clock.getMonotonicNanos();
-    return session != null && session.isOpen
-        ? session.window.isOverdue(nowNanos)
-        : overdueLossNanos.isPresent()
-            && nowNanos - overdueLossNanos.getAsLong() < CommitClient.RECOVERY_TIMEOUT.toNanos();
+    if (session != null && session.isOpen) {
+      return session.window.isOverdue(nowNanos);
+    }
+    return overdueLossNanos.isPresent()
+        && nowNanos - overdueLossNanos.getAsLong() < CommitClient.RECOVERY_TIMEOUT.toNanos();
   }
 
   /** See {@link SendWindow#getCallBytes}. Returns 0 without an open session. */
