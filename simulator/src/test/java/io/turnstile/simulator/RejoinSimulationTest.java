@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RejoinSimulationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int VOTER_COUNT = 5;
+  private static final int SHARD_COUNT = 6;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
@@ -44,7 +46,7 @@ final class RejoinSimulationTest {
           simulation,
           new Scenario(
               Scenario.Focus.JOINERS,
-              6,
+              SHARD_COUNT,
               64,
               20e3,
               new ChangeLogConfiguration(32 << 10, Duration.ofDays(1), 4 << 10, 1 << 20, 1),
@@ -57,7 +59,14 @@ final class RejoinSimulationTest {
   void replicasThatReturnTogetherShareTheirSnapshots() {
     List<SimulatedNode> voters = startVoters();
     List<SimulatedNode> replicas = addReplicas(12);
+    // Only joiners with the same old files choose the same sources, and any flush can compact them.
+    isolateAndFlush(replicas.getFirst());
     stopUntilPurged(replicas);
+    cluster.getLinks().unblockAll();
+    for (SimulatedNode replica : replicas.subList(1, replicas.size())) {
+      copyDirectory(replicas.getFirst(), replica, "shards");
+      copyDirectory(replicas.getFirst(), replica, "log");
+    }
     long sentBytesBefore = sumStatus(voters, JoinStatus::snapshotBytesSent);
 
     for (SimulatedNode replica : replicas) {
@@ -322,6 +331,30 @@ final class RejoinSimulationTest {
 
   private void waitUntil(BooleanSupplier condition) {
     assertThat(simulation.pollUntil(condition, TIMEOUT)).isTrue();
+  }
+
+  /** Leaves {@code node} without log that its next start would apply. */
+  private void isolateAndFlush(SimulatedNode node) {
+    node.markFaulted();
+    cluster.getLinks().isolateHost(node.getHost());
+    simulation.runFor(Duration.ofSeconds(1));
+    node.getCore().getChangeLog().sync();
+    for (int shardIndex : IntStream.range(0, SHARD_COUNT).toArray()) {
+      Path directory = Path.of("/checkpoint-" + shardIndex);
+      simulation.await(
+          node.runCommand(
+              core -> core.getStore().createCheckpoint(shardIndex, LogPosition.ZERO, directory)));
+    }
+  }
+
+  private static void copyDirectory(SimulatedNode source, SimulatedNode target, String name) {
+    Path directory = SimulatedNode.DATA_DIRECTORY.resolve(name);
+    SimulatedDisk disk = target.getDisk();
+    disk.deleteRecursively(directory);
+    for (Path path : source.getDisk().listNonEmptyFiles(directory)) {
+      disk.createDirectories(path.getParent());
+      disk.writeAtomically(path, source.getDisk().readAllBytes(path));
+    }
   }
 
   private static void stopNode(SimulatedNode node) {
