@@ -11,6 +11,7 @@ that it has unverified shards, before it had copied anything. A lost shard was n
 - `ShardVerification` stores the status of each shard, just before a copy is installed.
 - If no serving node is available, `PeerShards` finds members whose copy of that shard is verified, open, and at the asking node's cursor. They supply snapshots and digests.
 - While no node offers a shard, `ShardCopy` reopens the old one every 5 s, with verification of the suspected files. Its log stays pinned.
+  A shard that the scrub reported is still open, and is simply used again.
 - Directories that 0.3.0 left in this state have shards of unknown status. Those count only if every member answers, none has a verified copy, and all digests agree.
 
 Unverified copies never confirm each other, and no timeout skips the comparison.

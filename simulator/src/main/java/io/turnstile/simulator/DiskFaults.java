@@ -50,6 +50,21 @@ final class DiskFaults {
     repairs.scheduleRepair(disk::clearErrors);
   }
 
+  /** The engine reads its table files only when it opens or compacts, so the node restarts. */
+  void failTableReads(SimulatedNode node) {
+    SimulatedDisk disk = node.getDisk();
+    double probability = simulation.drawElement(List.of(0.3, 1.0));
+    disk.injectErrors(
+        (operation, path) ->
+            operation == Operation.READ
+                && path.toString().endsWith(".table")
+                && simulation.drawChance(probability));
+    repairs.scheduleRepair(simulation.drawDuration(2000, 20_000), disk::clearErrors);
+    node.markFaulted();
+    node.killProcess();
+    node.startProcess();
+  }
+
   /** What a failed sync has lost shows only after a later eviction or power loss. */
   void failOneSync(SimulatedNode node) {
     SimulatedDisk disk = node.getDisk();

@@ -53,6 +53,8 @@ final class FaultInjector {
     NODE_REMOVAL,
     CLUSTER_POWER_LOSS,
     CLUSTER_ADDRESS_CHANGE,
+    /** Reads of table files fail on all nodes at once, as when their shared storage fails over. */
+    CLUSTER_READ_ERRORS,
     LOST_MAJORITY,
     /** The node is paused beyond the retention, and another returns on a disk from before that. */
     PURGED_MAJORITY,
@@ -285,6 +287,7 @@ final class FaultInjector {
         diskFaults.changeAllAddresses();
         restoreService();
       }
+      case CLUSTER_READ_ERRORS -> cluster.listRunningNodes().forEach(diskFaults::failTableReads);
       case TWO_OLD_DISKS -> restoreTwoImages();
       case LOST_MAJORITY -> loseMajority(node);
       case PURGED_MAJORITY -> purgeLogOfTwoNodes(node);

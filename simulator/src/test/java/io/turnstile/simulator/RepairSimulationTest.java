@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.server.NodeCore;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyService;
+import io.turnstile.storage.ShardException;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
@@ -98,6 +101,21 @@ final class RepairSimulationTest {
 
     waitUntilAllServeAndCommit();
     assertThat(simulation.getCounts()).doesNotContainKey("halts");
+  }
+
+  @Test
+  void nodesThatFindDamageInTheSameOpenShardAtOnceServeAgain() {
+    List<SimulatedNode> nodes = startNodes(3);
+    for (SimulatedNode node : nodes) {
+      // No withdrawal commits until every node has decided to repair.
+      cluster.getLinks().isolateHost(node.getHost());
+      var _ = node.runCommand(core -> reportDamage(node, core));
+    }
+    waitUntil(() -> nodes.stream().noneMatch(SimulatedNode::isServing));
+    nodes.forEach(node -> node.getDisk().clearErrors());
+    cluster.getLinks().unblockAll();
+
+    waitUntilAllServeAndCommit();
   }
 
   /** Release 0.3.0 left only the identity's flag on such nodes. */
@@ -283,6 +301,22 @@ final class RepairSimulationTest {
       waitUntilAllServeAndCommit();
       assertThat(isWitness(copy)).isFalse();
     }
+  }
+
+  /**
+   * Fails the reads of a checkpoint of shard 0, which the store reports without closing the shard.
+   */
+  private static CompletableFuture<?> reportDamage(SimulatedNode node, NodeCore core) {
+    Path directory = SimulatedNode.DATA_DIRECTORY.resolve("checkpoint");
+    node.getDisk()
+        .injectErrors(
+            (_, path) -> {
+              if (path.equals(directory.resolve("empty"))) {
+                throw new ShardException(ShardException.Kind.DAMAGED, "a file is unreadable");
+              }
+              return false;
+            });
+    return core.getStore().createCheckpoint(0, LogPosition.ZERO, directory);
   }
 
   private static boolean isWitness(SimulatedNode node) {

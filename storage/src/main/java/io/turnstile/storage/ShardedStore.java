@@ -414,6 +414,9 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   private CompletableFuture<Boolean> reopenLostShard(int shardIndex) {
+    if (findShardCursor(shardIndex).isPresent()) {
+      return CompletableFuture.completedFuture(true);
+    }
     LostShard lost = lostShards.get(shardIndex);
     long nowNanos = environment.getClock().getMonotonicNanos();
     if (lost == null || nowNanos - lost.lastAttemptNanos() < LOST_SHARD_RETRY_INTERVAL.toNanos()) {

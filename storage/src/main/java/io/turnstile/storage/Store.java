@@ -111,8 +111,8 @@ public interface Store {
 
   /**
    * Opens a lost shard again, if it was lost to an error in its files, has not been discarded, and
-   * its suspected files pass verification now. Returns whether it is open. Attempts are several
-   * seconds apart; an earlier call returns false.
+   * its suspected files pass verification now. Returns whether it is open, also if it was never
+   * closed. Attempts are several seconds apart; an earlier call returns false.
    */
   CompletableFuture<Boolean> tryReopenShard(int shardIndex);
 

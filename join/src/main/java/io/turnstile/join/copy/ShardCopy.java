@@ -63,12 +63,16 @@ final class ShardCopy {
   /** A shorter wait for a source is not reported in the node's status. */
   private static final Duration SOURCE_REPORT_DELAY = Duration.ofSeconds(5);
 
+  /** A copy is preferred to the old files, so one failed call to a source does not revive them. */
+  private static final Duration MIN_SOURCE_SEARCH_DURATION = Duration.ofSeconds(5);
+
   private final Services services;
   private final CopyContext context;
   private final TransferContext transfer;
   private final int shardIndex;
   private final Runnable onInstalled;
   private final StepRunner steps;
+  private final long createdNanos;
 
   /** Keeps the log that continues from the snapshot, or from any snapshot that may be offered. */
   private final ChangeLog.Pin pin;
@@ -94,6 +98,7 @@ final class ShardCopy {
     this.onInstalled = onInstalled;
     context = services.context();
     transfer = context.transfer();
+    createdNanos = transfer.getNowNanos();
     steps = new StepRunner(transfer.loop(), _ -> false);
     pin = context.changeLog().createPin(getLogStart().position());
   }
@@ -215,6 +220,7 @@ final class ShardCopy {
    */
   private CompletableFuture<Optional<SnapshotManifest>> reopenIfNoSource(Throwable failure) {
     if (isCancelled
+        || !transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, createdNanos)
         || !(Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException)) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -238,8 +244,7 @@ final class ShardCopy {
       return;
     }
     logger.info(
-        "Reopened shardIndex={}, whose files are intact and which no other node offers",
-        shardIndex);
+        "Using the old files of shardIndex={} again, because no other node offers it", shardIndex);
     pin.cancel();
     onInstalled.run();
   }
