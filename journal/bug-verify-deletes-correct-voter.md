@@ -11,7 +11,10 @@ The rename that deletes a wrong shard's files is now synced, so that a power los
 **Rejected.** A strict majority of voters alone: a voter with a replaced disk is a copy too. Witnesses alone: the first `verify` of a cluster that grew from one loaded node,
 or was upgraded, would repair nothing.
 
-**Cost.** If the only witness differs from its copies, nothing is repaired, and all nodes have the alert. A node that is no witness can still be outvoted by
-a wrong majority of voters; nothing on any disk tells that case from the opposite one.
+**Cost.** If the only witness differs from its copies, nothing is repaired, and all nodes have the alert.
+
+**Still open.** A node that is no witness can be outvoted by a majority of voters that have copied one wrong node. The scans of that case equal those of the opposite one, in which
+the manual promises a repair. Unless witnesses decide, the node therefore renames its shards to `outvoted-*` instead of deleting them, which takes their space twice.
+`VerifyReportTest.wrongWitnessAndItsCopyOutvoteNoCorrectCopy` is the expected failure.
 
 **Tests.** `VerifyReportTest`, and `RepairSimulationTest.nodeIsAWitnessFromAVerificationUntilItsNextCopy`.

@@ -77,6 +77,7 @@ final class FaultInjector {
           EnumSet.of(
               Fault.PAUSE_BEYOND_RETENTION,
               Fault.PURGED_MAJORITY,
+              Fault.CLUSTER_READ_ERRORS,
               Fault.CLOCK_STEP,
               Fault.SLOW_LINK,
               Fault.CORRUPTING_RELAY));

@@ -284,6 +284,32 @@ final class RepairSimulationTest {
     waitUntilAllServeAndCommit();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outvotedShardIsDeletedOnlyIfWitnessesOutvoteIt(boolean wasVerified) {
+    List<SimulatedNode> nodes = startNodes(3);
+    SimulatedNode coordinator = nodes.getFirst();
+    List<VerifyService> services =
+        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
+    if (wasVerified) {
+      assertThat(runVerify(coordinator, services.getFirst()).isConsistent()).isTrue();
+    }
+    SimulatedNode altered = nodes.getLast();
+    alterContents(altered);
+    var _ = startVerifyService(altered);
+
+    var _ = runVerify(coordinator, services.getFirst());
+
+    assertThat(altered.isServing()).isFalse();
+    altered.setContentsAltered(false);
+    waitUntilAllServeAndCommit();
+    assertThat(
+            altered
+                .getDisk()
+                .listDirectory(SimulatedNode.DATA_DIRECTORY.resolve("shards"), "outvoted-1-.*"))
+        .hasSize(wasVerified ? 0 : 1);
+  }
+
   @Test
   void nodeIsAWitnessFromAVerificationUntilItsNextCopy() {
     List<SimulatedNode> nodes = startNodes(3);

@@ -16,6 +16,8 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code shard-INDEX.tmp} is a shard that is being created.
  *   <li>{@code spare-INDEX} has a subdirectory of old files for each discarded shard or abandoned
  *       download, until the shard is installed again.
+ *   <li>{@code outvoted-INDEX-UUID} is a shard that differed in {@code verify}. Only the operator
+ *       deletes it.
  *   <li>{@code deleted-UUID} is being deleted in the background.
  * </ul>
  */
@@ -90,6 +92,22 @@ final class ShardDirectories {
       disk.syncDirectory(getSpareRoot(shardIndex));
       disk.syncDirectory(rootDirectory);
     }
+  }
+
+  /** Durably makes a closed shard absent, and keeps its files without ever reusing them. */
+  void quarantineShard(int shardIndex) {
+    if (recoverShard(shardIndex)) {
+      Path directory =
+          rootDirectory.resolve(
+              "outvoted-" + shardIndex + "-" + context.environment().generateUuid());
+      disk.rename(getDirectory(shardIndex), directory);
+      logger.warn(
+          "The files of shardIndex={} stay in directory={}; delete it once the majority's rows are known to be right",
+          shardIndex,
+          directory);
+    }
+    disk.syncDirectory(rootDirectory);
+    deleteSpareFiles(shardIndex);
   }
 
   /** Durably deletes a closed shard. This works on a full disk. */

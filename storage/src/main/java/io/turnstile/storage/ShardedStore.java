@@ -269,6 +269,15 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> quarantineShard(int shardIndex) {
+    return callOnEventLoop(
+        () ->
+            enqueueOperation(
+                shardIndex,
+                () -> closeShard(shardIndex, () -> directories.quarantineShard(shardIndex))));
+  }
+
+  @Override
   public CompletableFuture<Boolean> tryReopenShard(int shardIndex) {
     return callOnEventLoop(() -> enqueueOperation(shardIndex, () -> reopenLostShard(shardIndex)));
   }
@@ -446,6 +455,11 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   private CompletableFuture<Void> retireShard(int shardIndex) {
+    return closeShard(shardIndex, () -> directories.retireShard(shardIndex));
+  }
+
+  /** {@code moveDirectory} makes the closed shard absent, on a worker. */
+  private CompletableFuture<Void> closeShard(int shardIndex, Runnable moveDirectory) {
     Optional<Shard> shard = applier.detachShard(shardIndex);
     Optional<FailedShard> failedShard = Optional.ofNullable(failedShards.remove(shardIndex));
     applier.resetPublishedPosition();
@@ -454,7 +468,7 @@ public final class ShardedStore implements Store, AutoCloseable {
         () -> {
           shard.ifPresent(Shard::close);
           failedShard.ifPresent(FailedShard::close);
-          directories.retireShard(shardIndex);
+          moveDirectory.run();
         });
   }
 

@@ -38,6 +38,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -213,13 +214,25 @@ public final class NodeLifecycle {
    * Completes when they are deleted, so that a restart cannot serve them either.
    */
   public CompletableFuture<?> replaceShards(List<Integer> shardIndexes, String reason) {
+    return removeShards(shardIndexes, reason, node.store()::deleteShard);
+  }
+
+  /**
+   * Like {@link #replaceShards}, but keeps the old files, for shards that may be the right ones.
+   */
+  public CompletableFuture<?> quarantineShards(List<Integer> shardIndexes, String reason) {
+    return removeShards(shardIndexes, reason, node.store()::quarantineShard);
+  }
+
+  private CompletableFuture<?> removeShards(
+      List<Integer> shardIndexes, String reason, IntFunction<CompletableFuture<Void>> removeShard) {
     return CompletableFuture.allOf()
         .thenComposeAsync(
             _ -> {
               List<CompletableFuture<Void>> deletions = new ArrayList<>();
               for (int shardIndex : shardIndexes) {
                 handleShardLost(shardIndex, reason);
-                deletions.add(node.store().deleteShard(shardIndex));
+                deletions.add(removeShard.apply(shardIndex));
               }
               return Futures.collectAll(deletions);
             },

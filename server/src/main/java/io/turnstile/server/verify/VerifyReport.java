@@ -89,7 +89,7 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
   }
 
   /** Two witnesses share wrong data only after two identical, independent faults. */
-  private boolean hasWitnessMajority() {
+  boolean hasWitnessMajority() {
     return countNodes(Outcome.MATCHES, NodeResult::isWitness)
         > Math.max(1, countNodes(Outcome.DIFFERS, NodeResult::isWitness));
   }

@@ -54,7 +54,8 @@ public final class VerifyService {
       LogPosition barrierPosition,
       boolean hasMismatch,
       List<Integer> wrongShardIndexes,
-      List<Integer> matchingNodeIds) {}
+      List<Integer> matchingNodeIds,
+      boolean hasWitnessMajority) {}
 
   private record PendingVerdicts(List<Verdict> verdicts) {}
 
@@ -190,7 +191,8 @@ public final class VerifyService {
                 new LogPosition(report.barrierPosition()),
                 isInDoubt,
                 isConclusive ? node.differingShards() : List.of(),
-                matchingNodeIds));
+                matchingNodeIds,
+                report.hasWitnessMajority()));
       }
     }
     for (Verdict verdict : verdicts) {
@@ -313,9 +315,12 @@ public final class VerifyService {
           new IllegalStateException("none of nodeIds=" + verdict.matchingNodeIds() + " serves"));
     }
     executedVerdict = verdict;
+    String reason = "it differs from the majority in verify";
+    // Without witnesses, the majority can consist of copies of one wrong node.
     lastDeletion =
-        core.getLifecycle()
-            .replaceShards(verdict.wrongShardIndexes(), "it differs from the majority in verify");
+        verdict.hasWitnessMajority()
+            ? core.getLifecycle().replaceShards(verdict.wrongShardIndexes(), reason)
+            : core.getLifecycle().quarantineShards(verdict.wrongShardIndexes(), reason);
     return lastDeletion;
   }
 

@@ -6,6 +6,7 @@ import io.turnstile.server.verify.VerifyReport.NodeResult;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyReport.Scan;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,16 @@ final class VerifyReportTest {
         .filteredOn(node -> node.outcome() == Outcome.DIFFERS)
         .extracting(NodeResult::nodeId)
         .containsExactly(3, 4, 5);
+  }
+
+  /** Node 3 has copied the wrong node 1, and node 2 is an earlier, correct copy. */
+  @Test
+  void wrongWitnessAndItsCopyOutvoteNoCorrectCopy() {
+    var report =
+        VerifyReport.compare(
+            7, List.of(createWitnessScan(1, ORDERS), createScan(2, SEATS), createScan(3, ORDERS)));
+    assertThat(report.hasWitnessMajority()).isFalse();
+    KnownIssue.expectFailure(() -> assertThat(report.isConclusive(List.of(1, 2, 3))).isFalse());
   }
 
   @Test
