@@ -5,6 +5,7 @@ import io.turnstile.membership.identity.Machine;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -100,13 +101,10 @@ final class CommitMarkFile {
   private boolean prepareMemoryDirectory() {
     var permissions = PosixFilePermissions.fromString("rwx------");
     try {
-      if (!Files.exists(memoryDirectory)) {
-        var _ =
-            Files.createDirectory(
-                memoryDirectory, PosixFilePermissions.asFileAttribute(permissions));
-      }
+      var _ =
+          Files.createDirectory(memoryDirectory, PosixFilePermissions.asFileAttribute(permissions));
     } catch (IOException | UnsupportedOperationException _) {
-      // Another node can have created it meanwhile.
+      // It usually exists already, which the next check shows.
     }
     try {
       return Files.getPosixFilePermissions(memoryDirectory, LinkOption.NOFOLLOW_LINKS)
@@ -131,8 +129,8 @@ final class CommitMarkFile {
   private static Optional<LogPosition> readFile(Path path) {
     try {
       var stored = ByteBuffer.wrap(Files.readAllBytes(path));
-      return Files.isWritable(path)
-              && stored.remaining() == SIZE_BYTES
+      path.getFileSystem().provider().checkAccess(path, AccessMode.WRITE);
+      return stored.remaining() == SIZE_BYTES
               && stored.getInt() == FORMAT_VERSION
               && hashFingerprint(path).equals(Optional.of(stored.getInt()))
           ? Optional.of(stored.getLong()).filter(value -> value >= 0).map(LogPosition::new)
