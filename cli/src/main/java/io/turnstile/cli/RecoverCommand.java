@@ -48,6 +48,11 @@ final class RecoverCommand implements Runnable {
     output.printf(
         "Kept: every transaction through position %d, from node %d.%n",
         plan.keptPosition(), plan.sourceNodeId());
+    if (plan.discardsEarlierRecovery()) {
+      output.printf(
+          "Certainly lost: every transaction since an earlier recovery, at any position. The log of node %d precedes it, and may have transactions that it discarded.%n",
+          plan.sourceNodeId());
+    }
     if (plan.knownCommittedPosition() > plan.keptPosition()) {
       output.printf(
           "Certainly lost: positions %d to %d.%n",

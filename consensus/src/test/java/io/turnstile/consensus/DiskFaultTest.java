@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DiskFaultTest {
   @Test
@@ -121,6 +123,73 @@ final class DiskFaultTest {
           .as("seed=%d", seed)
           .isTrue();
     }
+  }
+
+  @Test
+  void voterThatCannotStoreItsTermSaysSoUntilAWriteSucceeds() {
+    var cluster = new TestCluster(1, 3);
+    TestNode failing = cluster.getNode(cluster.getFollowerIds().getFirst());
+    failing.disk.injectErrors(
+        (operation, path) ->
+            operation == Operation.WRITE && path.startsWith(TestNode.CONSENSUS_DIRECTORY));
+    cluster.simulation.await(cluster.waitForLeader().consensus.transferLeadership());
+    cluster.commitValue(100);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(failing.getWaitReason()).contains("cannot store the term");
+
+    failing.disk.clearErrors();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void voterCreatesItsDeletedVoteFilesAgain() {
+    var cluster = new TestCluster(1, 3);
+    List<Integer> followerIds = cluster.getFollowerIds();
+    followerIds.forEach(id -> cluster.getDisk(id).deleteRecursively(TestNode.CONSENSUS_DIRECTORY));
+    cluster.stopNode(cluster.waitForLeader().nodeId);
+
+    assertThat(cluster.tryCommitValue(cluster.waitForLeader(), 100, Duration.ofSeconds(10)))
+        .isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterWithAFailingDiskAnswersThePollOfARestartedOne(boolean isHung) {
+    var cluster = new TestCluster(1, 3);
+    List<Integer> followerIds = cluster.getFollowerIds();
+    TestNode failing = cluster.getNode(followerIds.getFirst());
+    if (isHung) {
+      failing.process.setWorkerDelay(() -> Duration.ofHours(1));
+    } else {
+      failing.disk.injectErrors((operation, _) -> operation == Operation.WRITE);
+    }
+    cluster.commitValue(100);
+    cluster.stopNode(followerIds.getLast());
+    cluster.startNode(followerIds.getLast());
+
+    Cursor end = cluster.commitValue(100);
+
+    cluster.waitUntil(
+        "the commit", () -> cluster.hasCommitted(cluster.getNode(followerIds.getLast()), end));
+  }
+
+  @Test
+  void leaderReportsACommitThatWaitsForAHungFsync() {
+    var cluster = new TestCluster(1, 1);
+    TestNode leader = cluster.waitForLeader();
+    leader.process.hangThread("consensus-log-writer");
+    leader.process.hangThread("change-log");
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    var commit = leader.proposeValue(100);
+    cluster.simulation.runFor(Duration.ofSeconds(4));
+    assertThat(leader.consensus.isCommitOverdue()).isFalse();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(leader.consensus.isCommitOverdue()).isTrue();
+
+    leader.process.resumeThreads();
+    cluster.simulation.await(commit);
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    assertThat(leader.consensus.isCommitOverdue()).isFalse();
   }
 
   private static int countUnsyncedCommits() {

@@ -2,12 +2,15 @@ package io.turnstile.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.consensus.core.ConsensusProtocol.AppendRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.FenceRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.PollRequest;
 import io.turnstile.log.Cursor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,20 +97,45 @@ final class FaultyMinorityTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void commitsAfterTheLeaderDiesWhileRemovingADeadVoterFromFour(int seed) {
     var cluster = new TestCluster(seed, 5);
-    TestNode leader = cluster.getNode(1);
-    cluster.simulation.await(leader.consensus.demoteVoter(5));
-    cluster.stopNode(5);
-    cluster.stopNode(4);
-    leader.process.setWorkerDelay(() -> Duration.ofMillis(100));
-    var _ = leader.consensus.demoteVoter(4);
-    cluster.simulation.runUntil(
-        () -> cluster.getNode(2).log.getState().voters().size() == 3, Duration.ofSeconds(5));
-    cluster.stopNode(1);
+    stopLeaderWhileRemovingDeadVoter(cluster);
     cluster.commitValue(100);
     cluster.startNode(1);
     assertThat(cluster.getNode(1).log.getState().voters())
         .as("the voters on the disk that the successor has counted")
         .hasSize(3);
+  }
+
+  @Test
+  void countsTheDeadLeaderAfterItsSuccessorIsReelected() {
+    var cluster = new TestCluster(1, 5);
+    stopLeaderWhileRemovingDeadVoter(cluster);
+    Set<Long> terms = new HashSet<>();
+    cluster.requestFilter =
+        (from, _, request) -> {
+          if (from != 1 && request instanceof AppendRequest append) {
+            terms.add(append.term());
+            return terms.size() == 1;
+          }
+          return false;
+        };
+    cluster.commitValue(100);
+    assertThat(terms).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void opensTheGateOfARemovedVoterThatItsRemovalNeeds() {
+    var cluster = new TestCluster(1, 5, Duration.ofSeconds(10), 1L << 30);
+    TestNode leader = cluster.getNode(1);
+    cluster.getDisk(3).setCapacityBytes(LOW_CAPACITY_BYTES);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.simulation.await(leader.consensus.demoteVoter(5));
+    cluster.stopNode(5);
+    cluster.stopNode(4);
+    var _ = leader.consensus.demoteVoter(4);
+    cluster.waitUntil("three voters", () -> leader.log.getState().voters().size() == 3);
+    cluster.startNode(4);
+    Cursor end = cluster.commitValue(100);
+    assertThat(cluster.hasCommitted(cluster.waitForLeader(), end)).isTrue();
   }
 
   @Test
@@ -149,6 +177,18 @@ final class FaultyMinorityTest {
             cluster.simulation.pollUntil(
                 () -> cluster.findLeader(followerIds).isPresent(), Duration.ofSeconds(15)))
         .isTrue();
+  }
+
+  private static void stopLeaderWhileRemovingDeadVoter(TestCluster cluster) {
+    TestNode leader = cluster.getNode(1);
+    cluster.simulation.await(leader.consensus.demoteVoter(5));
+    cluster.stopNode(5);
+    cluster.stopNode(4);
+    leader.process.setWorkerDelay(() -> Duration.ofMillis(100));
+    var _ = leader.consensus.demoteVoter(4);
+    cluster.simulation.runUntil(
+        () -> cluster.getNode(2).log.getState().voters().size() == 3, Duration.ofSeconds(5));
+    cluster.stopNode(1);
   }
 
   /** Returns the end of the log of node 1, whose last batch no other node has. */

@@ -9,6 +9,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Terms;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +42,8 @@ final class ForcedRecoveryTest {
                 keptPosition,
                 keptPosition,
                 lostIds,
-                lostIds));
+                lostIds,
+                false));
     assertThatThrownBy(() -> cluster.simulation.await(replica.executeRecovery(keptPosition + 7)))
         .hasMessageContaining("the plan has changed");
     cluster.forgetCommitsAfter(keptPosition);
@@ -109,7 +111,8 @@ final class ForcedRecoveryTest {
     long keptPosition = replica.getEndCursor().position().value();
     assertThat(cluster.simulation.await(replica.consensus.planRecovery()))
         .isEqualTo(
-            new RecoveryPlan(2, keptPosition, barrier.position().value(), List.of(1), List.of(1)));
+            new RecoveryPlan(
+                2, keptPosition, barrier.position().value(), List.of(1), List.of(1), false));
   }
 
   @Test
@@ -161,9 +164,32 @@ final class ForcedRecoveryTest {
     long keptPosition = replica.getEndCursor().position().value();
     cluster.viewPosition = new LogPosition(keptPosition + 8);
     assertThat(cluster.simulation.await(replica.consensus.executeRecovery(keptPosition)))
-        .isEqualTo(new RecoveryPlan(2, keptPosition, keptPosition + 8, List.of(1), List.of(1)));
+        .isEqualTo(
+            new RecoveryPlan(2, keptPosition, keptPosition + 8, List.of(1), List.of(1), false));
     assertThat(cluster.commitValue(100).position()).isGreaterThan(cluster.viewPosition);
     assertThat(replica.log.getLatestMembership().orElseThrow().position())
         .isEqualTo(cluster.viewPosition);
+  }
+
+  @Test
+  void padsTheLogToADistantViewInSmallBatches() {
+    var cluster = new TestCluster(1, 1);
+    TestNode replica = cluster.getNode(cluster.addNode("a"));
+    cluster.waitForConvergence();
+    cluster.stopNode(1);
+    long keptPosition = replica.getEndCursor().position().value();
+    cluster.viewPosition = new LogPosition(keptPosition + 500_000);
+    List<Long> recordCounts = new ArrayList<>();
+    var _ =
+        replica.log.addListener(
+            batch ->
+                recordCounts.add(
+                    batch.getEndCursor().position().value()
+                        - batch.getPreviousCursor().position().value()));
+
+    cluster.simulation.await(replica.consensus.executeRecovery(keptPosition));
+
+    assertThat(cluster.commitValue(100).position()).isGreaterThan(cluster.viewPosition);
+    assertThat(recordCounts).isNotEmpty().allMatch(count -> count < 100_000);
   }
 }

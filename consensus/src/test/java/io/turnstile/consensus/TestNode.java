@@ -1,5 +1,6 @@
 package io.turnstile.consensus;
 
+import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendRequest;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.log.Batch;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** One process of a {@link TestCluster}: consensus and the change log, with a minimal sequencer. */
 final class TestNode implements Consensus.Listener {
@@ -87,6 +89,17 @@ final class TestNode implements Consensus.Listener {
             createView(),
             CONSENSUS_DIRECTORY,
             cluster.tuning);
+    network.register(
+        ConsensusProtocol.LIST_SHARDS,
+        loop,
+        _ ->
+            CompletableFuture.completedFuture(
+                new ConsensusProtocol.ShardsResponse(
+                    cluster.joinerNodeIds.contains(nodeId)
+                        ? List.of()
+                        : IntStream.range(0, cluster.getMembership(nodeId).shardCount())
+                            .boxed()
+                            .toList())));
   }
 
   /** A real pause needs about 100 MiB of log. */

@@ -22,7 +22,7 @@ final class BatchCache {
   private volatile CommitPoint commitPoint = CommitPoint.createInitial(LogState.NO_CURSOR);
   private volatile long unwrittenBytes;
   private Cursor last = LogState.NO_CURSOR;
-  private long lastTerm;
+  private volatile long lastTerm;
   private List<Voter> voters = List.of();
   private Cursor written = LogState.NO_CURSOR;
   private LogPosition syncedPosition = LogPosition.ZERO;
@@ -35,6 +35,10 @@ final class BatchCache {
 
   CommitPoint getCommitPoint() {
     return commitPoint;
+  }
+
+  long getLastTerm() {
+    return lastTerm;
   }
 
   long getUnwrittenBytes() {
@@ -192,12 +196,13 @@ final class BatchCache {
   }
 
   private void summarizeSuffix() {
-    lastTerm = commitPoint.term();
+    long term = commitPoint.term();
     voters = commitPoint.voters();
     for (Batch batch : getBatchesAfter(commitPoint.cursor()).values()) {
-      lastTerm = batch.getTerm();
+      term = batch.getTerm();
       voters = batch.findLastVoters().orElse(voters);
     }
+    lastTerm = term;
   }
 
   /**

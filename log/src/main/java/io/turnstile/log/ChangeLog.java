@@ -59,7 +59,8 @@ public interface ChangeLog {
 
   /**
    * Appends a committed batch if it chains to the end cursor. Does not wait for fsync, and blocks
-   * on the disk only while the background writer is too far behind.
+   * on the disk only while the background writer is too far behind. A batch from before a forced
+   * recovery never replaces batches of that recovery, even uncommitted ones.
    */
   AppendResult append(Batch batch);
 
@@ -80,6 +81,9 @@ public interface ChangeLog {
 
   /** Returns the newest view appended, also if its batch was purged or appended before a crash. */
   Optional<Membership> getLatestMembership();
+
+  /** Returns {@link Terms#getRecoveryCount} of the last batch, committed or not. */
+  long getRecoveryCount();
 
   /** Returns the cursor before a batch that a read found damaged and that is not yet repaired. */
   Optional<Cursor> findDamage();

@@ -18,6 +18,15 @@ public record CommitPoint(
     return new CommitPoint(cursor, 0, List.of(), Optional.empty(), Optional.empty());
   }
 
+  /**
+   * Compares the log through this point with that of a current sequencer, which has {@code view}.
+   */
+  public TermHistory.Comparison compareWith(Membership view) {
+    return membership
+        .map(own -> own.history().compareWith(view.history(), cursor.position(), term))
+        .orElse(TermHistory.Comparison.UNKNOWN);
+  }
+
   CommitPoint advanceOver(Batch batch) {
     return new CommitPoint(
         batch.getEndCursor(),

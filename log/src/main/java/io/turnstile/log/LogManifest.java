@@ -27,8 +27,18 @@ record LogManifest(
   /** The manifest of a log that held only committed batches, also beyond the sync mark. */
   record Version1(List<Segment> segments, Optional<Membership> membership) {}
 
-  /** A manifest as read from its file, which {@code isVersion1} or current. */
-  record Stored(LogManifest manifest, boolean isVersion1) {}
+  /** A manifest as read from its file. */
+  record Stored(LogManifest manifest, int version) {
+    boolean isVersion1() {
+      return version == 1;
+    }
+  }
+
+  /**
+   * Has the fields of version 2. It must grow with the version of batches and views, because an
+   * earlier release cuts the log at the first batch that it cannot read.
+   */
+  static final int FORMAT_VERSION = 3;
 
   static LogManifest create(List<Segment> segments, CommitPoint point) {
     return new LogManifest(
@@ -38,12 +48,23 @@ record LogManifest(
   static Optional<Stored> read(Disk disk, Path directory) {
     return getFile(disk, directory)
         .readAnyVersion(
-            manifest -> new Stored(manifest, false),
-            Map.of(1, reader -> upgrade(Codec.derive(Version1.class).read(reader))));
+            manifest -> new Stored(manifest, FORMAT_VERSION),
+            Map.of(
+                1,
+                reader -> upgrade(Codec.derive(Version1.class).read(reader)),
+                2,
+                reader -> new Stored(Codec.derive(LogManifest.class).read(reader), 2)));
+  }
+
+  /** Returns the file of a recent manifest, which replaces a damaged one. */
+  static StateFile<LogManifest> getCopyFile(Disk disk, Path directory) {
+    return new StateFile<>(
+        disk, directory.resolve("manifest.copy"), FORMAT_VERSION, Codec.derive(LogManifest.class));
   }
 
   static StateFile<LogManifest> getFile(Disk disk, Path directory) {
-    return new StateFile<>(disk, directory.resolve("manifest"), 2, Codec.derive(LogManifest.class));
+    return new StateFile<>(
+        disk, directory.resolve("manifest"), FORMAT_VERSION, Codec.derive(LogManifest.class));
   }
 
   CommitPoint getCommitPoint() {
@@ -55,6 +76,6 @@ record LogManifest(
   private static Stored upgrade(Version1 old) {
     long term = old.membership().map(Membership::term).orElse(0L);
     return new Stored(
-        new LogManifest(old.segments(), old.membership(), term, List.of(), Optional.empty()), true);
+        new LogManifest(old.segments(), old.membership(), term, List.of(), Optional.empty()), 1);
   }
 }

@@ -4,6 +4,8 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,14 +26,19 @@ final class LogRecovery {
       "(partial|" + SegmentFile.NAME_PATTERN + "\\.\\d+)" + Pattern.quote(COPY_SUFFIX);
 
   /**
-   * A recovered log, all of which is on disk.
+   * A recovered log.
    *
    * @param manifest describes the committed part
    * @param suffix the batches after that part
    * @param boundaries the then last segment before the suffix, and after each of its batches
+   * @param pendingRewrite must succeed before the suffix counts as durable, and before any write
    */
   record Result(
-      List<Segment> segments, LogManifest manifest, List<Batch> suffix, List<Segment> boundaries) {}
+      List<Segment> segments,
+      LogManifest manifest,
+      List<Batch> suffix,
+      List<Segment> boundaries,
+      Optional<Runnable> pendingRewrite) {}
 
   private final Disk disk;
   private final Path directory;
@@ -41,6 +48,8 @@ final class LogRecovery {
   private final List<Segment> boundaries = new ArrayList<>();
   private CommitPoint commitPoint = LogManifest.EMPTY.getCommitPoint();
   private boolean isVersion1;
+  private boolean isEarlierVersion;
+  private Optional<Runnable> pendingRewrite = Optional.empty();
 
   private LogRecovery(Environment environment, Path directory) {
     disk = environment.getDisk();
@@ -48,7 +57,7 @@ final class LogRecovery {
     epochMicros = environment.getClock().getEpochMicros();
   }
 
-  /** Cuts a torn tail, deletes files outside the log, and syncs everything that it returns. */
+  /** Cuts a torn tail, deletes files outside the log, and syncs the rest if the disk has space. */
   static Result recover(Environment environment, Path directory) {
     return new LogRecovery(environment, directory).recoverLog();
   }
@@ -63,11 +72,11 @@ final class LogRecovery {
     List<Segment> committedSegments =
         segments.isEmpty() ? List.of() : Segment.listThrough(segments, boundaries.getFirst());
     var manifest = LogManifest.create(committedSegments, commitPoint);
-    if (isVersion1) {
-      // Before any uncommitted batch is written, which that version would take for committed.
+    if (isEarlierVersion) {
+      // Before any batch is written that an earlier release would cut off, or take for committed.
       LogManifest.getFile(disk, directory).write(manifest);
     }
-    return new Result(List.copyOf(segments), manifest, suffix, boundaries);
+    return new Result(List.copyOf(segments), manifest, suffix, boundaries, pendingRewrite);
   }
 
   private void loadManifest() {
@@ -77,10 +86,14 @@ final class LogRecovery {
         segments.addAll(stored.get().manifest().segments());
         commitPoint = stored.get().manifest().getCommitPoint();
         isVersion1 = stored.get().isVersion1();
+        isEarlierVersion = stored.get().version() < LogManifest.FORMAT_VERSION;
         return;
       }
     } catch (MalformedDataException e) {
       logger.warn("Rebuilding the change log manifest from its segments: {}", e.getMessage());
+    }
+    if (loadManifestCopy()) {
+      return;
     }
     for (Path path : SegmentFile.listFiles(disk, directory)) {
       try (var scanner = new SegmentFile.Scanner(disk, path, 0, Long.MAX_VALUE)) {
@@ -93,6 +106,21 @@ final class LogRecovery {
           return;
         }
       }
+    }
+  }
+
+  /** The copy has the voters of purged batches, and bounds the suffix that is read into memory. */
+  private boolean loadManifestCopy() {
+    try {
+      Optional<LogManifest> copy = LogManifest.getCopyFile(disk, directory).read();
+      if (copy.isPresent()) {
+        segments.addAll(copy.get().segments());
+        commitPoint = copy.get().getCommitPoint();
+      }
+      return copy.isPresent();
+    } catch (MalformedDataException e) {
+      logger.warn("Ignoring the copy of the change log manifest: {}", e.getMessage());
+      return false;
     }
   }
 
@@ -112,7 +140,8 @@ final class LogRecovery {
       if (segment.sizeBytes() == 0 || !disk.exists(getPath(next))) {
         return;
       }
-      // The writer starts a segment only once the start of the previous one is committed.
+      // The writer starts a segment only once the previous one is synced, and its start committed.
+      pendingRewrite = Optional.empty();
       commitThrough(segment.start().position());
       segments.add(next);
       boundaries.set(boundaries.size() - 1, next);
@@ -125,10 +154,7 @@ final class LogRecovery {
       return marked;
     }
     Path copyPath = Path.of(path + "." + marked.sizeBytes() + COPY_SUFFIX);
-    if (disk.exists(copyPath)) {
-      disk.syncDirectory(directory);
-      copyRange(copyPath, 0, path, marked.sizeBytes(), disk.getStatus(copyPath).sizeBytes());
-    }
+    restoreCopy(copyPath, path, marked.sizeBytes());
     Segment segment = marked;
     try (var scanner = new SegmentFile.Scanner(disk, path, marked.sizeBytes(), Long.MAX_VALUE)) {
       for (Batch batch; (batch = scanner.readNext(segment.end())) != null; ) {
@@ -145,8 +171,27 @@ final class LogRecovery {
         file.truncate(segment.sizeBytes());
       }
     }
-    rewriteRange(path, marked.sizeBytes(), segment.sizeBytes() - marked.sizeBytes(), copyPath);
+    long lengthBytes = segment.sizeBytes() - marked.sizeBytes();
+    if (hasSpaceForCopy(lengthBytes)) {
+      rewriteRange(path, marked.sizeBytes(), lengthBytes, copyPath);
+    } else if (!isVersion1) {
+      pendingRewrite =
+          Optional.of(
+              () -> {
+                restoreCopy(copyPath, path, marked.sizeBytes());
+                rewriteRange(path, marked.sizeBytes(), lengthBytes, copyPath);
+                disk.syncDirectory(directory);
+              });
+    }
     return segment;
+  }
+
+  /** Repairs what an interrupted {@link #rewriteRange} may have torn. */
+  private void restoreCopy(Path copyPath, Path path, long offset) {
+    if (disk.exists(copyPath)) {
+      disk.syncDirectory(directory);
+      copyRange(copyPath, 0, path, offset, disk.getStatus(copyPath).sizeBytes());
+    }
   }
 
   private void commitThrough(LogPosition position) {
@@ -161,11 +206,16 @@ final class LogRecovery {
   /**
    * After a failed fsync, Linux keeps the pages cached and marks them clean. They read as valid,
    * but a later fsync writes them only if they have been modified again. The range also has
-   * acknowledged batches, which a torn write could damage, so it is first saved in {@code copyPath}
-   * unless the disk is full.
+   * acknowledged batches, which a torn write could damage, so it is first saved in {@code
+   * copyPath}.
    */
   private void rewriteRange(Path path, long offset, long lengthBytes, Path copyPath) {
-    if (lengthBytes > 0 && disk.getFreeBytes(directory) > 2 * lengthBytes + REWRITE_BUFFER_BYTES) {
+    if (!hasSpaceForCopy(lengthBytes)) {
+      throw new UncheckedIOException(
+          new IOException(
+              "no space for a copy of the last lengthBytes=" + lengthBytes + " of path=" + path));
+    }
+    if (lengthBytes > 0) {
       Path temporaryPath = directory.resolve("partial" + COPY_SUFFIX);
       disk.deleteRecursively(temporaryPath);
       copyRange(path, offset, temporaryPath, 0, lengthBytes);
@@ -174,6 +224,11 @@ final class LogRecovery {
     }
     copyRange(path, offset, path, offset, lengthBytes);
     disk.deleteRecursively(copyPath);
+  }
+
+  private boolean hasSpaceForCopy(long lengthBytes) {
+    return lengthBytes == 0
+        || disk.getFreeBytes(directory) > 2 * lengthBytes + REWRITE_BUFFER_BYTES;
   }
 
   /** Also syncs the target. */

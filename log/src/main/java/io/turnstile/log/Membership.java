@@ -11,6 +11,7 @@ import java.util.UUID;
  *
  * @param position the position of the record that holds this view
  * @param members in node ID order
+ * @param history of the log up to this view
  */
 public record Membership(
     UUID clusterId,
@@ -19,12 +20,38 @@ public record Membership(
     long term,
     int sequencerNodeId,
     int nextNodeId,
-    List<Member> members) {
+    List<Member> members,
+    TermHistory history) {
   public static final Codec<Membership> CODEC = new MembershipCodec();
 
   /** The term comes first, because recovery from a lost majority can lower the position. */
   private static final Comparator<Membership> AGE_ORDER =
       Comparator.comparingLong(Membership::term).thenComparing(Membership::position);
+
+  /** Creates the view of a log without earlier terms. */
+  public Membership(
+      UUID clusterId,
+      LogPosition position,
+      int shardCount,
+      long term,
+      int sequencerNodeId,
+      int nextNodeId,
+      List<Member> members) {
+    this(
+        clusterId,
+        position,
+        shardCount,
+        term,
+        sequencerNodeId,
+        nextNodeId,
+        members,
+        TermHistory.EMPTY);
+  }
+
+  public Membership withHistory(TermHistory value) {
+    return new Membership(
+        clusterId, position, shardCount, term, sequencerNodeId, nextNodeId, members, value);
+  }
 
   public Optional<Member> findMember(int nodeId) {
     return members.stream().filter(member -> member.nodeId() == nodeId).findFirst();
@@ -42,12 +69,13 @@ public record Membership(
   /**
    * Returns whether the newer view {@code other} cannot be from the same history as a log that is
    * committed through {@code logEnd} and whose last view is this one. A forced recovery excuses any
-   * difference.
+   * difference, unless it was made without knowledge of a recovery in this log.
    */
   public boolean contradicts(Membership other, LogPosition logEnd) {
     return other.isNewerThan(this)
-        && Terms.getRecoveryCount(other.term) == Terms.getRecoveryCount(term)
-        && (!other.position.isAfter(logEnd) || other.nextNodeId < nextNodeId);
+        && (!history.areRecoveriesKnownTo(other.history)
+            || (Terms.getRecoveryCount(other.term) == Terms.getRecoveryCount(term)
+                && (!other.position.isAfter(logEnd) || other.nextNodeId < nextNodeId)));
   }
 
   /** Returns the newer of two views of one cluster, with the later address of each member. */
@@ -73,7 +101,7 @@ public record Membership(
     }
     List<Member> movedMembers = members.stream().map(member -> applyMoves(member, moves)).toList();
     return new Membership(
-        clusterId, position, shardCount, term, sequencerNodeId, nextNodeId, movedMembers);
+        clusterId, position, shardCount, term, sequencerNodeId, nextNodeId, movedMembers, history);
   }
 
   private static Member applyMoves(Member member, List<NodeDescriptor> moves) {

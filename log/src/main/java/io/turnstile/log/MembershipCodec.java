@@ -12,9 +12,10 @@ import java.util.UUID;
 /**
  * The encoding of a {@link Membership}, in batches and in state files. Version 1 has no version
  * field. Later versions write a zero where version 1 has its shard count, and then their number.
+ * Version 3 ends with the term history.
  */
 final class MembershipCodec implements Codec<Membership> {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private record Header(UUID clusterId, LogPosition position, int version1ShardCount) {}
 
@@ -55,6 +56,7 @@ final class MembershipCodec implements Codec<Membership> {
 
   private final Codec<Header> headerCodec = Codec.derive(Header.class);
   private final Codec<Body> bodyCodec = Codec.derive(Body.class);
+  private final Codec<TermHistory> historyCodec = Codec.derive(TermHistory.class);
 
   @Override
   public void write(Membership view, BinaryWriter writer) {
@@ -68,15 +70,17 @@ final class MembershipCodec implements Codec<Membership> {
             view.nextNodeId(),
             view.members().stream().map(StoredMember::new).toList()),
         writer);
+    historyCodec.write(view.history(), writer);
   }
 
   @Override
   public Membership read(BinaryReader reader) {
     Header header = headerCodec.read(reader);
+    int version = header.version1ShardCount() > 0 ? 1 : readVersion(reader);
     Body body =
-        header.version1ShardCount() > 0
+        version == 1
             ? Codec.derive(BodyVersion1.class).read(reader).upgrade(header.version1ShardCount())
-            : readVersionedBody(reader);
+            : bodyCodec.read(reader);
     return new Membership(
         header.clusterId(),
         header.position(),
@@ -84,15 +88,16 @@ final class MembershipCodec implements Codec<Membership> {
         body.term(),
         body.sequencerNodeId(),
         body.nextNodeId(),
-        body.members().stream().map(StoredMember::member).toList());
+        body.members().stream().map(StoredMember::member).toList(),
+        version < 3 ? TermHistory.EMPTY : historyCodec.read(reader));
   }
 
-  private Body readVersionedBody(BinaryReader reader) {
+  private static int readVersion(BinaryReader reader) {
     int version = reader.readUnsignedByte();
-    if (version != VERSION) {
+    if (version < 2 || version > VERSION) {
       throw new MalformedDataException(
-          "a membership view has version=" + version + "; this release reads 1 and " + VERSION);
+          "a membership view has version=" + version + "; this release reads 1 to " + VERSION);
     }
-    return bodyCodec.read(reader);
+    return version;
   }
 }

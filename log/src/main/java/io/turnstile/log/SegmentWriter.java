@@ -53,6 +53,9 @@ final class SegmentWriter {
   private boolean shouldRecycle;
   private volatile boolean hasSpareFile;
 
+  /** See {@link LogRecovery.Result}. */
+  private Optional<Runnable> pendingRewrite;
+
   SegmentWriter(
       Environment environment,
       Path directory,
@@ -68,6 +71,7 @@ final class SegmentWriter {
     this.cache = cache;
     segments = recovered.segments();
     boundaries.addAll(recovered.boundaries());
+    pendingRewrite = recovered.pendingRewrite();
   }
 
   List<Segment> getSegments() {
@@ -93,6 +97,8 @@ final class SegmentWriter {
     if (unwritten.start().equals(LogState.NO_CURSOR)) {
       return unwritten.commitPoint();
     }
+    pendingRewrite.ifPresent(Runnable::run);
+    pendingRewrite = Optional.empty();
     if (!segments.getLast().end().equals(unwritten.start())) {
       truncateAfter(unwritten.start());
     }
@@ -130,6 +136,7 @@ final class SegmentWriter {
   /** Deletes all files, and starts again at {@code cursor}. */
   synchronized void reset(Cursor cursor) {
     closeFile();
+    pendingRewrite = Optional.empty();
     segments = List.of();
     reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
     SegmentFile.listFiles(disk, directory).forEach(disk::deleteRecursively);

@@ -77,6 +77,10 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   // Guarded by maintenanceLock.
   private long lastMarkNanos;
   private LogManifest manifest = LogManifest.EMPTY;
+  private boolean keepsManifestCopy;
+
+  /** The last segment of the manifest's copy, if this process has written one. */
+  private @Nullable Segment copiedSegment;
 
   private SegmentedChangeLog(
       Environment environment,
@@ -99,6 +103,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     lastMarkNanos = clock.getMonotonicNanos();
     cache.reset(recovered.manifest().getCommitPoint(), recovered.suffix());
     durablePosition = cache.getCommitPoint().cursor().position();
+    if (recovered.pendingRewrite().isPresent()) {
+      writeFailure.set("no space to write its unsynced end again");
+    }
   }
 
   /** Opens or creates the log in {@code directory}. Blocks. */
@@ -115,6 +122,16 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     log.updateAppendLimit(disk.getFreeBytes(directory));
     log.eventLoop.scheduleRepeatedly(MARK_INTERVAL, () -> log.runMaintenance(true));
     return log;
+  }
+
+  /**
+   * From now on, keeps a recent manifest for a start with a damaged one. A node needs that, because
+   * its segments tell neither what is committed nor the voters of purged batches.
+   */
+  public void enableManifestCopy() {
+    synchronized (maintenanceLock) {
+      keepsManifestCopy = true;
+    }
   }
 
   @Override
@@ -154,21 +171,33 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
-  public void reset(Cursor cursor) {
-    skipTo(CommitPoint.createInitial(cursor));
+  public long getRecoveryCount() {
+    return Terms.getRecoveryCount(cache.getLastTerm());
   }
 
   @Override
+  public void reset(Cursor cursor) {
+    // The empty manifest comes first, so that recovery chains no old file to the new start.
+    replaceLog(CommitPoint.createInitial(cursor), LogManifest.EMPTY);
+  }
+
+  /** A voter must never be without a log. No old file continues {@code point}, which is ahead. */
+  @Override
   public void skipTo(CommitPoint point) {
+    replaceLog(point, LogManifest.create(List.of(Segment.createEmpty(point.cursor())), point));
+  }
+
+  /** A crash leaves the old log, or that of {@code firstManifest}, or the new one. */
+  private void replaceLog(CommitPoint point, LogManifest firstManifest) {
     synchronized (appendLock) {
       synchronized (maintenanceLock) {
         resetSequence.incrementAndGet();
         try {
           cache.reset(LogManifest.EMPTY.getCommitPoint(), List.of());
-          // The empty manifest comes first, so that recovery chains no old file to the new start.
           manifest = LogManifest.EMPTY;
           durablePosition = LogPosition.ZERO;
-          LogManifest.getFile(disk, directory).write(manifest);
+          deleteManifestCopy();
+          LogManifest.getFile(disk, directory).write(firstManifest);
           writer.reset(point.cursor());
           writeManifest(LogManifest.create(writer.getSegments(), point));
           cache.reset(point, List.of());
@@ -189,6 +218,11 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       }
       if (!batch.getPreviousCursor().equals(end)) {
         return classifyUnchained(batch, end);
+      }
+      if (Terms.getRecoveryCount(batch.getTerm()) < getRecoveryCount()
+          && !cache.contains(batch.getEndCursor())) {
+        // After a restart, the uncommitted suffix can hold acknowledged commits.
+        return AppendResult.DIVERGED;
       }
       if (!hasSpaceForAppend() && !cache.contains(batch.getEndCursor())) {
         return AppendResult.DISK_FULL;
@@ -482,9 +516,32 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   private void writeManifest(LogManifest next) {
     if (!next.equals(manifest)) {
+      updateManifestCopy(next);
       LogManifest.getFile(disk, directory).write(next);
       manifest = next;
       durablePosition = next.getCommitPoint().cursor().position();
+    }
+  }
+
+  /** Precedes the manifest, so that the copy's last segment is never purged. */
+  private void updateManifestCopy(LogManifest next) {
+    Segment last = next.segments().getLast();
+    if (keepsManifestCopy
+        && (copiedSegment == null
+            || !copiedSegment.start().equals(last.start())
+            || last.sizeBytes() - copiedSegment.sizeBytes() >= MAX_SYNC_BYTES
+            || !next.initialVoters().equals(manifest.initialVoters()))) {
+      LogManifest.getCopyFile(disk, directory).write(next);
+      copiedSegment = last;
+    }
+  }
+
+  private void deleteManifestCopy() {
+    copiedSegment = null;
+    Path path = LogManifest.getCopyFile(disk, directory).path();
+    if (disk.exists(path)) {
+      disk.deleteRecursively(path);
+      disk.syncDirectory(directory);
     }
   }
 

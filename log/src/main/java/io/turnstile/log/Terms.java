@@ -26,8 +26,8 @@ public final class Terms {
    * Returns the first term of a history that begins on {@code sourceNodeId}. It is in a later
    * history than {@code highestKnownTerm}, whatever the clock reads.
    *
-   * <p>The survivors may not know of an earlier recovery. The node ID keeps the two histories
-   * distinct, and the time orders them.
+   * <p>The survivors may not know of an earlier recovery. The node ID and the time keep the two
+   * numbers distinct, and {@link TermHistory} keeps either history from replacing the other.
    */
   public static long chooseRecoveryTerm(long highestKnownTerm, long epochMicros, int sourceNodeId) {
     long seconds =

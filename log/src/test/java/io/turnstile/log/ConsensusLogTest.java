@@ -2,6 +2,7 @@ package io.turnstile.log;
 
 import static io.turnstile.log.TestBatches.INITIAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.ChangeLog.AppendResult;
 import io.turnstile.log.ChangeLog.ReadResult;
@@ -164,6 +165,145 @@ final class ConsensusLogTest {
     openLog();
     assertThat(log.getState().committed()).isEqualTo(getCursor(40));
     assertThat(log.getState().last()).isEqualTo(getCursor(41));
+  }
+
+  @Test
+  void raisesTheVersionOfAVersion2ManifestAtTheStart() {
+    createLog(1);
+    appendAfter(0, 1);
+    log.close();
+    var version2File =
+        new StateFile<>(disk, DIRECTORY.resolve("manifest"), 2, Codec.derive(LogManifest.class));
+    version2File.write(LogManifest.read(disk, DIRECTORY).orElseThrow().manifest());
+
+    openLog();
+
+    assertThat(log.getState().last()).isEqualTo(getCursor(1));
+    assertThatThrownBy(version2File::read)
+        .isInstanceOf(StateFile.UnsupportedVersionException.class);
+  }
+
+  @Test
+  void batchOfADiscardedHistoryReplacesNoBatchOfARecovery() {
+    createLog(1);
+    appendAfter(0, 1);
+    appendAfter(1, Terms.RECOVERY_GAP);
+
+    assertThat(log.append(expected.getFirst())).isEqualTo(AppendResult.APPENDED);
+    assertThat(log.append(createBatch(getCursor(1), 1))).isEqualTo(AppendResult.DIVERGED);
+    assertThat(log.getState().last()).isEqualTo(getCursor(2));
+  }
+
+  @Test
+  void keepsSyncedBatchesWhenPowerIsLostDuringRecoveryOnAFullDisk() {
+    for (int seed = 0; seed < 200; seed++) {
+      createLog(seed);
+      for (int i = 0; i < 5; i++) {
+        appendAfter(i, 1);
+      }
+      log.flush();
+      process.kill();
+      disk.setCapacityBytes(5_000);
+      process = new SimulatedProcess(simulation, "host", disk);
+      process.crashAfterDiskChanges(random.nextInt(6), () -> {});
+      process.runStep(() -> SegmentedChangeLog.open(process, DIRECTORY, CONFIGURATION));
+      disk.losePower();
+      openLog();
+
+      assertThat(log.getState().last()).as("seed=%d", seed).isEqualTo(getCursor(5));
+    }
+  }
+
+  @Test
+  void rewritesPagesOfAFailedFsyncOnceAFullDiskHasSpace() {
+    createLog(1);
+    appendAfter(0, 1);
+    log.flush();
+    appendAfter(1, 1);
+    process.setHaltHandler((_, _) -> {});
+    disk.injectErrors((operation, _) -> operation == SimulatedDisk.Operation.SYNC);
+    process.runStep(log::flush);
+    disk.clearErrors();
+    disk.setCapacityBytes(500_000);
+    openLog();
+    log.commit(getCursor(2).position());
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(log.findDiskProblem().orElseThrow()).contains("no space");
+    assertThat(log.getDurablePosition()).isEqualTo(LogPosition.ZERO);
+
+    disk.setCapacityBytes(1L << 30);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(log.findDiskProblem()).isEmpty();
+    disk.losePower();
+    openLog();
+    assertThat(readCommitted()).containsExactly(getCursor(1), getCursor(2));
+  }
+
+  @Test
+  void powerLossInsideASkipLeavesTheOldLogOrTheNewOne() {
+    for (int seed = 0; seed < 200; seed++) {
+      createLog(seed);
+      appendAfter(0, 1);
+      log.flush();
+      var cursor = new Cursor(INITIAL.clusterId(), new LogPosition(1_000), 7);
+      List<Voter> voters = List.of(new Voter(1, new Address("node", 1)));
+      process.crashAfterDiskChanges(seed % 20, () -> {});
+      process.runStep(
+          () -> log.skipTo(new CommitPoint(cursor, 3, voters, Optional.empty(), Optional.empty())));
+      disk.losePower();
+      openLog();
+
+      assertThat(log.getState().last()).as("seed=%d", seed).isIn(getCursor(1), cursor);
+      if (log.getState().last().equals(cursor)) {
+        assertThat(log.getState().voters()).isEqualTo(voters);
+      }
+    }
+  }
+
+  @Test
+  void copyOfADamagedManifestHasTheVotersOfPurgedBatches() {
+    createLog(1);
+    log.enableManifestCopy();
+    var _ = log.createPin(new LogPosition(Long.MAX_VALUE));
+    List<Voter> voters = List.of(new Voter(1, new Address("node", 1)));
+    log.append(Batch.create(1, INITIAL, List.of(new LogRecord.VoterChange(voters))));
+    while (log.getBounds().orElseThrow().start().equals(INITIAL)) {
+      log.append(Batch.create(1, log.getState().last(), TestBatches.createRecords(random, 300)));
+      simulation.runFor(Duration.ofMillis(500));
+    }
+    Cursor end = log.getState().last();
+    log.close();
+    disk.corruptByte(DIRECTORY.resolve("manifest"), 9, 1);
+
+    openLog();
+
+    assertThat(log.getState().last()).isEqualTo(end);
+    assertThat(log.getState().voters()).isEqualTo(voters);
+  }
+
+  @Test
+  void copyOfADamagedManifestBoundsTheSuffixInMemory() {
+    createLog(1);
+    process.kill();
+    process = new SimulatedProcess(simulation, "node", disk);
+    log =
+        SegmentedChangeLog.open(process, DIRECTORY, ChangeLogConfiguration.createDefault(1L << 30));
+    log.enableManifestCopy();
+    while (log.estimateBytesAfter(LogPosition.ZERO) < 14 << 20) {
+      log.append(
+          Batch.create(1, log.getState().last(), TestBatches.createRecords(random, 500_000)));
+      log.sync();
+    }
+    log.close();
+    disk.corruptByte(DIRECTORY.resolve("manifest"), 9, 1);
+
+    openLog();
+
+    var suffix =
+        (ReadResult.Batches)
+            log.readCachedWithSuffix(log.getState().committed(), 1 << 30).orElseThrow();
+    assertThat(suffix.batches().stream().mapToLong(batch -> batch.getBytes().length).sum())
+        .isLessThan(4 << 20);
   }
 
   private void runRandomStep(long term) {

@@ -60,6 +60,9 @@ class LogFormatTest {
   static final String MEMBERSHIP_V2 =
       "00000000000000010000000000000002b10200021007020401020000000000000005000000000000000604686f7374883a04686f7374883a04686f7374883a017a0300808080800408820101c80101020101";
 
+  static final String MEMBERSHIP_V3 =
+      "00000000000000010000000000000002b10200031007020401020000000000000005000000000000000604686f7374883a04686f7374883a04686f7374883a017a0300808080800408820101c801010201010107af0209";
+
   static Member createMember(int nodeId, Optional<LogPosition> servingSince, boolean isVoter) {
     var descriptor =
         new NodeDescriptor(
@@ -107,11 +110,11 @@ class LogFormatTest {
             Optional.empty());
     Files.write(directory.resolve("manifest"), HEX.parseHex(MANIFEST_V1));
     assertThat(LogManifest.read(new SystemDisk(), directory))
-        .contains(new LogManifest.Stored(expected, true));
+        .contains(new LogManifest.Stored(expected, 1));
   }
 
   @Test
-  void writesAndReadsMembershipOfVersion2() {
+  void readsMembershipOfVersion2AndWritesVersion3() {
     var address = new Address("host", 7432);
     var profile = new NodeDescriptor.VoterProfile(false, 1 << 30, 8);
     Member member =
@@ -122,7 +125,11 @@ class LogFormatTest {
             .withLeaving(true);
     var view =
         new Membership(CURSOR.clusterId(), new LogPosition(305), 16, 7, 2, 4, List.of(member));
-    assertThat(HEX.formatHex(Membership.CODEC.encode(view))).isEqualTo(MEMBERSHIP_V2);
+    Membership withHistory =
+        view.withHistory(
+            TermHistory.EMPTY.withTerm(new TermHistory.Entry(7, new LogPosition(303), 9)));
+    assertThat(HEX.formatHex(Membership.CODEC.encode(withHistory))).isEqualTo(MEMBERSHIP_V3);
+    assertThat(Membership.CODEC.decode(HEX.parseHex(MEMBERSHIP_V3))).isEqualTo(withHistory);
     assertThat(Membership.CODEC.decode(HEX.parseHex(MEMBERSHIP_V2))).isEqualTo(view);
   }
 

@@ -5,14 +5,27 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLog.AppendResult;
 import io.turnstile.log.LogPosition;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Appends a subscription's batches to the change log, to which consensus also commits on a voter,
  * and tracks how far the cluster is known to have committed. Thread-safe.
  */
 final class BatchAppender {
+  /** A position that is committed in one history. A forced recovery reuses positions. */
+  private record Report(long recoveryCount, LogPosition position) {
+    static final Report NONE = new Report(0, LogPosition.ZERO);
+
+    Report selectLater(Report other) {
+      return other.recoveryCount > recoveryCount
+              || (other.recoveryCount == recoveryCount && other.position.isAfter(position))
+          ? other
+          : this;
+    }
+  }
+
   private final ChangeLog changeLog;
-  private final AtomicLong knownCommittedPosition = new AtomicLong();
+  private final AtomicReference<Report> latestReport = new AtomicReference<>(Report.NONE);
   private final AtomicLong appendedBytes = new AtomicLong();
   private boolean isEnabled = true;
 
@@ -25,7 +38,7 @@ final class BatchAppender {
     isEnabled = shouldAppend;
     if (!shouldAppend) {
       // The log is about to be reset, so what was learned about its history no longer holds.
-      knownCommittedPosition.set(0);
+      latestReport.set(Report.NONE);
     }
   }
 
@@ -38,12 +51,18 @@ final class BatchAppender {
     return appendedBytes.get();
   }
 
-  void raiseKnownCommittedPosition(LogPosition position) {
-    knownCommittedPosition.accumulateAndGet(position.value(), Math::max);
+  void raiseKnownCommittedPosition(LogPosition position, long recoveryCount) {
+    latestReport.accumulateAndGet(new Report(recoveryCount, position), Report::selectLater);
   }
 
-  /** Returns the highest position that a peer reported as committed. */
+  /**
+   * Returns the highest position that a peer reported as committed, unless a recovery in this log
+   * has discarded it.
+   */
   LogPosition getKnownCommittedPosition() {
-    return new LogPosition(knownCommittedPosition.get());
+    Report report = latestReport.get();
+    return report.recoveryCount() < changeLog.getRecoveryCount()
+        ? LogPosition.ZERO
+        : report.position();
   }
 }

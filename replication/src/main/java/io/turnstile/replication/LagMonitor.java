@@ -66,7 +66,9 @@ final class LagMonitor {
               status
                   .bounds()
                   .ifPresent(
-                      bounds -> appender.raiseKnownCommittedPosition(bounds.end().position())),
+                      bounds ->
+                          appender.raiseKnownCommittedPosition(
+                              bounds.end().position(), status.recoveryCount())),
           _ -> remainingTickCount = Math.min(remainingTickCount, MIN_PROBE_INTERVAL_TICKS));
     }
   }

@@ -24,7 +24,7 @@ final class Subscription {
   /** Receives the events of a subscription that is still open. */
   interface Listener {
     /** Called before the batches of each reply. */
-    void onReply(Cursor upstreamEnd, LogPosition knownCommittedPosition);
+    void onReply(Cursor upstreamEnd, LogPosition knownCommittedPosition, long recoveryCount);
 
     /** {@code batch} has passed its hash and follows the previous one. */
     void onBatch(Batch batch);
@@ -148,7 +148,7 @@ final class Subscription {
             || pollCount - replyCount <= TailProtocol.WINDOW_POLL_COUNT / 2)) {
       sendPolls();
     }
-    listener.onReply(data.end(), data.knownCommittedPosition());
+    listener.onReply(data.end(), data.knownCommittedPosition(), data.recoveryCount());
     try {
       for (int i = 0; i < data.fragments().size() && !isClosed; i++) {
         addFragment(data.fragments().get(i));

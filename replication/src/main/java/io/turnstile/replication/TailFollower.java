@@ -110,10 +110,11 @@ final class TailFollower implements Subscription.Listener {
   }
 
   @Override
-  public void onReply(Cursor upstreamEndCursor, LogPosition knownCommittedPosition) {
+  public void onReply(
+      Cursor upstreamEndCursor, LogPosition knownCommittedPosition, long recoveryCount) {
     silentTickCount = 0;
     upstreamEnd = upstreamEndCursor.position();
-    appender.raiseKnownCommittedPosition(knownCommittedPosition);
+    appender.raiseKnownCommittedPosition(knownCommittedPosition, recoveryCount);
     Subscription current = Objects.requireNonNull(subscription);
     if (current.isForBacklog() != hasBacklog()) {
       subscribe(current.getUpstream());

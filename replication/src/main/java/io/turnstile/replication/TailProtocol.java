@@ -35,9 +35,16 @@ final class TailProtocol {
 
   /** The answer to a poll. */
   sealed interface Reply {
-    /** Without fragments, a heartbeat. {@code end} is the end of the sender's log. */
+    /**
+     * Without fragments, a heartbeat. {@code end} is the end of the sender's log, and {@code
+     * recoveryCount} its history.
+     */
     record Data(
-        long sequence, Cursor end, LogPosition knownCommittedPosition, List<Fragment> fragments)
+        long sequence,
+        Cursor end,
+        LogPosition knownCommittedPosition,
+        long recoveryCount,
+        List<Fragment> fragments)
         implements Reply {}
 
     /** Ends the subscription. */
@@ -54,7 +61,7 @@ final class TailProtocol {
   }
 
   /** What a node could offer a new subscriber. */
-  record Status(Optional<ChangeLog.Bounds> bounds, int subscriberCount) {}
+  record Status(Optional<ChangeLog.Bounds> bounds, int subscriberCount, long recoveryCount) {}
 
   static final RpcMethod<Poll, Reply> POLL =
       RpcMethod.of("tail.poll", TrafficClass.LOG, Poll.class, Reply.class);

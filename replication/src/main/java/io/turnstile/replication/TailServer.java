@@ -114,7 +114,8 @@ final class TailServer {
   private synchronized TailProtocol.Status getStatus() {
     return new TailProtocol.Status(
         changeLog.getBounds().filter(_ -> readWaitTickCount < HUNG_READ_TICK_COUNT),
-        subscribers.size());
+        subscribers.size(),
+        changeLog.getRecoveryCount());
   }
 
   private synchronized CompletableFuture<Reply> handlePoll(Poll poll) {
@@ -233,7 +234,11 @@ final class TailServer {
     }
     var reply =
         new Reply.Data(
-            subscriber.replyCount++, bounds.get().end(), knownCommittedPosition.get(), fragments);
+            subscriber.replyCount++,
+            bounds.get().end(),
+            knownCommittedPosition.get(),
+            changeLog.getRecoveryCount(),
+            fragments);
     subscriber.polls.remove().complete(reply);
   }
 }

@@ -99,6 +99,9 @@ final class UpstreamSearch {
             status -> {
               status
                   .bounds()
+                  // A log from before this log's forced recovery can neither continue nor refute
+                  // it.
+                  .filter(_ -> status.recoveryCount() >= context.changeLog().getRecoveryCount())
                   .ifPresent(
                       bounds -> recordAnswer(member, new Answer(bounds, status.subscriberCount())));
               finishProbe(member);

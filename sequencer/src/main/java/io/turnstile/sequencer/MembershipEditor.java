@@ -133,7 +133,8 @@ final class MembershipEditor {
               term,
               sequencerNodeId,
               nextNodeId,
-              List.copyOf(members.values()));
+              List.copyOf(members.values()),
+              membership.history());
       groupCommit.append(new LogRecord.MembershipChange(membership), 0);
     }
     Membership view = membership;

@@ -62,8 +62,10 @@ public final class RemoteSequencerClient implements SequencerClient {
   }
 
   @Override
-  public CompletableFuture<Void> withdrawFromService(int nodeId, LogPosition incarnation) {
-    return execute(new Command.SetServing(nodeId, incarnation, /* isServing= */ false));
+  public CompletableFuture<Membership> withdrawFromService(int nodeId, LogPosition incarnation) {
+    return execute(
+        new Command.SetServing(nodeId, incarnation, /* isServing= */ false),
+        committed -> committed.membership().orElseThrow());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Membership;
+import io.turnstile.log.TermHistory;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,7 @@ public final class Sequencer implements Consensus.Listener {
 
   private final MembershipView membershipView;
   private final EventLoop eventLoop;
+  private final RandomGenerator random;
   private final LeaderTerm.Dependencies dependencies;
   private volatile int nodeId;
   private volatile @Nullable LeaderTerm leaderTerm;
@@ -48,6 +51,7 @@ public final class Sequencer implements Consensus.Listener {
       SequencerConfiguration configuration) {
     this.membershipView = membershipView;
     this.eventLoop = eventLoop;
+    random = environment.getRandom();
     dependencies =
         new LeaderTerm.Dependencies(
             consensus, eventLoop, environment.getClock(), configuration, new SequencerStatistics());
@@ -90,7 +94,14 @@ public final class Sequencer implements Consensus.Listener {
     // Otherwise a later term has committed a view, and consensus is about to report the loss.
     if (membership != null && !membership.position().isAfter(endCursor.position())) {
       logger.info("Sequencing term={} after position={}", term, endCursor.position());
-      var newTerm = new LeaderTerm(dependencies, term, nodeId, endCursor, membership);
+      var entry = new TermHistory.Entry(term, endCursor.position(), random.nextLong());
+      var newTerm =
+          new LeaderTerm(
+              dependencies,
+              term,
+              nodeId,
+              endCursor,
+              membership.withHistory(membership.history().withTerm(entry)));
       leaderTerm = newTerm;
       checkSessionsRepeatedly(newTerm);
     }

@@ -2,6 +2,7 @@ package io.turnstile.sequencer;
 
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import java.io.Serial;
 import java.util.OptionalInt;
@@ -45,7 +46,7 @@ public interface SequencerClient {
   CompletableFuture<Void> announceServing(int nodeId, LogPosition incarnation);
 
   /** Publishes that the node must copy again, and demotes it if it votes. */
-  CompletableFuture<Void> withdrawFromService(int nodeId, LogPosition incarnation);
+  CompletableFuture<Membership> withdrawFromService(int nodeId, LogPosition incarnation);
 
   /**
    * Publishes that the node must copy some shards again. Its log is intact, so it keeps its vote if

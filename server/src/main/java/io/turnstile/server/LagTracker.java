@@ -22,6 +22,13 @@ public final class LagTracker {
   /** Returns the time since the oldest unapplied record was first reported to this method. */
   public synchronized long updateLagMillis(long committedPosition, long appliedPosition) {
     long nowNanos = clock.getMonotonicNanos();
+    // A forced recovery lowers the committed position. The samples above it merge into one.
+    while (!samples.isEmpty() && samples.getLast().committedPosition() > committedPosition) {
+      long sampleNanos = samples.removeLast().nanos();
+      if (samples.isEmpty() || samples.getLast().committedPosition() < committedPosition) {
+        samples.addLast(new Sample(sampleNanos, committedPosition));
+      }
+    }
     if (samples.isEmpty() || samples.getLast().committedPosition() < committedPosition) {
       long sampleNanos =
           samples.size() < MAX_SAMPLE_COUNT ? nowNanos : samples.removeLast().nanos();

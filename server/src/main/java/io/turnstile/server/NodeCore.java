@@ -1,5 +1,6 @@
 package io.turnstile.server;
 
+import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.migration.RatisMigration;
@@ -84,6 +85,7 @@ public final class NodeCore {
     Path directory = configuration.join().dataDirectory();
     changeLog =
         SegmentedChangeLog.open(environment, directory.resolve("log"), configuration.changeLog());
+    changeLog.enableManifestCopy();
     RatisMigration.migrate(environment.getDisk(), changeLog, directory.resolve("consensus"));
     store =
         new ShardedStore(
@@ -130,7 +132,12 @@ public final class NodeCore {
             configuration.transactionMemory());
     liveness =
         new LivenessMonitor(
-            environment, network, membershipView, sequencerClient, sequencer::isLeading);
+            environment,
+            network,
+            membershipView,
+            sequencerClient,
+            sequencer::isLeading,
+            consensus::isCommitOverdue);
     lifecycle =
         new NodeLifecycle(
             new JoinDependencies(
@@ -141,6 +148,10 @@ public final class NodeCore {
             liveness,
             new LifecycleListener());
     origin.setCongestionListener(lifecycle::pauseUploads);
+    network.register(
+        ConsensusProtocol.LIST_SHARDS,
+        Runnable::run,
+        _ -> lifecycle.listVerifiedShards().thenApply(ConsensusProtocol.ShardsResponse::new));
   }
 
   /**

@@ -96,6 +96,10 @@ public final class StatusService {
     if (!core.getLiveness().hasSequencerContact()) {
       return Optional.of("no sequencer answers this node");
     }
+    if (core.getLiveness().isSequencerBlocked()) {
+      return Optional.of(
+          "the sequencer has been unable to commit for 5 s; check the voters' disks");
+    }
     long lagMillis = updateLagMillis();
     return lagMillis > MAX_READY_LAG.toMillis()
         ? Optional.of(

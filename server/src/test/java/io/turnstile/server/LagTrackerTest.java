@@ -39,4 +39,12 @@ final class LagTrackerTest {
     }
     assertThat(tracker.updateLagMillis(10_000, 9000)).isGreaterThanOrEqualTo(1000);
   }
+
+  @Test
+  void forgetsPositionsThatARecoveryHasDiscarded() {
+    assertThat(tracker.updateLagMillis(1000, 5)).isZero();
+    nowMillis = 9000;
+    assertThat(tracker.updateLagMillis(20, 10)).isEqualTo(9000);
+    assertThat(tracker.updateLagMillis(20, 20)).isZero();
+  }
 }

@@ -42,6 +42,9 @@ final class NodeChecker {
   }
 
   void checkInvariants() {
+    if (cluster.getRaftChecker().isForkAllowed()) {
+      return;
+    }
     checkLog.run();
     if (heldNodeId == 0) {
       checkSingleHolder();

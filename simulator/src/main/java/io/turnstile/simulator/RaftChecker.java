@@ -59,6 +59,7 @@ final class RaftChecker {
   private List<Member> committedMembers = List.of();
   private BiConsumer<Event, SimulatedNode> eventListener = (_, _) -> {};
   private @Nullable SimulatedNode lastLeader;
+  private boolean isForkAllowed;
 
   RaftChecker(Simulation simulation, ReferenceModel model) {
     this.simulation = simulation;
@@ -67,6 +68,17 @@ final class RaftChecker {
 
   void setEventListener(BiConsumer<Event, SimulatedNode> listener) {
     eventListener = listener;
+  }
+
+  /**
+   * Ends all checks against the model, for a test in which the operator forces a second history.
+   */
+  void allowFork() {
+    isForkAllowed = true;
+  }
+
+  boolean isForkAllowed() {
+    return isForkAllowed;
   }
 
   /** Returns the node that has committed last. */
@@ -213,7 +225,7 @@ final class RaftChecker {
     }
 
     private void recordCommit(Batch batch, long term) {
-      if (!model.isCommitted(batch.getEndCursor())) {
+      if (!isForkAllowed && !model.isCommitted(batch.getEndCursor())) {
         model.commitBatch(batch);
         commitsByTerm.put(term, batch.getEndCursor());
         committedMembers =

@@ -58,6 +58,7 @@ final class SimulatedNode {
   private boolean isMoveUnconfirmed;
   private boolean hasBeenFaulted;
   private boolean hasAlteredContents;
+  private boolean isRefusalExpected;
 
   SimulatedNode(SimulatedCluster cluster, int clientCount, boolean shouldBootstrap) {
     this.cluster = cluster;
@@ -157,6 +158,11 @@ final class SimulatedNode {
   /** From now on, this node's own clients may be refused without violating P4. */
   void markFaulted() {
     hasBeenFaulted = true;
+  }
+
+  /** From now on, a process that refuses to run violates nothing, and is not restarted. */
+  void expectRefusal() {
+    isRefusalExpected = true;
   }
 
   boolean hasBeenFaulted() {
@@ -385,7 +391,7 @@ final class SimulatedNode {
     if (core.getLifecycle().isRemoved() && cluster.wasRemovalRequested(nodeId)) {
       process.kill();
       simulation.schedule(Duration.ZERO, () -> cluster.retireNode(this));
-    } else {
+    } else if (!isRefusalExpected) {
       process.halt("refusal to start: " + message, null);
     }
   }

@@ -147,6 +147,17 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<Integer>> listStoredShards(int shardCount) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            IntStream.range(0, shardCount)
+                .filter(index -> environment.getDisk().exists(directories.getDirectory(index)))
+                .boxed()
+                .toList(),
+        workers);
+  }
+
+  @Override
   public void addDamageListener(Listener listener) {
     damageListeners.add(listener);
   }

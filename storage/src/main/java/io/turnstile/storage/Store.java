@@ -41,6 +41,9 @@ public interface Store {
   /** Creates empty, durable shards at {@code cursor} for a new cluster, without opening them. */
   CompletableFuture<Void> createShards(int shardCount, Cursor cursor);
 
+  /** Returns the indexes of the shards that have a directory, whether or not they are open. */
+  CompletableFuture<List<Integer>> listStoredShards(int shardCount);
+
   /**
    * Opens the shards on disk and starts applying. Called once, after the change log has bounds.
    * Returns the indexes of the shards that are absent; an unusable one is reported to the listener.

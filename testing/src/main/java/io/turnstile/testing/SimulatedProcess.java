@@ -90,6 +90,15 @@ public final class SimulatedProcess implements Environment, Clock {
     return thread.threadName;
   }
 
+  /**
+   * Blocks the event loops and worker pools named {@code threadName} until {@link #resumeThreads}.
+   */
+  public void hangThread(String threadName) {
+    threads.stream()
+        .filter(thread -> thread.threadName.equals(threadName))
+        .forEach(thread -> thread.isHung = true);
+  }
+
   public void resumeThreads() {
     List.copyOf(threads).forEach(SimulatedThread::resumeTasks);
   }

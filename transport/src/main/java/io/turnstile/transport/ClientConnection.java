@@ -3,10 +3,14 @@ package io.turnstile.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
@@ -17,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -33,6 +38,7 @@ final class ClientConnection {
   private static final Codec<UUID> CLUSTER_CODEC = Codec.derive(UUID.class);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration NAME_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   /** A call beyond this many unsent bytes fails at once. */
   private static final long MAX_UNSENT_BYTES = 256 << 20;
@@ -169,6 +175,11 @@ final class ClientConnection {
                             .addListener(
                                 _ -> endSession(started, new IOException("the connection closed")));
                     scheduleIdleCheck(started);
+                    if (!NetUtil.isValidIpV4Address(address.host())
+                        && !NetUtil.isValidIpV6Address(address.host())
+                        && channel.remoteAddress() instanceof InetSocketAddress remote) {
+                      scheduleNameCheck(started, remote.getAddress());
+                    }
                     drainOutbox();
                   }
                 });
@@ -245,6 +256,47 @@ final class ClientConnection {
             scheduleIdleCheck(current);
           }
         });
+  }
+
+  /**
+   * Ends a session whose host name has moved to another IP address. Another node can have the
+   * former one, and its answers would keep the session open. A failed lookup changes nothing.
+   */
+  private void scheduleNameCheck(Session current, InetAddress connectedAddress) {
+    scheduleTask(
+        NAME_CHECK_INTERVAL,
+        () -> {
+          if (current.isEnded) {
+            return;
+          }
+          var _ =
+              CompletableFuture.supplyAsync(
+                      () -> hasNameLeft(connectedAddress), Thread::startVirtualThread)
+                  .thenAcceptAsync(
+                      hasLeft -> {
+                        if (hasLeft) {
+                          endSession(
+                              current,
+                              new IOException(
+                                  "host="
+                                      + address.host()
+                                      + " no longer resolves to "
+                                      + connectedAddress.getHostAddress()));
+                        } else {
+                          scheduleNameCheck(current, connectedAddress);
+                        }
+                      },
+                      eventLoop);
+        });
+  }
+
+  /** Blocks. */
+  private boolean hasNameLeft(InetAddress connectedAddress) {
+    try {
+      return !List.of(InetAddress.getAllByName(address.host())).contains(connectedAddress);
+    } catch (UnknownHostException e) {
+      return false;
+    }
   }
 
   private void scheduleTask(Duration delay, Runnable task) {

@@ -5,6 +5,7 @@ import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
+import io.turnstile.log.Terms;
 import io.turnstile.log.Voter;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.RpcMethod.Empty;
@@ -30,6 +31,9 @@ public final class ConsensusProtocol {
   public static final RpcMethod<RecoverRequest, Empty> RECOVER =
       RpcMethod.of("consensus.recover", TrafficClass.CONTROL, RecoverRequest.class, Empty.class);
 
+  public static final RpcMethod<ShardsRequest, ShardsResponse> LIST_SHARDS =
+      RpcMethod.of(
+          "consensus.listShards", TrafficClass.CONTROL, ShardsRequest.class, ShardsResponse.class);
   public static final RpcMethod<TermRequest, TermResponse> GET_TERM =
       RpcMethod.of(
           "consensus.getTerm", TrafficClass.READ_INDEX, TermRequest.class, TermResponse.class);
@@ -181,7 +185,12 @@ public final class ConsensusProtocol {
       List<Voter> previousVoters,
       boolean isLeader,
       boolean isLeaderStalled,
-      boolean canCampaign) {}
+      boolean canCampaign) {
+    /** Returns the history of the log's last batch. */
+    public long getRecoveryCount() {
+      return Terms.getRecoveryCount(lastEntry.term());
+    }
+  }
 
   /**
    * The state of any node.
@@ -192,14 +201,32 @@ public final class ConsensusProtocol {
    */
   public record PollResponse(
       int nodeId, long viewTerm, LogPosition viewPosition, Optional<RaftState> state) {
-    /** Returns the highest position that the node knows to be committed. */
-    public LogPosition getKnownCommittedPosition() {
+    /** Returns the newest history of which the node has a view or a batch. */
+    public long getKnownRecoveryCount() {
+      return Math.max(
+          Terms.getRecoveryCount(viewTerm), state.map(RaftState::getRecoveryCount).orElse(0L));
+    }
+
+    /**
+     * Returns the highest position that the node knows to be committed in the history {@code
+     * recoveryCount}. Its log can have discarded commits, although its view is from a later
+     * history.
+     */
+    public LogPosition getKnownCommittedPosition(long recoveryCount) {
+      LogPosition position =
+          Terms.getRecoveryCount(viewTerm) == recoveryCount ? viewPosition : LogPosition.ZERO;
       return state
+          .filter(log -> log.getRecoveryCount() == recoveryCount)
           .map(RaftState::committedPosition)
-          .filter(viewPosition::isBefore)
-          .orElse(viewPosition);
+          .filter(position::isBefore)
+          .orElse(position);
     }
   }
+
+  /** Asks which shards a node could serve or supply after a forced recovery. */
+  public record ShardsRequest(int targetNodeId) implements Request {}
+
+  public record ShardsResponse(List<Integer> shardIndexes) {}
 
   /** Asks the leader to commit an entry that is newer than this request. */
   public record FenceRequest(int targetNodeId) implements Request {}

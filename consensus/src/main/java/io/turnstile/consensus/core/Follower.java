@@ -29,7 +29,10 @@ final class Follower {
 
   private int partialBatchBytes;
 
-  /** The end of the last batch that a leader has sent in that batch's own term. */
+  /**
+   * The end of the last batch that a leader has sent in that batch's own term, or of the first
+   * batches of this node's own terms that directly follow it.
+   */
   private @Nullable Cursor lastProposal;
 
   private int lastProposerNodeId;
@@ -59,8 +62,7 @@ final class Follower {
       return;
     }
     if (!batches.get().isEmpty() && batches.get().getLast().getTerm() == request.term()) {
-      lastProposal = batches.get().getLast().getEndCursor();
-      lastProposerNodeId = request.leaderNodeId();
+      recordProposal(batches.get().getLast().getEndCursor(), request.leaderNodeId());
     }
     // The log can continue beyond this with batches that the leader does not have.
     LogPosition end =
@@ -82,7 +84,12 @@ final class Follower {
     log.commit(LogPosition.min(request.commitPosition(), end));
   }
 
-  /** Returns the leader that proposed and sent the batch that ends at {@code end}, or 0. */
+  void recordProposal(Cursor end, int proposerNodeId) {
+    lastProposal = end;
+    lastProposerNodeId = proposerNodeId;
+  }
+
+  /** Returns the leader that sent {@link #lastProposal} if that equals {@code end}, or 0. */
   int findProposerOf(Cursor end) {
     return end.equals(lastProposal) ? lastProposerNodeId : 0;
   }

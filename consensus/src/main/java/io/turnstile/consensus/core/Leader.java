@@ -66,6 +66,10 @@ public final class Leader {
   private LogPosition commitPosition;
   private volatile long earlyPosition;
   private long lastProgressTick;
+
+  /** The last tick with a commit, or with nothing to commit. */
+  private long lastCommitTick;
+
   private long confirmationRound;
   private boolean isCommitUpdateDeferred;
   private boolean hasProposalFailed;
@@ -104,11 +108,13 @@ public final class Leader {
 
   /**
    * {@code predecessorNodeId} has proposed the log's last batch and sent it to this node, or is 0.
+   * The first batches of this node's own terms do not count as last.
    */
   Leader(RaftNode node, LogState logState, int predecessorNodeId) {
     this.node = node;
     term = node.getTerm();
     lastProgressTick = node.getTick();
+    lastCommitTick = node.getTick();
     last = logState.last();
     commitPosition = logState.committed().position();
     voters = logState.voters();
@@ -138,6 +144,11 @@ public final class Leader {
    */
   public boolean isStalled() {
     return node.hasElapsed(lastProgressTick, node.getTuning().voterReplacement());
+  }
+
+  /** Returns whether the log has had uncommitted batches, and no commit, for {@code duration}. */
+  public boolean hasAwaitedCommitFor(Duration duration) {
+    return node.hasElapsed(lastCommitTick, duration);
   }
 
   /** Returns whether a majority of the voters other than {@code nodeId} answers. */
@@ -302,6 +313,10 @@ public final class Leader {
     appendBatch(firstBatch);
   }
 
+  Cursor getFirstBatchEnd() {
+    return firstBatch.getEndCursor();
+  }
+
   Cursor getLast() {
     return last;
   }
@@ -350,6 +365,9 @@ public final class Leader {
 
   void onTick() {
     measureQuorumSilence();
+    if (commitPosition.equals(last.position())) {
+      lastCommitTick = node.getTick();
+    }
     Duration maxSilence = node.getTuning().election().multipliedBy(2);
     long responseTick =
         getMajorityValue(voters, node.getTick(), FollowerReplicator::getLastResponseTick);
@@ -505,6 +523,7 @@ public final class Leader {
 
   private void commitThrough(LogPosition position) {
     commitPosition = position;
+    lastCommitTick = node.getTick();
     node.getLog().commit(position);
     Consensus.Listener listener = node.getListener();
     if (state == State.STARTING) {

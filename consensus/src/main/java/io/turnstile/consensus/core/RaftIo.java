@@ -32,6 +32,12 @@ public interface RaftIo {
 
   boolean isSavingVote();
 
+  /** Returns how many writes of the vote have ended. */
+  long getVoteWriteCount();
+
+  /** Returns the error of the last write of the vote, until a later one succeeds. */
+  Optional<String> findVoteWriteFailure();
+
   /** Writes and syncs the log, and then calls {@link RaftNode#onLogFlushed}. */
   void flushLog();
 

@@ -36,6 +36,8 @@ public final class RaftNode {
   /** Exceeds the time to write the largest batch to a slow disk. */
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration VOTE_RETRY_INTERVAL = Duration.ofMillis(500);
+
   private final int nodeId;
   private final ConsensusLog log;
   private final RaftIo io;
@@ -54,6 +56,11 @@ public final class RaftNode {
 
   /** The last argument of {@link #commitAcknowledged}, until the log has reached it. */
   private @Nullable EntryId acknowledgedEntry;
+
+  /** The last tick at which no write of the vote was in progress, or another had begun. */
+  private long lastVoteIdleTick;
+
+  private long voteWriteCount;
 
   /** The log's reset count at the last tick with an open gate. Only a reset closes the gate. */
   private volatile int openGateResetCount = -1;
@@ -134,7 +141,14 @@ public final class RaftNode {
   public Optional<String> findDiskProblem() {
     return hasElapsed(lastSyncTick, SYNC_TIMEOUT)
         ? Optional.of("the change log has not synced for " + SYNC_TIMEOUT.toSeconds() + " s")
-        : log.findDiskProblem();
+        : log.findDiskProblem().or(this::findVoteProblem);
+  }
+
+  /** Returns why this node cannot store its term, so that it answers nothing but polls. */
+  public Optional<String> findVoteProblem() {
+    return hasElapsed(lastVoteIdleTick, SYNC_TIMEOUT)
+        ? Optional.of("the term has not been stored for " + SYNC_TIMEOUT.toSeconds() + " s")
+        : io.findVoteWriteFailure().map(failure -> "cannot store the term: " + failure);
   }
 
   /** Advances all timers by {@link ConsensusTuning#TICK}. */
@@ -149,6 +163,7 @@ public final class RaftNode {
       syncedPosition = state.syncedPosition();
       lastSyncTick = tick;
     }
+    superviseVoteWrites();
     follower.sendAcknowledgments();
     if (leader != null) {
       leader.onTick();
@@ -340,7 +355,10 @@ public final class RaftNode {
 
   void becomeLeader(LogState state) {
     logger.info("Elected in term={} by voters={}", getTerm(), Quorums.getNodeIds(state.voters()));
-    var elected = new Leader(this, state, follower.findProposerOf(state.last()));
+    int predecessorNodeId = follower.findProposerOf(state.last());
+    var elected = new Leader(this, state, predecessorNodeId);
+    // A term's first batch changes no voters, so the predecessor also counts after a re-election.
+    follower.recordProposal(elected.getFirstBatchEnd(), predecessorNodeId);
     leader = elected;
     recordLeaderContact(nodeId, 0);
     elected.start();
@@ -354,6 +372,19 @@ public final class RaftNode {
       leaderMonitor.recordOwnStepDown();
       election.recordOwnStepDown();
       previous.close();
+    }
+  }
+
+  private void superviseVoteWrites() {
+    if (!io.isSavingVote() || io.getVoteWriteCount() != voteWriteCount) {
+      voteWriteCount = io.getVoteWriteCount();
+      lastVoteIdleTick = tick;
+    }
+    // Without a leader's requests, nothing else would repeat a failed write.
+    if (io.findVoteWriteFailure().isPresent()
+        && !io.isSavingVote()
+        && tick % ConsensusTuning.toTicks(VOTE_RETRY_INTERVAL) == 0) {
+      io.saveVote(vote, () -> {}, _ -> {});
     }
   }
 

@@ -56,7 +56,8 @@ final class EventLoopIo implements RaftIo {
   private List<VoteWaiter> writingWaiters = new ArrayList<>();
 
   private Vote writingVote = Vote.NONE;
-  private boolean hasVoteWriteFailed;
+  private long voteWriteCount;
+  private Optional<String> voteWriteFailure = Optional.empty();
 
   EventLoopIo(
       Environment environment,
@@ -134,6 +135,16 @@ final class EventLoopIo implements RaftIo {
   }
 
   @Override
+  public Optional<String> findVoteWriteFailure() {
+    return voteWriteFailure;
+  }
+
+  @Override
+  public long getVoteWriteCount() {
+    return voteWriteCount;
+  }
+
+  @Override
   public void flushLog() {
     if (isFlushQueued.compareAndSet(false, true)) {
       long startNanos = environment.getClock().getMonotonicNanos();
@@ -178,19 +189,20 @@ final class EventLoopIo implements RaftIo {
         CompletableFuture.runAsync(() -> voteFile.write(vote), voteWriter),
         _ -> {
           durableVote = vote;
-          hasVoteWriteFailed = false;
+          voteWriteFailure = Optional.empty();
           finishVoteWrite(waiter -> waiter.onDurable().run());
         },
         failure -> {
-          if (!hasVoteWriteFailed) {
+          if (voteWriteFailure.isEmpty()) {
             logger.error("Cannot store term={}", vote.term(), failure);
           }
-          hasVoteWriteFailed = true;
+          voteWriteFailure = Optional.of(String.valueOf(failure.getMessage()));
           finishVoteWrite(waiter -> waiter.onFailure().accept(failure));
         });
   }
 
   private void finishVoteWrite(Consumer<VoteWaiter> notifyWaiter) {
+    voteWriteCount++;
     List<VoteWaiter> waiters = writingWaiters;
     writingWaiters = new ArrayList<>();
     writeRequestedVote();

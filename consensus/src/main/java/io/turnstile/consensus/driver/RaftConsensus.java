@@ -59,6 +59,9 @@ public final class RaftConsensus implements Consensus {
   /** A node that is no voter by its own log acts as one for this long after a leader calls. */
   private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(3);
 
+  /** With the interval of the pings that report it, this is the 5 s that readiness promises. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofMillis(4500);
+
   /** The parts that exist once the node has an ID. */
   private record Parts(RaftNode node, GateOpener gateOpener) {}
 
@@ -70,6 +73,7 @@ public final class RaftConsensus implements Consensus {
   private final Path directory;
   private final ConsensusTuning tuning;
   private volatile boolean isBootstrapped;
+  private volatile boolean isCommitOverdue;
   private volatile LogPosition requiredPosition = LogPosition.ZERO;
   private volatile @Nullable Parts parts;
   private volatile ConsensusStatus status = ConsensusStatus.INITIAL;
@@ -193,6 +197,11 @@ public final class RaftConsensus implements Consensus {
   public TermResponse reportTerm() {
     Parts current = parts;
     return current == null ? TermResponse.UNKNOWN : current.node().reportTerm();
+  }
+
+  /** Returns whether this node leads, and its next batch has long been uncommitted. */
+  public boolean isCommitOverdue() {
+    return isCommitOverdue;
   }
 
   /** Returns why this node is waiting, such as a closed recovery gate, for operators. */
@@ -377,7 +386,13 @@ public final class RaftConsensus implements Consensus {
                         .formatted(request.targetNodeId(), node.getNodeId())));
           }
           try {
-            return handler.apply(request).thenCompose(response -> delayUntilVoteIsSaved(response));
+            return handler
+                .apply(request)
+                .thenCompose(
+                    response ->
+                        method.equals(ConsensusProtocol.POLL)
+                            ? delayUnlessVoteIsUnwritable(response)
+                            : delayUntilVoteIsSaved(response));
           } catch (RefusedException e) {
             return CompletableFuture.failedFuture(e);
           } catch (RuntimeException e) {
@@ -394,6 +409,16 @@ public final class RaftConsensus implements Consensus {
     node.getIo()
         .saveVote(node.getVote(), () -> result.complete(response), result::completeExceptionally);
     return result;
+  }
+
+  /**
+   * A term that is only in memory lasts until a restart, which closes this node's own gate. The
+   * node grants no vote and takes no entry meanwhile. See journal/bug-failing-voter-blocks-gate.md.
+   */
+  private <T> CompletableFuture<T> delayUnlessVoteIsUnwritable(T response) {
+    return getParts().node().findVoteProblem().isPresent()
+        ? CompletableFuture.completedFuture(response)
+        : delayUntilVoteIsSaved(response).exceptionally(_ -> response);
   }
 
   private SkipResponse handleSkip(RaftNode node, SkipRequest request) {
@@ -516,6 +541,8 @@ public final class RaftConsensus implements Consensus {
             Optional.of("no leader: an election needs a majority of voters=" + voterNodeIds);
       }
     }
+    isCommitOverdue =
+        node.getLeader().filter(leader -> leader.hasAwaitedCommitFor(COMMIT_TIMEOUT)).isPresent();
     status =
         new ConsensusStatus(node.getTerm(), node.getLeader().isPresent(), voterNodeIds, waitReason);
   }

@@ -48,6 +48,10 @@ public final class VoteFile {
 
   public void write(Vote vote) {
     int index = 1 - (durableIndex < 0 ? prepareFiles() : durableIndex);
+    if (!disk.exists(files.get(index).path())) {
+      // The file or its directory has been deleted.
+      index = 1 - prepareFiles();
+    }
     files.get(index).overwrite(vote);
     durableIndex = index;
   }

@@ -9,15 +9,19 @@ import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.log.TermHistory;
 import io.turnstile.log.Terms;
 import io.turnstile.log.Voter;
 import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,11 +36,15 @@ import org.slf4j.LoggerFactory;
 public final class ForcedRecovery {
   private static final Logger logger = LoggerFactory.getLogger(ForcedRecovery.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration SHARD_LIST_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Bounds the heap that a node needs to encode or apply one batch of padding. */
+  private static final int MAX_PADDING_RECORD_COUNT = 1 << 16;
 
   private record Decision(RecoveryPlan plan, long highestKnownTerm) {}
 
-  /** A responder that has a log. */
-  private record Source(int nodeId, RaftState state) {}
+  /** A responder that has a log, and the shards that this log continues. */
+  private record Source(int nodeId, RaftState state, List<Integer> shardIndexes) {}
 
   private ForcedRecovery() {}
 
@@ -79,7 +87,7 @@ public final class ForcedRecovery {
   /**
    * Appends a batch that makes this node the only voter, which then elects itself and commits it.
    * Returns the end of that batch. A view can be ahead of every surviving log and is never rolled
-   * back, so the batch pads the log to its position.
+   * back, so earlier batches pad the log to its position.
    */
   public static LogPosition becomeOnlyVoter(RaftNode node, RecoverRequest request) {
     LogState state = node.checkLog();
@@ -88,20 +96,32 @@ public final class ForcedRecovery {
     if (!kept.position().equals(request.keptPosition()) || request.term() <= node.getTerm()) {
       throw createPlanChangedException(kept.position().value(), request.keptPosition().value());
     }
-    Membership membership = request.membership();
-    List<LogRecord> records = new ArrayList<>();
-    if (kept.position().isBefore(membership.position())) {
+    Membership view = createRecoveredView(node, request, kept);
+    Voter self = Voter.of(request.membership().findMember(node.getNodeId()).orElseThrow());
+    List<Batch> batches = new ArrayList<>();
+    Cursor previous = kept;
+    while (previous.position().plus(1).isBefore(view.position())) {
       int paddingCount =
-          Math.toIntExact(membership.position().value() - kept.position().value() - 1);
-      records.addAll(
-          Collections.nCopies(paddingCount, new LogRecord.Barrier(node.getNodeId(), false)));
-      records.add(new LogRecord.MembershipChange(membership));
+          (int)
+              Math.min(
+                  MAX_PADDING_RECORD_COUNT,
+                  view.position().value() - previous.position().value() - 1);
+      batches.add(
+          Batch.create(
+              request.term(),
+              previous,
+              Collections.nCopies(paddingCount, new LogRecord.Barrier(node.getNodeId(), false))));
+      previous = batches.getLast().getEndCursor();
     }
-    Voter self = Voter.of(membership.findMember(node.getNodeId()).orElseThrow());
-    records.add(new LogRecord.VoterChange(List.of(self)));
-    Batch batch = Batch.create(request.term(), kept, records);
+    Batch batch =
+        Batch.create(
+            request.term(),
+            previous,
+            List.of(
+                new LogRecord.MembershipChange(view), new LogRecord.VoterChange(List.of(self))));
+    batches.add(batch);
     node.raiseTerm(request.term());
-    if (!node.getLog().appendUncommitted(batch)) {
+    if (!batches.stream().allMatch(node.getLog()::appendUncommitted)) {
       throw new RefusedException("the log has advanced beyond keptPosition=" + kept.position());
     }
     logger.warn(
@@ -109,6 +129,37 @@ public final class ForcedRecovery {
     LogPosition end = batch.getEndCursor().position();
     node.getGate().openAtCommittedEntry(new EntryId(request.term(), end));
     return end;
+  }
+
+  /** Returns the newest known view, with the history of the kept log and of this recovery. */
+  private static Membership createRecoveredView(
+      RaftNode node, RecoverRequest request, Cursor kept) {
+    Membership known = request.membership();
+    CommitPoint point = node.getLog().getCommitPoint();
+    Optional<Membership> logView = point.membership();
+    if (!kept.equals(point.cursor())
+        && node.getLog().readCachedWithSuffix(point.cursor(), Integer.MAX_VALUE).orElse(null)
+            instanceof ChangeLog.ReadResult.Batches(List<Batch> suffix)) {
+      for (Batch batch : suffix) {
+        logView = Optional.ofNullable(batch.findLastMembership().orElse(logView.orElse(null)));
+      }
+    }
+    var recovery =
+        new TermHistory.Entry(
+            request.term(), kept.position(), node.getIo().getRandomLong(Long.MAX_VALUE));
+    Membership newest = logView.map(known::merge).orElse(known);
+    return new Membership(
+        newest.clusterId(),
+        known.position().isAfter(kept.position()) ? known.position() : kept.position().plus(1),
+        newest.shardCount(),
+        request.term(),
+        node.getNodeId(),
+        newest.nextNodeId(),
+        newest.members(),
+        logView
+            .map(Membership::history)
+            .orElseGet(() -> known.history().truncateAfter(kept.position()))
+            .withRecovery(recovery, known.history()));
   }
 
   private static RefusedException createPlanChangedException(long actual, long expected) {
@@ -124,33 +175,81 @@ public final class ForcedRecovery {
         0,
         _ -> ConsensusTuning.RPC,
         responses::complete);
-    return responses.thenApply(received -> chooseSource(membership, received));
+    return responses.thenCompose(
+        received -> {
+          PollResult.summarize(received).ifPresent(ForcedRecovery::checkQuorumIsLost);
+          List<CompletableFuture<Source>> sources =
+              received.stream()
+                  .filter(response -> response.state().isPresent())
+                  .map(response -> fetchSource(node, membership, response))
+                  .toList();
+          return Futures.collectAll(sources)
+              .thenApply(all -> chooseSource(membership, received, all));
+        });
   }
 
-  private static Decision chooseSource(Membership membership, List<PollResponse> responses) {
-    List<PollResponse> current = PollResult.selectNewestHistory(responses);
-    List<Source> sources = new ArrayList<>();
-    for (PollResponse response : current) {
-      response.state().ifPresent(state -> sources.add(new Source(response.nodeId(), state)));
-    }
+  /** Without the answer, the plan could pass over the node that has the newest data. */
+  private static CompletableFuture<Source> fetchSource(
+      RaftNode node, Membership membership, PollResponse response) {
+    int nodeId = response.nodeId();
+    var result = new CompletableFuture<Source>();
+    node.getIo()
+        .send(
+            Voter.of(membership.findMember(nodeId).orElseThrow()),
+            ConsensusProtocol.LIST_SHARDS,
+            new ConsensusProtocol.ShardsRequest(nodeId),
+            SHARD_LIST_TIMEOUT,
+            shards ->
+                result.complete(
+                    new Source(nodeId, response.state().orElseThrow(), shards.shardIndexes())),
+            failure ->
+                result.completeExceptionally(
+                    new RefusedException(
+                        "nodeId=%d did not list its shards (%s); repeat the command, or stop that node if its disk has failed"
+                            .formatted(nodeId, failure.getMessage()))));
+    return result;
+  }
+
+  private static Decision chooseSource(
+      Membership membership, List<PollResponse> responses, List<Source> sources) {
     if (sources.isEmpty()) {
       throw new RefusedException("no member with a change log answered");
     }
-    Optional<PollResult> result = PollResult.summarize(responses);
-    result.ifPresent(ForcedRecovery::checkQuorumIsLost);
-    for (PollResponse response : current) {
-      if (response.viewPosition().isAfter(membership.position())) {
+    long newestHistory = PollResult.findNewestHistory(responses);
+    long ownHistory = Terms.getRecoveryCount(membership.term());
+    for (PollResponse response : responses) {
+      long history = Terms.getRecoveryCount(response.viewTerm());
+      if (history > ownHistory
+          || (history == ownHistory && response.viewPosition().isAfter(membership.position()))) {
         throw new RefusedException(
             "nodeId=%d has a newer membership view; send the request to that node"
                 .formatted(response.nodeId()));
       }
     }
+    List<Integer> respondingNodeIds = responses.stream().map(PollResponse::nodeId).toList();
+    List<Integer> unreachableNodeIds =
+        membership.members().stream()
+            .map(Member::nodeId)
+            .filter(nodeId -> !respondingNodeIds.contains(nodeId))
+            .toList();
     List<Source> usable = listUsableSources(membership, sources);
+    if (usable.isEmpty()) {
+      throw new RefusedException(
+          "nodeIds=%s answer, but have no complete and verified copy of the data. Start one of nodeIds=%s with its data directory, or restore a backup"
+              .formatted(respondingNodeIds, unreachableNodeIds));
+    }
+    Comparator<Source> byShardCount = Comparator.comparingInt(other -> other.shardIndexes().size());
     Source source =
-        Collections.max(usable, Comparator.comparing(other -> other.state().committedPosition()));
+        Collections.max(
+            usable,
+            Comparator.comparing((Source other) -> other.state().committedPosition())
+                .thenComparing(byShardCount));
     LogPosition keptPosition = source.state().committedPosition();
     Source mostAdvanced =
-        Collections.max(usable, Comparator.comparing(other -> other.state().lastEntry()));
+        Collections.max(
+            usable,
+            Comparator.comparing((Source other) -> other.state().lastEntry())
+                .thenComparing(byShardCount));
     EntryId lastEntry = mostAdvanced.state().lastEntry();
     long viewTerm = responses.stream().mapToLong(PollResponse::viewTerm).max().orElseThrow();
     // A log that ends in an earlier term than a committed view can end in replaced entries.
@@ -158,45 +257,51 @@ public final class ForcedRecovery {
       source = mostAdvanced;
       keptPosition = lastEntry.position();
     }
-    List<Integer> respondingNodeIds = responses.stream().map(PollResponse::nodeId).toList();
+    long history = source.state().getRecoveryCount();
+    // The logs name the voters of their own history only.
+    List<Integer> missingVoterNodeIds =
+        PollResult.summarize(responses)
+            .filter(_ -> history == newestHistory)
+            .map(PollResult::getMissingNodeIds)
+            .orElse(
+                membership.members().stream()
+                    .filter(
+                        member ->
+                            member.isVoter() || member.nodeId() == membership.sequencerNodeId())
+                    .map(Member::nodeId)
+                    .toList());
     var plan =
         new RecoveryPlan(
             source.nodeId(),
             keptPosition.value(),
-            current.stream()
-                .mapToLong(response -> response.getKnownCommittedPosition().value())
-                .max()
-                .orElseThrow(),
-            result
-                .map(PollResult::getMissingNodeIds)
-                .orElse(
-                    membership.members().stream()
-                        .filter(Member::isVoter)
-                        .map(Member::nodeId)
-                        .toList()),
-            membership.members().stream()
-                .map(Member::nodeId)
-                .filter(nodeId -> !respondingNodeIds.contains(nodeId))
-                .toList());
+            PollResult.findCommittedPosition(responses, history).value(),
+            missingVoterNodeIds,
+            unreachableNodeIds,
+            history != newestHistory);
     long maxTerm = sources.stream().mapToLong(other -> other.state().term()).max().orElseThrow();
     return new Decision(plan, Math.max(viewTerm, maxTerm));
   }
 
-  /** A joiner's log can start beyond the logs of all nodes with data, and then continues none. */
+  /** Returns the logs that continue a copy of every shard, in the newest history that has one. */
   private static List<Source> listUsableSources(Membership membership, List<Source> sources) {
-    Optional<LogPosition> dataPosition =
+    List<Source> usable =
         sources.stream()
             .filter(
-                source ->
-                    membership
-                        .findMember(source.nodeId())
-                        .flatMap(Member::servingSince)
-                        .isPresent())
-            .map(source -> source.state().committedPosition())
-            .max(Comparator.naturalOrder());
-    return sources.stream()
-        .filter(source -> dataPosition.filter(source.state().startPosition()::isAfter).isEmpty())
-        .toList();
+                source -> countContinuedShards(source.state(), sources) == membership.shardCount())
+            .toList();
+    long history =
+        usable.stream().mapToLong(source -> source.state().getRecoveryCount()).max().orElse(0);
+    return usable.stream().filter(source -> source.state().getRecoveryCount() == history).toList();
+  }
+
+  /** A joiner's log can start beyond the logs of all nodes with data, and then continues none. */
+  private static long countContinuedShards(RaftState log, List<Source> holders) {
+    return holders.stream()
+        .filter(holder -> holder.state().getRecoveryCount() == log.getRecoveryCount())
+        .filter(holder -> !log.startPosition().isAfter(holder.state().committedPosition()))
+        .flatMap(holder -> holder.shardIndexes().stream())
+        .distinct()
+        .count();
   }
 
   private static void checkQuorumIsLost(PollResult result) {

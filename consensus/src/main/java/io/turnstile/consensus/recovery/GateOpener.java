@@ -166,6 +166,10 @@ public final class GateOpener {
   private void handleFirstPoll(Map<Integer, Voter> peers, List<PollResponse> responses) {
     Optional<PollResult> result = PollResult.summarize(responses);
     reportedVoters = result.map(PollResult::listPossibleVoters).orElse(List.of());
+    if (result.isEmpty() && !responses.isEmpty()) {
+      waitReason =
+          "no log that answers names the voters; start the other members, or run `turnstile recover`";
+    }
     List<RaftState> states = responses.stream().flatMap(other -> other.state().stream()).toList();
     isChangeUnconfirmed = states.stream().anyMatch(state -> !state.previousVoters().isEmpty());
     List<RaftState> leaders = states.stream().filter(RaftState::isLeader).toList();
@@ -230,7 +234,9 @@ public final class GateOpener {
         && (isLeaderStalled
             || !result.hasUnrestrictedMajority()
             || node.hasElapsed(lastLeaderTick, node.getTuning().pollGracePeriod()))
-        && Quorums.contains(result.voters(), node.getNodeId());
+        // A stalled leader can need a removed voter to commit that removal.
+        && Quorums.contains(
+            isLeaderStalled ? result.listPossibleVoters() : result.voters(), node.getNodeId());
   }
 
   private void startSecondPoll(Collection<Voter> peers, PollResult firstResult, RecoveryGate gate) {

@@ -8,7 +8,6 @@ import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftIo;
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.Terms;
 import io.turnstile.log.Voter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,24 +94,21 @@ record PollResult(
         .removeIf(
             nodeId ->
                 !Quorums.contains(voters, nodeId) && !Quorums.contains(previousVoters, nodeId));
-    LogPosition committedPosition =
-        Collections.max(
-            selectNewestHistory(responses).stream()
-                .map(PollResponse::getKnownCommittedPosition)
-                .toList());
+    LogPosition committedPosition = findCommittedPosition(responses, findNewestHistory(responses));
     return Optional.of(
         new PollResult(voters, previousVoters, states, hasUnrestrictedMajority, committedPosition));
   }
 
-  /** Omits the nodes from before a forced recovery, whose commits may have been discarded. */
-  static List<PollResponse> selectNewestHistory(List<PollResponse> responses) {
-    long newest = responses.stream().mapToLong(PollResult::getRecoveryCount).max().orElse(0);
-    return responses.stream().filter(response -> getRecoveryCount(response) == newest).toList();
+  /** Returns the highest recovery count. Commits of an earlier history may have been discarded. */
+  static long findNewestHistory(List<PollResponse> responses) {
+    return responses.stream().mapToLong(PollResponse::getKnownRecoveryCount).max().orElse(0);
   }
 
-  private static long getRecoveryCount(PollResponse response) {
-    long logTerm = response.state().map(state -> state.lastEntry().term()).orElse(0L);
-    return Terms.getRecoveryCount(Math.max(response.viewTerm(), logTerm));
+  static LogPosition findCommittedPosition(List<PollResponse> responses, long recoveryCount) {
+    return Collections.max(
+        responses.stream()
+            .map(response -> response.getKnownCommittedPosition(recoveryCount))
+            .toList());
   }
 
   List<Voter> listPossibleVoters() {

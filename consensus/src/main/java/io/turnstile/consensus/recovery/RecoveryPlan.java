@@ -13,10 +13,13 @@ import java.util.List;
  *     commits
  * @param unreachableNodeIds members that did not answer, and must not return with their present
  *     data
+ * @param discardsEarlierRecovery whether the source's log precedes a known recovery, so that all
+ *     commits since that recovery are lost, whatever their positions
  */
 public record RecoveryPlan(
     int sourceNodeId,
     long keptPosition,
     long knownCommittedPosition,
     List<Integer> missingVoterNodeIds,
-    List<Integer> unreachableNodeIds) {}
+    List<Integer> unreachableNodeIds,
+    boolean discardsEarlierRecovery) {}

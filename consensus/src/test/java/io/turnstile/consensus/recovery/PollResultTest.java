@@ -7,6 +7,7 @@ import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Terms;
 import io.turnstile.log.Voter;
 import io.turnstile.transport.Address;
 import java.util.List;
@@ -85,5 +86,26 @@ final class PollResultTest {
     return IntStream.rangeClosed(1, voterCount)
         .mapToObj(nodeId -> new Voter(nodeId, new Address("127.0.0.1", nodeId)))
         .toList();
+  }
+
+  @Test
+  void ignoresTheDiscardedLogOfANodeWithTheRecoveredView() {
+    long term = Terms.RECOVERY_GAP;
+    var end = new LogPosition(10);
+    var state =
+        new RaftState(
+            term,
+            new EntryId(term, end),
+            LogPosition.ZERO,
+            end,
+            createVoters(1),
+            List.of(),
+            false,
+            false,
+            false);
+    var survivor = new PollResponse(1, term, end, Optional.of(state));
+    var replica = new PollResponse(9, term, end, createResponse(9, 300, 3).state());
+
+    assertThat(findDeficiency(survivor, replica)).isEmpty();
   }
 }

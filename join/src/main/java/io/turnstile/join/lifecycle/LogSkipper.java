@@ -6,7 +6,7 @@ import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * A voter that has lost its tail copies the data only after its demotion, which needs a commit. If
@@ -26,15 +26,18 @@ public final class LogSkipper {
 
   private final EventLoop loop;
   private final VoterLog voterLog;
-  private final Supplier<CompletableFuture<Void>> stopLogReaders;
+  private final Function<CommitPoint, CompletableFuture<Void>> prepareSkip;
   private final StepRunner steps;
   private CompletableFuture<Void> lastSkip = CompletableFuture.allOf();
 
-  /** {@code stopLogReaders} stops the tail and discards the open shards. */
-  LogSkipper(EventLoop loop, VoterLog voterLog, Supplier<CompletableFuture<Void>> stopLogReaders) {
+  /** {@code prepareSkip} stops the tail and discards the shards, or fails. */
+  LogSkipper(
+      EventLoop loop,
+      VoterLog voterLog,
+      Function<CommitPoint, CompletableFuture<Void>> prepareSkip) {
     this.loop = loop;
     this.voterLog = voterLog;
-    this.stopLogReaders = stopLogReaders;
+    this.prepareSkip = prepareSkip;
     steps = new StepRunner(loop, _ -> false);
   }
 
@@ -58,7 +61,7 @@ public final class LogSkipper {
     steps.runStep(
         "skip the purged batches",
         () -> {
-          lastSkip = stopLogReaders.get().thenCompose(_ -> voterLog.skipLogTo(point));
+          lastSkip = prepareSkip.apply(point).thenCompose(_ -> voterLog.skipLogTo(point));
           return lastSkip;
         },
         _ -> start());

@@ -8,6 +8,7 @@ import io.turnstile.join.copy.PeerShards;
 import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.join.copy.SnapshotCopier;
 import io.turnstile.join.copy.WitnessMarker;
+import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
@@ -17,6 +18,7 @@ import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.membership.identity.Identity;
 import io.turnstile.membership.identity.IdentityResolver;
+import io.turnstile.membership.identity.RefusalFile;
 import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.replication.Tail;
 import io.turnstile.runtime.Environment;
@@ -40,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +88,7 @@ public final class NodeLifecycle {
   private final JoinProgress progress;
   private final SnapshotCopier copier;
   private final LogSkipper logSkipper;
+  private final DiscardCheck discardCheck;
   private final RejoinPlanner rejoinPlanner;
   private final StepRunner planningSteps;
   private final StateMachine machine = new StateMachine();
@@ -98,14 +102,11 @@ public final class NodeLifecycle {
   /** Whether this process has started a new change log since it last served. */
   private boolean hasStartedLog;
 
-  /** Whether the tail was last lost because the log contradicts the sequencer's. */
-  private boolean hasDiverged;
-
   /** From the loss of the tail until the first installation, a shard's loss is only its result. */
   private boolean areAllShardsObsolete;
 
-  /** That of the log with which this process started. */
-  private final long initialRecoveryCount;
+  /** The log's recovery count, if the tail was last lost because it contradicts the sequencer's. */
+  private OptionalLong divergedRecoveryCount = OptionalLong.empty();
 
   private volatile boolean isRemoved;
 
@@ -118,7 +119,6 @@ public final class NodeLifecycle {
       Listener listener) {
     this.node = node;
     this.listener = listener;
-    initialRecoveryCount = Terms.getRecoveryCount(node.changeLog().getCommitPoint().term());
     Environment environment = node.environment();
     loop = environment.createEventLoop("join");
     identityWorker = environment.createWorkerPool("join-identity", 1);
@@ -134,7 +134,12 @@ public final class NodeLifecycle {
             listener,
             new IdentityObserver());
     progress = new JoinProgress(environment.getClock());
-    logSkipper = new LogSkipper(loop, listener, this::stopLogReaders);
+    logSkipper = new LogSkipper(loop, listener, this::prepareSkip);
+    discardCheck =
+        new DiscardCheck(
+            node.changeLog(),
+            new RefusalFile(
+                environment.getDisk(), configuration.dataDirectory().resolve("diverged")));
     rejoinPlanner = new RejoinPlanner(node, limits, progress);
     planningSteps = new StepRunner(loop, _ -> false);
     witnessMarker =
@@ -239,6 +244,20 @@ public final class NodeLifecycle {
             loop);
   }
 
+  /**
+   * Lists the shards on disk that need no comparison with a peer's before they serve. Callable on
+   * any thread, once the node has an ID.
+   */
+  public CompletableFuture<List<Integer>> listVerifiedShards() {
+    return CompletableFuture.allOf()
+        .thenComposeAsync(
+            _ ->
+                getIdentity().hasUnverifiedShards()
+                    ? CompletableFuture.completedFuture(List.of())
+                    : node.store().listStoredShards(getMembership().shardCount()),
+            loop);
+  }
+
   private void handleEvent(Event event) {
     Phase previousPhase = machine.getState().getPhase();
     Optional<State> next = machine.applyEvent(event);
@@ -265,6 +284,8 @@ public final class NodeLifecycle {
       case State.Serving _ -> {
         hasStartedLog = false;
         confirmContentsIfEmpty();
+        // The log has continued to a barrier of the sequencer, so an earlier refusal is obsolete.
+        var _ = CompletableFuture.runAsync(discardCheck.refusalFile()::delete, identityWorker);
       }
     }
   }
@@ -359,22 +380,39 @@ public final class NodeLifecycle {
         new Step("start the change log", () -> resetLogUnlessVoter(state.isTailLost())));
   }
 
-  /** Only a forced recovery discards commits. Without one, this log may be their last copy. */
   private CompletableFuture<?> checkLogMayBeDiscarded() {
-    if (!hasDiverged) {
+    if (!hasLog()) {
       return CompletableFuture.allOf();
     }
+    OptionalLong recoveryCount = divergedRecoveryCount;
     return getAnnouncer()
         .withdraw()
-        .thenRun(
-            () -> {
-              if (Terms.getRecoveryCount(getMembership().term()) == initialRecoveryCount) {
-                throw new SequencerClient.RejectedException(
-                    "the data directory has commits through position="
-                        + node.changeLog().getState().committed().position()
-                        + " that the sequencer lacks, so the voters run on old disks. The directory is unchanged; empty it to join them and lose those commits");
+        .thenAcceptAsync(
+            view ->
+                discardCheck.checkLogMayBeDiscarded(
+                    view,
+                    recoveryCount.equals(OptionalLong.of(Terms.getRecoveryCount(view.term())))),
+            identityWorker);
+  }
+
+  /** A refusal ends the process, as it does before a reset of the log. */
+  private CompletableFuture<Void> prepareSkip(CommitPoint point) {
+    return CompletableFuture.runAsync(
+            () ->
+                point
+                    .membership()
+                    .ifPresent(
+                        view ->
+                            discardCheck.checkLogMayBeDiscarded(view, /* isContradicted= */ false)),
+            identityWorker)
+        .whenCompleteAsync(
+            (_, cause) -> {
+              if (cause != null) {
+                var _ = handleFatalFailure(Futures.unwrapFailure(cause));
               }
-            });
+            },
+            loop)
+        .thenCompose(_ -> stopLogReaders());
   }
 
   /**
@@ -396,12 +434,14 @@ public final class NodeLifecycle {
             identityWorker);
   }
 
-  /** No shard is open before the first {@link State.StartingLog}. */
+  /** Shards that are not open yet cannot cross the gap either. */
   private CompletableFuture<Void> stopLogReaders() {
     List<Integer> shardIndexes =
-        machine.getState() instanceof State.StartingLog state
-            ? state.discardedShardIndexes()
-            : List.of();
+        machine.isTailLost()
+            ? IntStream.range(0, getMembership().shardCount()).boxed().toList()
+            : machine.getState() instanceof State.StartingLog state
+                ? state.discardedShardIndexes()
+                : List.of();
     return copiesStopped
         .thenCompose(_ -> node.tail().stop())
         .thenComposeAsync(
@@ -486,7 +526,7 @@ public final class NodeLifecycle {
   private void checkDigests() {
     steps.runStep(
         "compare digests",
-        () -> readyBarrier.findMismatchedShards(getIdentity().nodeId()),
+        () -> failAtRecovery(readyBarrier.findMismatchedShards(getIdentity().nodeId())),
         mismatchedShardIndexes -> {
           verification.markUnverified(mismatchedShardIndexes);
           if (mismatchedShardIndexes.isEmpty()) {
@@ -544,8 +584,11 @@ public final class NodeLifecycle {
   private void handleTailLost(Tail.Loss loss) {
     if (!machine.isTailLost()) {
       planningSteps.cancelSteps();
-      hasDiverged = loss.hasDiverged();
       areAllShardsObsolete = true;
+      divergedRecoveryCount =
+          loss.hasDiverged()
+              ? OptionalLong.of(Terms.getRecoveryCount(node.changeLog().getCommitPoint().term()))
+              : OptionalLong.empty();
       progress.recordRestart("every shard: " + loss.reason());
       logSkipper.start();
       handleEvent(new Event.TailLost());
@@ -585,7 +628,7 @@ public final class NodeLifecycle {
   private void waitUntilLagIsLow(Runnable onDone) {
     steps.runStep(
         "apply through a barrier",
-        () -> readyBarrier.applyThroughNewBarrier(getIdentity().nodeId()),
+        () -> failAtRecovery(readyBarrier.applyThroughNewBarrier(getIdentity().nodeId())),
         lag -> {
           if (lag.isEmpty()) {
             handleTailLost(
@@ -597,6 +640,23 @@ public final class NodeLifecycle {
             waitUntilLagIsLow(onDone);
           }
         });
+  }
+
+  /** A forced recovery can discard the barrier that {@code step} waits for, so it is repeated. */
+  private <T> CompletableFuture<T> failAtRecovery(CompletableFuture<T> step) {
+    long recoveryCount = Terms.getRecoveryCount(getMembership().term());
+    Registration registration =
+        node.changeLog()
+            .addListener(
+                batch -> {
+                  if (Terms.getRecoveryCount(batch.getTerm()) > recoveryCount) {
+                    step.completeExceptionally(
+                        new IllegalStateException(
+                            "a forced recovery has begun term=" + batch.getTerm()));
+                  }
+                });
+    var _ = step.whenComplete((_, _) -> registration.cancel());
+    return step;
   }
 
   private boolean hasLog() {

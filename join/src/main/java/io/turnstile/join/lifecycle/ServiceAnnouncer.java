@@ -1,5 +1,6 @@
 package io.turnstile.join.lifecycle;
 
+import io.turnstile.log.Membership;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
 final class ServiceAnnouncer {
   private final JoinDependencies node;
   private final NodeStart start;
-  private CompletableFuture<Void> lastRequest = CompletableFuture.allOf();
+  private CompletableFuture<?> lastRequest = CompletableFuture.allOf();
 
   ServiceAnnouncer(JoinDependencies node, NodeStart start) {
     this.node = node;
@@ -28,14 +29,14 @@ final class ServiceAnnouncer {
         () -> node.sequencerClient().announceServing(start.nodeId(), start.incarnation()));
   }
 
-  /** Also demotes a voter, and updates this node's view. */
-  CompletableFuture<Void> withdraw() {
+  /** Also demotes a voter, and updates this node's view. Completes with the sequencer's view. */
+  CompletableFuture<Membership> withdraw() {
     return enqueue(
         () -> node.sequencerClient().withdrawFromService(start.nodeId(), start.incarnation()));
   }
 
   /** Needs no sequencer if the cluster already knows that this node neither serves nor votes. */
-  CompletableFuture<Void> withdrawIfInService() {
+  CompletableFuture<?> withdrawIfInService() {
     return isInService() ? withdraw() : CompletableFuture.allOf();
   }
 
@@ -56,8 +57,10 @@ final class ServiceAnnouncer {
             .isPresent();
   }
 
-  private CompletableFuture<Void> enqueue(Supplier<CompletableFuture<Void>> request) {
-    lastRequest = lastRequest.handle((_, _) -> start).thenCompose(_ -> request.get());
-    return lastRequest;
+  private <T> CompletableFuture<T> enqueue(Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<T> result =
+        lastRequest.handle((_, _) -> start).thenCompose(_ -> request.get());
+    lastRequest = result;
+    return result;
   }
 }

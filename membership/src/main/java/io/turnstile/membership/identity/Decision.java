@@ -11,6 +11,9 @@ sealed interface Decision {
   /** The process exits, and changes nothing. */
   record Refuse(String reason) implements Decision {}
 
+  /** The process exits, and so does every later one until an operator chooses a history. */
+  record RefuseOtherRecovery(String reason) implements Decision {}
+
   /** The process exits, because the cluster has removed its node. */
   record ExitRemoved() implements Decision {}
 

@@ -5,6 +5,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.log.TermHistory;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.membership.identity.Identity.Location;
@@ -69,6 +70,7 @@ public final class IdentityResolver {
   private final Executor worker;
   private final IdentityStore store;
   private final CommitMarkWriter commitMark;
+  private final RefusalFile otherRecoveryFile;
   private final PeerDiscovery discovery;
   private final LivenessMonitor liveness;
   private final Listener listener;
@@ -87,6 +89,7 @@ public final class IdentityResolver {
   private long roundNumber;
   private boolean hasPingTimeoutElapsed;
   private boolean isResolved;
+  private volatile boolean hasMetOtherRecovery;
   private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
   private @Nullable CompletableFuture<Integer> moveConfirmation;
 
@@ -109,6 +112,9 @@ public final class IdentityResolver {
     var file = new IdentityFile(node.environment().getDisk(), configuration.dataDirectory());
     store = new IdentityStore(file, worker);
     commitMark = new CommitMarkWriter(configuration.machine(), node.changeLog());
+    otherRecoveryFile =
+        new RefusalFile(
+            node.environment().getDisk(), configuration.dataDirectory().resolve("other-recovery"));
     long processId = node.environment().getRandom().nextLong();
     discovery = new PeerDiscovery(node.network(), loop, processId, getOwnAddress(), seeds);
     newDiskId = node.environment().generateUuid();
@@ -120,7 +126,11 @@ public final class IdentityResolver {
         store
             .load(loop)
             .thenRunAsync(
-                () -> store.find().map(Identity::diskId).ifPresent(commitMark::loadMark), worker)
+                () -> {
+                  store.find().map(Identity::diskId).ifPresent(commitMark::loadMark);
+                  hasMetOtherRecovery = otherRecoveryFile.exists();
+                },
+                worker)
             .thenApplyAsync(
                 _ -> configuration.machine().readPeerList(store.find().map(Identity::clusterId)),
                 worker),
@@ -137,6 +147,11 @@ public final class IdentityResolver {
 
   private void startSurveys(Optional<PeerList> storedPeerList) {
     peerList = storedPeerList;
+    if (hasMetOtherRecovery) {
+      refuseOtherRecovery(
+          "an earlier start found a node that continues another 'turnstile recover'");
+      return;
+    }
     if (store.find().isEmpty() && node.changeLog().getBounds().isPresent()) {
       refuse(
           "it has a change log but no intact identity file; start with an empty directory to join as a new node");
@@ -226,7 +241,11 @@ public final class IdentityResolver {
         new StartPolicy.LocalLog(
             node.changeLog().getState(),
             commitMark.isDirectoryCurrent(),
-            node.membershipView()::isContradictedByLog),
+            node.membershipView()::isContradictedByLog,
+            node.changeLog()
+                .getLatestMembership()
+                .map(Membership::history)
+                .orElse(TermHistory.EMPTY)),
         moveConfirmation != null,
         liveness.findCallingClusterId(),
         hasPingTimeoutElapsed);
@@ -270,6 +289,11 @@ public final class IdentityResolver {
         scheduleRound();
       }
       case Decision.Refuse(String reason) -> refuse(reason);
+      case Decision.RefuseOtherRecovery(String reason) ->
+          loop.onCompletion(
+              CompletableFuture.runAsync(() -> otherRecoveryFile.write(reason), worker),
+              _ -> refuseOtherRecovery(reason),
+              _ -> refuseOtherRecovery(reason));
       case Decision.ExitRemoved() -> exitAsRemoved();
       case Decision.CreateCluster() -> finishAfter(createCluster());
       case Decision.Join(Membership view) -> finishAfter(prepareJoin(view));
@@ -429,6 +453,13 @@ public final class IdentityResolver {
                 /* isRemoved= */ true);
     loop.onCompletion(
         store.write(identity.withRemoval(Removal.REMOVED)), _ -> exit.run(), _ -> exit.run());
+  }
+
+  private void refuseOtherRecovery(String reason) {
+    refuse(
+        reason
+            + ". Each history can have commits that the other lacks, so the data is unchanged. To join the other history, empty the directory. To continue this one instead, stop and empty the other's nodes, and delete "
+            + otherRecoveryFile.path());
   }
 
   private void refuse(String reason) {

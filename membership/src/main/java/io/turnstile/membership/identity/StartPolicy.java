@@ -3,6 +3,7 @@ package io.turnstile.membership.identity;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.log.TermHistory;
 import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Identity.Removal;
 import io.turnstile.membership.identity.Survey.Peer;
@@ -48,7 +49,11 @@ record StartPolicy(
    * @param isCurrent see {@link CommitMarkWriter#isDirectoryCurrent}
    * @param contradictsView whether a peer's view is from another history
    */
-  record LocalLog(LogState state, boolean isCurrent, Predicate<Membership> contradictsView) {}
+  record LocalLog(
+      LogState state,
+      boolean isCurrent,
+      Predicate<Membership> contradictsView,
+      TermHistory history) {}
 
   static final String AWAITING_PING = "a cluster may yet call this address as one of its members";
 
@@ -80,7 +85,14 @@ record StartPolicy(
         isCandidate() || identity.isEmpty()
             ? findFormerCluster().stream().flatMap(list -> list.addresses().stream())
             : knownView.stream().flatMap(view -> createRollbackCheck(view).listAddressesToCall());
-    return Stream.of(Stream.of(ownAddress), others, requiredPeers).flatMap(Function.identity());
+    Stream<Address> possibleSurvivors =
+        knownView.stream()
+            .filter(_ -> log.history().hasRecovery())
+            .flatMap(view -> view.members().stream())
+            .filter(member -> !member.isDisplaced())
+            .map(Member::getPeerAddress);
+    return Stream.of(Stream.of(ownAddress), others, requiredPeers, possibleSurvivors)
+        .flatMap(Function.identity());
   }
 
   /** Returns the newest view of this directory's cluster, or of the first seed's if it has none. */
@@ -105,6 +117,7 @@ record StartPolicy(
     }
     Optional<Membership> view = findNewestView(survey);
     return checkSeedCluster(survey, view)
+        .or(() -> checkRecoveries(survey))
         .or(() -> AddressCheck.findAddressConflict(survey, ownAddress, isOnlyVoter(view)))
         .orElseGet(
             () ->
@@ -137,6 +150,35 @@ record StartPolicy(
                     + ", does not belong to the cluster of the --join addresses, and is left unchanged: "
                     + survey.describeSeeds()))
         : Optional.empty();
+  }
+
+  /**
+   * Two forced recoveries that were made without knowledge of each other cannot be ordered. The
+   * history that runs continues, and a node of the other one keeps its data and stops.
+   */
+  private Optional<Decision> checkRecoveries(Survey survey) {
+    TermHistory own = log.history();
+    if (!own.hasRecovery()
+        || listAssignments(survey.listPeers())
+            .anyMatch(assignment -> own.areRecoveriesKnownTo(assignment.view().history()))) {
+      return Optional.empty();
+    }
+    if (!survey.isComplete()) {
+      return Optional.of(new Decision.Wait("checking that no member continues another recovery"));
+    }
+    return survey.listPeers().stream()
+        .filter(
+            peer ->
+                peer.getAssignment()
+                    .filter(assignment -> own.conflictsWith(assignment.view().history()))
+                    .isPresent())
+        .findFirst()
+        .map(
+            peer ->
+                new Decision.RefuseOtherRecovery(
+                    "it continues one 'turnstile recover', and the node at "
+                        + peer.address()
+                        + " another"));
   }
 
   private Decision decideWithoutNodeId(Survey survey, Optional<Membership> view) {

@@ -34,7 +34,7 @@ public final class LivenessMonitor {
   private record Ping(UUID clusterId) {}
 
   /** {@code nodeId} is zero until the process holds one. */
-  private record Pong(int nodeId, boolean isSequencer) {}
+  private record Pong(int nodeId, boolean isSequencer, boolean isCommitOverdue) {}
 
   private record ReceivedPing(UUID clusterId, long receivedNanos) {}
 
@@ -58,6 +58,7 @@ public final class LivenessMonitor {
   private final Map<Integer, Target> targets = new HashMap<>();
   private volatile int nodeId;
   private volatile int sequencerSilentTickCount;
+  private volatile boolean isSequencerBlocked;
   private volatile @Nullable ReceivedPing lastReceivedPing;
 
   /** Starts answering pings. */
@@ -66,7 +67,8 @@ public final class LivenessMonitor {
       Network network,
       MembershipView membershipView,
       SequencerClient sequencerClient,
-      BooleanSupplier isSequencer) {
+      BooleanSupplier isSequencer,
+      BooleanSupplier isCommitOverdue) {
     this.network = network;
     this.membershipView = membershipView;
     this.sequencerClient = sequencerClient;
@@ -77,7 +79,8 @@ public final class LivenessMonitor {
         loop,
         ping -> {
           lastReceivedPing = new ReceivedPing(ping.clusterId(), clock.getMonotonicNanos());
-          return CompletableFuture.completedFuture(new Pong(nodeId, isSequencer.getAsBoolean()));
+          return CompletableFuture.completedFuture(
+              new Pong(nodeId, isSequencer.getAsBoolean(), isCommitOverdue.getAsBoolean()));
         });
   }
 
@@ -97,6 +100,11 @@ public final class LivenessMonitor {
   /** Returns whether a sequencer has answered within the last three seconds, on any thread. */
   public boolean hasSequencerContact() {
     return sequencerSilentTickCount <= SEQUENCER_SILENCE_TICK_COUNT;
+  }
+
+  /** Returns whether the sequencer last reported that it cannot commit, on any thread. */
+  public boolean isSequencerBlocked() {
+    return isSequencerBlocked;
   }
 
   private void runTick() {
@@ -152,6 +160,7 @@ public final class LivenessMonitor {
         silentTickCount = 0;
         if (pong.isSequencer()) {
           sequencerSilentTickCount = 0;
+          isSequencerBlocked = pong.isCommitOverdue();
         }
         reportLiveness(view, true);
       }

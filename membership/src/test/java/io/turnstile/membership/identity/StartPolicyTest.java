@@ -8,6 +8,7 @@ import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.log.TermHistory;
 import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Survey.Result;
 import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
@@ -296,7 +297,8 @@ class StartPolicyTest {
     return new StartPolicy.LocalLog(
         new LogState(cursor, cursor, 0, LogPosition.ZERO, List.of(), List.of(), 0),
         isCurrent,
-        _ -> false);
+        _ -> false,
+        TermHistory.EMPTY);
   }
 
   private static Result createHolder(int nodeId, CallbackResult callback) {

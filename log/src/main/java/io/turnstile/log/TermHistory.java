@@ -1,0 +1,138 @@
+package io.turnstile.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The forced recoveries of a log, and its most recent terms that had a sequencer. Every view has
+ * it, so two logs can be compared without their batches.
+ *
+ * @param entries oldest first
+ */
+public record TermHistory(List<Entry> entries) {
+  /**
+   * A term with a sequencer, or a forced recovery.
+   *
+   * @param position the end of the term's first batch, which has no transaction; or the position
+   *     after which the operator has accepted the loss of every other history
+   * @param nonce distinguishes two histories in which the same term began at the same position
+   */
+  public record Entry(long term, LogPosition position, long nonce) {
+    boolean isRecovery() {
+      return term % Terms.RECOVERY_GAP == 0;
+    }
+  }
+
+  /** What a node would lose by replacing its log with another. */
+  public enum Comparison {
+    /** The other log has every commit, except those that a forced recovery has discarded. */
+    REPLACEABLE,
+    /** The other log lacks commits whose loss no operator has accepted. */
+    DIVERGED,
+    /** The log is older than the other's history. */
+    UNKNOWN
+  }
+
+  public static final TermHistory EMPTY = new TermHistory(List.of());
+
+  private static final int MAX_TERM_COUNT = 64;
+
+  /** Appends a term, and drops the oldest one beyond the limit. Recoveries are never dropped. */
+  public TermHistory withTerm(Entry entry) {
+    List<Entry> result = new ArrayList<>(entries);
+    if (isFull()) {
+      result.remove(entries.stream().filter(old -> !old.isRecovery()).findFirst().orElseThrow());
+    }
+    result.add(entry);
+    return new TermHistory(List.copyOf(result));
+  }
+
+  /**
+   * Appends a recovery that continues this history. It also supersedes the further recoveries of
+   * {@code known}, and so discards all that followed them.
+   */
+  public TermHistory withRecovery(Entry recovery, TermHistory known) {
+    List<Entry> superseded = known.listRecoveriesAbsentFrom(this);
+    LogPosition position =
+        superseded.stream().map(Entry::position).reduce(recovery.position(), LogPosition::min);
+    return new TermHistory(
+        Stream.of(
+                entries,
+                superseded,
+                List.of(new Entry(recovery.term(), position, recovery.nonce())))
+            .flatMap(List::stream)
+            .toList());
+  }
+
+  /** Returns the entries that begin at or before {@code position}. */
+  public TermHistory truncateAfter(LogPosition position) {
+    return new TermHistory(
+        entries.stream().filter(entry -> !entry.position().isAfter(position)).toList());
+  }
+
+  public boolean hasRecovery() {
+    return entries.stream().anyMatch(Entry::isRecovery);
+  }
+
+  /** Returns whether {@code other} continues or supersedes each recovery of this history. */
+  public boolean areRecoveriesKnownTo(TermHistory other) {
+    return listRecoveriesAbsentFrom(other).isEmpty();
+  }
+
+  /**
+   * Returns whether each history has a recovery that was made without knowledge of the other. Only
+   * the clocks of two machines then suggest which one is later.
+   */
+  public boolean conflictsWith(TermHistory other) {
+    return !areRecoveriesKnownTo(other) && !other.areRecoveriesKnownTo(this);
+  }
+
+  /**
+   * Compares a log of this history, whose last commit is at {@code position} in {@code term}, with
+   * the log of a current sequencer.
+   */
+  Comparison compareWith(TermHistory other, LogPosition position, long term) {
+    if (!areRecoveriesKnownTo(other)) {
+      return Comparison.DIVERGED;
+    }
+    int commonIndex = other.entries.size() - 1;
+    while (commonIndex >= 0 && !entries.contains(other.entries.get(commonIndex))) {
+      commonIndex--;
+    }
+    if (commonIndex == other.entries.size() - 1) {
+      return commonIndex < 0 ? Comparison.UNKNOWN : Comparison.REPLACEABLE;
+    }
+    Entry next = other.entries.get(commonIndex + 1);
+    if (!next.isRecovery() && Terms.getRecoveryCount(next.term()) > Terms.getRecoveryCount(term)) {
+      // A release without this history has made a recovery in between.
+      return Comparison.UNKNOWN;
+    }
+    int ownIndex = commonIndex < 0 ? 0 : entries.indexOf(other.entries.get(commonIndex)) + 1;
+    List<Entry> ownTerms = entries.subList(ownIndex, entries.size());
+    boolean hasGap =
+        other.isFull() && (commonIndex < 0 || other.entries.get(commonIndex).isRecovery());
+    if (!next.isRecovery()
+        && (position.isAfter(next.position())
+            || (position.equals(next.position()) && term != next.term()))) {
+      return Comparison.DIVERGED;
+    }
+    if (hasGap) {
+      return Comparison.UNKNOWN;
+    }
+    return ownTerms.stream()
+            .allMatch(own -> next.isRecovery() && !own.position().isBefore(next.position()))
+        ? Comparison.REPLACEABLE
+        : Comparison.DIVERGED;
+  }
+
+  private boolean isFull() {
+    return entries.stream().filter(entry -> !entry.isRecovery()).count() >= MAX_TERM_COUNT;
+  }
+
+  private List<Entry> listRecoveriesAbsentFrom(TermHistory other) {
+    return entries.stream()
+        .filter(entry -> entry.isRecovery() && !other.entries.contains(entry))
+        .toList();
+  }
+}

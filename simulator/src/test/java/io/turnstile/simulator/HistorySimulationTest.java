@@ -1,0 +1,297 @@
+package io.turnstile.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.SimulatedDisk.Operation;
+import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.TransactionLimits;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes return with commits that the cluster's history lacks. Barriers stand for transactions. */
+final class HistorySimulationTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new Scenario(
+              Scenario.Focus.ALL,
+              3,
+              4096,
+              1e6,
+              new ChangeLogConfiguration(64 << 10, Duration.ofDays(1), 4 << 10, 1 << 20, 1),
+              ConsensusTuning.DEFAULT,
+              new SequencerConfiguration(1024),
+              TransactionLimits.DEFAULT));
+  private final List<SimulatedNode> nodes = cluster.getNodes();
+
+  @Test
+  void commitsBeyondTheSyncMarkOutlastTheTailOfADiscardedLog() {
+    SimulatedNode survivor = stopNodesAheadOfSurvivor(30);
+    survivor
+        .getDisk()
+        .injectErrors(
+            (operation, path) ->
+                operation == Operation.WRITE && path.toString().contains("membership"));
+    simulation.runFor(SETTLING_TIME);
+    LogPosition mark = survivor.getCore().getChangeLog().getDurablePosition();
+    survivor.getProcess().hangThread("change-log");
+    recoverFrom(survivor);
+    simulation.runUntil(() -> survivor.getStatus().orElseThrow().barrierPosition() > 0, TIMEOUT);
+    Cursor acknowledged = commitBarriers(survivor, 3);
+    assertThat(survivor.getCore().getChangeLog().getDurablePosition()).isEqualTo(mark);
+    survivor.killProcess();
+    survivor.getDisk().clearErrors();
+
+    restartBesideDiscardedLog(survivor);
+
+    assertThat(hasCommitted(survivor, acknowledged)).isTrue();
+  }
+
+  @Test
+  void discardedLogWithTheNewViewNeitherBlocksTheGateNorIsRecovered() {
+    SimulatedNode survivor = stopNodesAheadOfSurvivor(100);
+    recoverFrom(survivor);
+    Cursor acknowledged = commitBarriers(survivor, 3);
+    simulation.runFor(SETTLING_TIME);
+    var view = survivor.getCore().getMembershipView().getMembership().orElseThrow();
+    survivor.killProcess();
+    SimulatedNode returning = nodes.get(1);
+    returning.startProcess();
+    simulation.runFor(SETTLING_TIME);
+    simulation.await(
+        returning.runCommand(
+            core -> {
+              core.getMembershipView().offer(view);
+              return core.getMembershipView().refresh();
+            }));
+
+    RecoveryPlan plan = planRecovery(returning);
+    assertThat(plan.discardsEarlierRecovery()).isTrue();
+    assertThat(plan.missingVoterNodeIds()).containsExactly(survivor.getLastNodeId());
+
+    survivor.startProcess();
+    waitUntilServing(survivor);
+    waitUntilServing(returning);
+    assertThat(hasCommitted(survivor, acknowledged)).isTrue();
+  }
+
+  @Test
+  void survivorForgetsTheDiscardedPositionsThatItKnewOf() {
+    startNodes(2);
+    SimulatedNode voter = nodes.getFirst();
+    SimulatedNode survivor = nodes.getLast();
+    survivor.killProcess();
+    LogPosition discarded = commitBarriers(voter, 300).position();
+    simulation.runFor(SETTLING_TIME);
+    voter.killProcess();
+    voter.startProcess();
+    voter.getProcess().setTaskDelay("tail-reader", Duration.ofHours(1));
+    waitUntilServing(voter);
+    survivor.startProcess();
+    simulation.runUntil(
+        () -> survivor.getCore().getTail().getKnownCommittedPosition().isAfter(discarded), TIMEOUT);
+    commitBarriers(voter, 100);
+    simulation.runFor(SETTLING_TIME);
+    voter.killProcess();
+
+    recoverFrom(survivor);
+    waitUntilServing(survivor);
+
+    assertThat(survivor.getCore().getTail().getKnownCommittedPosition())
+        .isEqualTo(getEnd(survivor).position());
+  }
+
+  @Test
+  void recoveryRefusesAJoinerWithoutData() {
+    startNodes(1);
+    cluster.addNodes(1, 0);
+    SimulatedNode joiner = nodes.getLast();
+    simulation.runUntil(
+        () ->
+            joiner.getHeldNodeId() != 0 && joiner.getCore().getChangeLog().getBounds().isPresent(),
+        TIMEOUT);
+    nodes.getFirst().killProcess();
+    simulation.runFor(SETTLING_TIME);
+
+    assertThatThrownBy(() -> planRecovery(joiner))
+        .hasMessageContaining("no complete and verified copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3600, 3600})
+  void nodeOfAnotherRecoveryStopsAndReplacesNothing(int clockOffsetSeconds) {
+    startNodes(3);
+    cluster.getRaftChecker().allowFork();
+    SimulatedNode first = nodes.get(1);
+    SimulatedNode second = nodes.get(2);
+    nodes.forEach(SimulatedNode::killProcess);
+    first.startProcess();
+    recoverFrom(first);
+    Cursor dropped = commitBarriers(first, 3);
+    simulation.runFor(SETTLING_TIME);
+    first.killProcess();
+    second.startProcess();
+    second.getProcess().stepClock(Duration.ofSeconds(clockOffsetSeconds));
+    recoverFrom(second);
+    waitUntilServing(second);
+    Cursor acknowledged = commitBarriers(second, 3);
+
+    assertThat(startUntilRefusal(first)).contains("continues one 'turnstile recover'");
+    second.killProcess();
+    assertThat(startUntilRefusal(first)).contains("an earlier start found");
+    second.startProcess();
+    waitUntilServing(second);
+
+    assertThat(hasCommitted(second, acknowledged)).isTrue();
+    first.startProcess();
+    assertThat(hasCommitted(first, dropped)).isTrue();
+  }
+
+  /** Both histories continue from the image in the same term, at the same position. */
+  @Test
+  void replicaKeepsCommitsThatARestoredVoterLacksAfterThatLogIsPurged() {
+    Cursor end = restoreVoterBehindReplica();
+    purgeBeyond(nodes.getFirst(), end.position());
+
+    assertThat(startUntilRefusal(nodes.getLast()))
+        .contains("has commits through position=" + end.position());
+  }
+
+  @Test
+  void replicaRepeatsItsRefusalAfterTheTermHistoryHasPassedIt() {
+    Cursor end = restoreVoterBehindReplica();
+    SimulatedNode voter = nodes.getFirst();
+    commitBarriers(voter, 50);
+    assertThat(startUntilRefusal(nodes.getLast())).contains("has commits through position=");
+    for (int i = 0; i < 70; i++) {
+      voter.killProcess();
+      voter.startProcess();
+      waitUntilServing(voter);
+    }
+    purgeBeyond(voter, end.position());
+
+    assertThat(startUntilRefusal(nodes.getLast()))
+        .contains("has commits through position=" + end.position());
+  }
+
+  private void startNodes(int nodeCount) {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(nodeCount, 0);
+    new Operator(cluster)
+        .waitForAll(
+            node ->
+                node.isServing()
+                    && cluster.getRaftChecker().getCommittedVoterNodeIds().size()
+                        == (nodeCount == 3 ? 3 : 1),
+            "serve");
+    simulation.runFor(SETTLING_TIME);
+  }
+
+  /** Returns the only one of three voters that runs. It lacks the last commits of the others. */
+  private SimulatedNode stopNodesAheadOfSurvivor(int commitCount) {
+    startNodes(3);
+    SimulatedNode survivor = nodes.getLast();
+    survivor.killProcess();
+    commitBarriers(nodes.getFirst(), commitCount);
+    simulation.runFor(SETTLING_TIME);
+    nodes.forEach(SimulatedNode::killProcess);
+    survivor.startProcess();
+    return survivor;
+  }
+
+  private void restartBesideDiscardedLog(SimulatedNode survivor) {
+    nodes.get(1).startProcess();
+    simulation.runFor(SETTLING_TIME);
+    survivor.startProcess();
+    waitUntilServing(survivor);
+  }
+
+  /** Returns the end of the stopped replica's log. */
+  private Cursor restoreVoterBehindReplica() {
+    startNodes(2);
+    SimulatedNode voter = nodes.getFirst();
+    voter.saveImage();
+    voter.killProcess();
+    voter.startProcess();
+    waitUntilServing(voter);
+    commitBarriers(voter, 3);
+    simulation.runFor(SETTLING_TIME);
+    Cursor end = getEnd(nodes.getLast());
+    nodes.forEach(SimulatedNode::killProcess);
+
+    cluster.getRaftChecker().allowFork();
+    voter.restoreImage(/* isWholeMachine= */ true);
+    voter.startProcess();
+    simulation.runFor(SETTLING_TIME);
+    simulation.await(voter.runCommand(core -> core.getLifecycle().confirmMove(List.of())));
+    waitUntilServing(voter);
+    return end;
+  }
+
+  private void purgeBeyond(SimulatedNode node, LogPosition position) {
+    ChangeLog log = node.getCore().getChangeLog();
+    while (!log.getBounds().orElseThrow().start().position().isAfter(position)) {
+      commitBarriers(node, 20);
+      simulation.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  private RecoveryPlan planRecovery(SimulatedNode node) {
+    return simulation.await(node.runCommand(core -> core.getConsensus().planRecovery()));
+  }
+
+  private void recoverFrom(SimulatedNode node) {
+    simulation.runFor(SETTLING_TIME);
+    long keptPosition = planRecovery(node).keptPosition();
+    cluster.getModel().allowDiscardAfter(new LogPosition(keptPosition));
+    simulation.await(node.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+  }
+
+  private Cursor commitBarriers(SimulatedNode node, int barrierCount) {
+    Cursor end = getEnd(node);
+    for (int i = 0; i < barrierCount; i++) {
+      end =
+          simulation.await(
+              node.runCommand(core -> core.getSequencerClient().appendBarrier(1, false)));
+    }
+    return end;
+  }
+
+  /** Returns the message with which the process exits. */
+  private String startUntilRefusal(SimulatedNode node) {
+    node.expectRefusal();
+    node.startProcess();
+    var failure = node.getCore().getLifecycle().getFailure();
+    simulation.runUntil(failure::isDone, TIMEOUT);
+    node.killProcess();
+    return failure.resultNow();
+  }
+
+  private void waitUntilServing(SimulatedNode node) {
+    assertThat(simulation.pollUntil(node::isServing, TIMEOUT)).as(node::describeState).isTrue();
+  }
+
+  private static Cursor getEnd(SimulatedNode node) {
+    return node.getCore().getChangeLog().getState().committed();
+  }
+
+  private static boolean hasCommitted(SimulatedNode node, Cursor cursor) {
+    return !getEnd(node).position().isBefore(cursor.position())
+        && node.getCore().getChangeLog().read(cursor, 0) instanceof ChangeLog.ReadResult.Batches;
+  }
+}
