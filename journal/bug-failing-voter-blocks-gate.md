@@ -16,6 +16,9 @@ no entry until the term is stored. If it restarts, it forgets the raise, but its
 
 So it is at worst an old disk, which the gate exists for. This is an argument that the simulator's invariants check; the Spin models do not have the case.
 
+**Failed attempt.** With polls alone, one of 2,700 seeds stalled: the failing voter had the most advanced log, which became the floor, and it refused the fetch of that log's end.
+A fetch promises nothing, so it is answered too.
+
 **Cost.** None.
 
-**Test.** `DiskFaultTest.voterWithAFailingDiskAnswersThePollOfARestartedOne`.
+**Tests.** `DiskFaultTest.voterWithAFailingDiskAnswersThePollOfARestartedOne`, and `othersFetchTheLogOfAVoterWithAFailingDisk`.

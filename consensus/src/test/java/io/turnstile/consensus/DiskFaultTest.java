@@ -174,6 +174,21 @@ final class DiskFaultTest {
   }
 
   @Test
+  void othersFetchTheLogOfAVoterWithAFailingDisk() {
+    var cluster = new TestCluster(1, 3);
+    TestNode failing = cluster.waitForLeader();
+    List<Integer> followerIds = cluster.getFollowerIds();
+    followerIds.forEach(cluster::stopNode);
+    failing.disk.injectErrors((operation, _) -> operation == Operation.WRITE);
+    var _ = failing.proposeValue(100);
+    Cursor floor = failing.log.getState().last();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    followerIds.forEach(cluster::startNode);
+
+    assertThat(cluster.hasCommitted(cluster.waitForLeader(followerIds), floor)).isTrue();
+  }
+
+  @Test
   void leaderReportsACommitThatWaitsForAHungFsync() {
     var cluster = new TestCluster(1, 1);
     TestNode leader = cluster.waitForLeader();

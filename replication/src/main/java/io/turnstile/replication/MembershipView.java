@@ -2,6 +2,7 @@ package io.turnstile.replication;
 
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Registration;
+import io.turnstile.transport.Address;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ public interface MembershipView {
    * @return whether any node answered with a view of this node's cluster
    */
   CompletableFuture<Boolean> refresh();
+
+  /** Like {@link #refresh}, but asks only {@code address}, which need not be a known member's. */
+  CompletableFuture<Boolean> refreshFrom(Address address);
 
   /** Calls {@code listener} serially after each change. It must return quickly. */
   Registration addListener(Consumer<Membership> listener);

@@ -163,6 +163,16 @@ public final class PersistentMembershipView implements MembershipView {
   }
 
   @Override
+  public CompletableFuture<Boolean> refreshFrom(Address address) {
+    var refresh = new Refresh();
+    eventLoop.execute(
+        () ->
+            refresh.query(
+                address, new Moves(getMembership().map(Membership::listMoves).orElse(List.of()))));
+    return refresh.result;
+  }
+
+  @Override
   public Registration addListener(Consumer<Membership> listener) {
     listeners.add(listener);
     return () -> listeners.remove(listener);

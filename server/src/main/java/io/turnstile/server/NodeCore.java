@@ -148,6 +148,7 @@ public final class NodeCore {
             liveness,
             new LifecycleListener());
     origin.setCongestionListener(lifecycle::pauseUploads);
+    consensus.setAddressCheck(lifecycle::recheckAddress);
     network.register(
         ConsensusProtocol.LIST_SHARDS,
         Runnable::run,

@@ -81,6 +81,17 @@ final class SimulatedNode {
     return copy;
   }
 
+  /** Starts another machine with a snapshot of this one's disk, and moves the address there. */
+  SimulatedNode startReplacement() {
+    var replacement = new SimulatedNode(cluster, 0, shouldBootstrap);
+    replacement.disk = disk.copyDisk();
+    replacement.host = host;
+    replacement.machine.addHost(host);
+    cluster.getNodes().add(replacement);
+    replacement.startProcess();
+    return replacement;
+  }
+
   String getHost() {
     return host;
   }

@@ -15,6 +15,7 @@ import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,12 +43,13 @@ final class HistorySimulationTest {
   @Test
   void commitsBeyondTheSyncMarkOutlastTheTailOfADiscardedLog() {
     SimulatedNode survivor = stopNodesAheadOfSurvivor(30);
+    simulation.runFor(SETTLING_TIME);
     survivor
         .getDisk()
         .injectErrors(
             (operation, path) ->
-                operation == Operation.WRITE && path.toString().contains("membership"));
-    simulation.runFor(SETTLING_TIME);
+                operation == Operation.WRITE
+                    && path.toString().matches(".*/(membership|manifest).*"));
     LogPosition mark = survivor.getCore().getChangeLog().getDurablePosition();
     survivor.getProcess().hangThread("change-log");
     recoverFrom(survivor);
@@ -189,6 +191,146 @@ final class HistorySimulationTest {
         .contains("has commits through position=" + end.position());
   }
 
+  @Test
+  void stoppedVoterFindsTheMembersThatReplacedAllThatItKnows() {
+    SimulatedNode stale = restartAfterLossOfKnownMembers(3);
+
+    assertThatThrownBy(() -> planRecovery(stale)).hasMessageContaining("nothing to recover");
+    waitUntilServing(stale);
+  }
+
+  @Test
+  void recoveryContinuesFromASurvivorThatJoinedWhileTheEndpointWasStopped() {
+    SimulatedNode stale = restartAfterLossOfKnownMembers(1);
+
+    RecoveryPlan plan = planRecovery(stale);
+
+    assertThat(plan.sourceNodeId()).isEqualTo(nodes.getLast().getHeldNodeId());
+    assertThat(plan.keptPosition())
+        .isGreaterThanOrEqualTo(getEnd(nodes.getLast()).position().value());
+  }
+
+  @Test
+  void recoveryPrefersARestartingReplicaToOneBeforeItsLog() {
+    startNodes(3);
+    SimulatedNode stale = nodes.get(1);
+    SimulatedNode current = nodes.get(2);
+    LogPosition stalePosition = getEnd(stale).position();
+    stale.killProcess();
+    purgeBeyond(current, stalePosition.plus(10));
+    // A start record clears servingSince.
+    var start =
+        current.runCommand(
+            core ->
+                core.getSequencerClient()
+                    .startNode(
+                        core.getMembershipView()
+                            .getMembership()
+                            .orElseThrow()
+                            .findMember(current.getHeldNodeId())
+                            .orElseThrow()
+                            .descriptor(),
+                        OptionalInt.empty()));
+    current.expectRefusal();
+    simulation.await(start);
+    nodes.forEach(SimulatedNode::killProcess);
+    stale.startProcess();
+    current.startProcess();
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(planRecovery(current).sourceNodeId()).isEqualTo(current.getHeldNodeId());
+  }
+
+  @Test
+  void pausedOnlyVoterCommitsNothingAfterACopyHasTakenItsAddress() {
+    startNodes(2);
+    cluster.getRaftChecker().allowFork();
+    SimulatedNode original = nodes.getFirst();
+    original.expectRefusal();
+    original.getProcess().setPaused(true);
+    simulation.runFor(Duration.ofSeconds(20));
+    waitUntilServing(original.startReplacement());
+    Cursor end = getEnd(original);
+    var _ = original.runCommand(core -> core.getSequencerClient().appendBarrier(1, false));
+
+    original.getProcess().setPaused(false);
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(getEnd(original)).isEqualTo(end);
+    assertThat(original.getCore().getLifecycle().getFailure().getNow(""))
+        .contains("another process");
+  }
+
+  @Test
+  void processEndsWhenItsNodeIdHasALaterIncarnation() {
+    startNodes(3);
+    SimulatedNode original = nodes.getLast();
+    original.expectRefusal();
+    var descriptor =
+        original
+            .getCore()
+            .getMembershipView()
+            .getMembership()
+            .orElseThrow()
+            .findMember(original.getHeldNodeId())
+            .orElseThrow()
+            .descriptor();
+
+    simulation.await(
+        nodes
+            .getFirst()
+            .runCommand(
+                core -> core.getSequencerClient().startNode(descriptor, OptionalInt.empty())));
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(original.getCore().getLifecycle().getFailure().getNow(""))
+        .contains("another process has started");
+  }
+
+  @Test
+  void replicaThatJoinedAfterARecoveryKeepsCommitsThatARestoredVoterLacks() {
+    startNodes(2);
+    nodes.getFirst().killProcess();
+    SimulatedNode voter = nodes.getLast();
+    recoverFrom(voter);
+    waitUntilServing(voter);
+    simulation.await(voter.runCommand(core -> core.getSequencerClient().removeNode(1)));
+    nodes.removeFirst();
+    cluster.addNodes(1, 0);
+    SimulatedNode replica = nodes.getLast();
+    waitUntilServing(replica);
+    simulation.runFor(SETTLING_TIME);
+    voter.saveImage();
+    commitBarriers(voter, 5);
+    simulation.runFor(SETTLING_TIME);
+    replica.getProcess().setPaused(true);
+    voter.killProcess();
+    confirmOldImage(voter);
+    commitBarriers(voter, 50);
+
+    replica.expectRefusal();
+    replica.getProcess().setPaused(false);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(replica.getCore().getLifecycle().getFailure().getNow(""))
+        .contains("has commits through position=");
+  }
+
+  /** Returns the first of three voters, whose view has no member that runs. */
+  private SimulatedNode restartAfterLossOfKnownMembers(int laterNodeCount) {
+    startNodes(3);
+    SimulatedNode stale = nodes.getFirst();
+    stale.killProcess();
+    cluster.addNodes(laterNodeCount, 0);
+    simulation.runFor(TIMEOUT);
+    nodes.subList(1, 3).forEach(SimulatedNode::killProcess);
+    simulation.runFor(SETTLING_TIME);
+    stale.setJoinOption(false);
+    stale.startProcess();
+    simulation.runUntil(() -> stale.getHeldNodeId() != 0, TIMEOUT);
+    return stale;
+  }
+
   private void startNodes(int nodeCount) {
     cluster.markEstablishedNodeFaulted();
     cluster.addNodes(nodeCount, 0);
@@ -234,13 +376,17 @@ final class HistorySimulationTest {
     Cursor end = getEnd(nodes.getLast());
     nodes.forEach(SimulatedNode::killProcess);
 
+    confirmOldImage(voter);
+    return end;
+  }
+
+  private void confirmOldImage(SimulatedNode voter) {
     cluster.getRaftChecker().allowFork();
     voter.restoreImage(/* isWholeMachine= */ true);
     voter.startProcess();
     simulation.runFor(SETTLING_TIME);
     simulation.await(voter.runCommand(core -> core.getLifecycle().confirmMove(List.of())));
     waitUntilServing(voter);
-    return end;
   }
 
   private void purgeBeyond(SimulatedNode node, LogPosition position) {

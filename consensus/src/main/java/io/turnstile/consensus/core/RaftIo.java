@@ -32,6 +32,8 @@ public interface RaftIo {
 
   boolean isSavingVote();
 
+  PauseGuard getPauseGuard();
+
   /** Returns how many writes of the vote have ended. */
   long getVoteWriteCount();
 

@@ -62,6 +62,9 @@ public final class RaftNode {
 
   private long voteWriteCount;
 
+  /** The last argument of {@link #commitAcknowledged}, until the log has reached it. */
+  private @Nullable EntryId acknowledgedEntry;
+
   /** The log's reset count at the last tick with an open gate. Only a reset closes the gate. */
   private volatile int openGateResetCount = -1;
 
@@ -139,12 +142,17 @@ public final class RaftNode {
 
   /** Returns why this node takes no entries and does not lead. */
   public Optional<String> findDiskProblem() {
+    if (io.getPauseGuard().isSuspended()) {
+      return Optional.of("checking after a pause that --advertise still leads to this process");
+    }
     return hasElapsed(lastSyncTick, SYNC_TIMEOUT)
         ? Optional.of("the change log has not synced for " + SYNC_TIMEOUT.toSeconds() + " s")
         : log.findDiskProblem().or(this::findVoteProblem);
   }
 
-  /** Returns why this node cannot store its term, so that it answers nothing but polls. */
+  /**
+   * Returns why this node cannot store its term, so that it answers nothing but polls and fetches.
+   */
   public Optional<String> findVoteProblem() {
     return hasElapsed(lastVoteIdleTick, SYNC_TIMEOUT)
         ? Optional.of("the term has not been stored for " + SYNC_TIMEOUT.toSeconds() + " s")
@@ -154,6 +162,7 @@ public final class RaftNode {
   /** Advances all timers by {@link ConsensusTuning#TICK}. */
   public void onTick() {
     tick++;
+    io.getPauseGuard().onTick();
     LogState state = checkLog();
     if (!gate.isClosed()) {
       openGateResetCount = logResetCount;
@@ -223,7 +232,7 @@ public final class RaftNode {
     Optional<Leader> acceptingLeader = getLeader().filter(Leader::isAccepting);
     LogState state = log.getState();
     long term = Math.max(getTerm(), state.lastTerm());
-    if (state.resetCount() != trustedResetCount) {
+    if (state.resetCount() != trustedResetCount || io.getPauseGuard().isSuspended()) {
       return TermResponse.UNKNOWN;
     }
     return new TermResponse(
@@ -313,6 +322,9 @@ public final class RaftNode {
       gate = new RecoveryGate();
       stepDown("the change log was reset");
       election.cancelAttempt();
+    }
+    if (leader != null && io.getPauseGuard().isSuspended()) {
+      stepDown("the process was paused");
     }
     raiseTerm(state.lastTerm());
     return state;

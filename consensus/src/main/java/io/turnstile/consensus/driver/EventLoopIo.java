@@ -1,6 +1,7 @@
 package io.turnstile.consensus.driver;
 
 import io.turnstile.consensus.core.ConsensusProtocol;
+import io.turnstile.consensus.core.PauseGuard;
 import io.turnstile.consensus.core.RaftIo;
 import io.turnstile.consensus.core.Vote;
 import io.turnstile.log.ChangeLog;
@@ -40,6 +41,7 @@ final class EventLoopIo implements RaftIo {
   private final ConsensusLog log;
   private final MembershipView membershipView;
   private final VoteFile voteFile;
+  private final PauseGuard pauseGuard;
   private final Runnable onLogFlushed;
   private final Executor logWriter;
   private final Executor voteWriter;
@@ -66,6 +68,7 @@ final class EventLoopIo implements RaftIo {
       ConsensusLog log,
       MembershipView membershipView,
       Path directory,
+      PauseGuard pauseGuard,
       Runnable onLogFlushed) {
     this.environment = environment;
     this.network = network;
@@ -73,6 +76,7 @@ final class EventLoopIo implements RaftIo {
     this.log = log;
     this.membershipView = membershipView;
     voteFile = new VoteFile(environment.getDisk(), directory);
+    this.pauseGuard = pauseGuard;
     this.onLogFlushed = onLogFlushed;
     logWriter = environment.createWorkerPool("consensus-log-writer", 1);
     voteWriter = environment.createWorkerPool("consensus-vote-writer", 1);
@@ -142,6 +146,11 @@ final class EventLoopIo implements RaftIo {
   @Override
   public long getVoteWriteCount() {
     return voteWriteCount;
+  }
+
+  @Override
+  public PauseGuard getPauseGuard() {
+    return pauseGuard;
   }
 
   @Override

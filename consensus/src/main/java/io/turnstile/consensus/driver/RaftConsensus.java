@@ -13,6 +13,7 @@ import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.Leader;
+import io.turnstile.consensus.core.PauseGuard;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.consensus.recovery.ForcedRecovery;
@@ -44,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,9 @@ public final class RaftConsensus implements Consensus {
   /** With the interval of the pings that report it, this is the 5 s that readiness promises. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofMillis(4500);
 
+  /** Within this time after a start, each running member that this node does not know pings it. */
+  private static final Duration MEMBER_DISCOVERY_TIME = Duration.ofSeconds(4);
+
   /** The parts that exist once the node has an ID. */
   private record Parts(RaftNode node, GateOpener gateOpener) {}
 
@@ -72,6 +77,8 @@ public final class RaftConsensus implements Consensus {
   private final MembershipView membershipView;
   private final Path directory;
   private final ConsensusTuning tuning;
+  private volatile long startNanos;
+  private volatile Supplier<CompletableFuture<?>> addressCheck = CompletableFuture::allOf;
   private volatile boolean isBootstrapped;
   private volatile boolean isCommitOverdue;
   private volatile LogPosition requiredPosition = LogPosition.ZERO;
@@ -136,6 +143,14 @@ public final class RaftConsensus implements Consensus {
     requiredPosition = committedPosition;
   }
 
+  /**
+   * Sets what must succeed after a pause of this process: a check that no other process has taken
+   * its address and node ID meanwhile. Precedes {@link #start}.
+   */
+  public void setAddressCheck(Supplier<CompletableFuture<?>> check) {
+    addressCheck = check;
+  }
+
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */
   public void start(int nodeId, Listener listener) {
     var io =
@@ -146,6 +161,7 @@ public final class RaftConsensus implements Consensus {
             log,
             membershipView,
             directory,
+            new PauseGuard(environment.getClock(), loop, addressCheck),
             () -> getParts().node().onLogFlushed());
     var node =
         new RaftNode(
@@ -174,6 +190,7 @@ public final class RaftConsensus implements Consensus {
             window -> handleLatencyWindow(selector, window));
     var started = new Parts(node, new GateOpener(node, membershipView, requiredPosition));
     publishStatus(started);
+    startNanos = environment.getClock().getMonotonicNanos();
     parts = started;
     registerHandlers(node);
     network.register(
@@ -391,6 +408,7 @@ public final class RaftConsensus implements Consensus {
                 .thenCompose(
                     response ->
                         method.equals(ConsensusProtocol.POLL)
+                                || method.equals(ConsensusProtocol.FETCH)
                             ? delayUnlessVoteIsUnwritable(response)
                             : delayUntilVoteIsSaved(response));
           } catch (RefusedException e) {
@@ -553,8 +571,15 @@ public final class RaftConsensus implements Consensus {
 
   private CompletableFuture<RecoveryPlan> runWithCurrentView(
       Function<Membership, CompletableFuture<RecoveryPlan>> operation) {
-    return membershipView
-        .refresh()
+    var listened = new CompletableFuture<Boolean>();
+    long remainingNanos =
+        startNanos + MEMBER_DISCOVERY_TIME.toNanos() - environment.getClock().getMonotonicNanos();
+    var _ =
+        loop.schedule(
+            Duration.ofNanos(parts == null ? 0 : Math.max(0, remainingNanos)),
+            () -> listened.complete(true));
+    return listened
+        .thenCompose(_ -> membershipView.refresh())
         .thenComposeAsync(_ -> operation.apply(membershipView.getMembership().orElseThrow()), loop);
   }
 

@@ -75,6 +75,16 @@ public final class ShardVerification {
         .thenAcceptAsync(statuses::addAll, loop);
   }
 
+  /** Also works before {@link #loadStatuses}. */
+  public CompletableFuture<List<Status>> listStatuses(int shardCount) {
+    if (!statuses.isEmpty()) {
+      return CompletableFuture.completedFuture(List.copyOf(statuses));
+    }
+    return identity.get().hasUnverifiedShards()
+        ? CompletableFuture.supplyAsync(() -> readStatuses(shardCount), serialWorker)
+        : CompletableFuture.completedFuture(Collections.nCopies(shardCount, Status.VERIFIED));
+  }
+
   public Status getStatus(int shardIndex) {
     return statuses.get(shardIndex);
   }

@@ -208,6 +208,11 @@ public final class NodeLifecycle {
             .isPresent();
   }
 
+  /** See {@link IdentityResolver#recheckAddress}. Callable on any thread. */
+  public CompletableFuture<Boolean> recheckAddress() {
+    return CompletableFuture.allOf().thenComposeAsync(_ -> resolver.recheckAddress(), loop);
+  }
+
   /** See {@link IdentityResolver#confirmMove}. Callable on any thread. */
   public CompletableFuture<Integer> confirmMove(List<Integer> excludedNodeIds) {
     return CompletableFuture.completedFuture(excludedNodeIds)
@@ -251,10 +256,24 @@ public final class NodeLifecycle {
   public CompletableFuture<List<Integer>> listVerifiedShards() {
     return CompletableFuture.allOf()
         .thenComposeAsync(
-            _ ->
-                getIdentity().hasUnverifiedShards()
-                    ? CompletableFuture.completedFuture(List.of())
-                    : node.store().listStoredShards(getMembership().shardCount()),
+            _ -> {
+              int shardCount = getMembership().shardCount();
+              List<Integer> lostIndexes =
+                  machine.getState() instanceof State.Copying
+                      ? machine.listMissingShardIndexes()
+                      : List.of();
+              return node.store()
+                  .listStoredShards(shardCount)
+                  .thenCombine(
+                      verification.listStatuses(shardCount),
+                      (storedIndexes, statuses) ->
+                          storedIndexes.stream()
+                              .filter(
+                                  index ->
+                                      statuses.get(index) == ShardVerification.Status.VERIFIED
+                                          && !lostIndexes.contains(index))
+                              .toList());
+            },
             loop);
   }
 
@@ -332,6 +351,7 @@ public final class NodeLifecycle {
 
   private void finishRegistration(NodeStart start, boolean isFirstRegistration) {
     resolver.markDirectoryCurrent();
+    resolver.setIncarnation(start.incarnation());
     announcer = new ServiceAnnouncer(node, start);
     progress.setBarrier(start.barrier().position());
     if (isFirstRegistration) {

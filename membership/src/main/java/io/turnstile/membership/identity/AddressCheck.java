@@ -26,9 +26,7 @@ final class AddressCheck {
       Survey survey, Address address, boolean isOnlyVoter) {
     Result ownCall = survey.getResult(address);
     List<Peer> peers = survey.listPeers();
-    if (ownCall instanceof Result.OtherCluster
-        || (ownCall instanceof Result.Answered && !survey.isOwnProcess(address))
-        || peers.stream().anyMatch(peer -> hasFoundOtherProcess(survey, peer))) {
+    if (hasOtherProcess(survey, address)) {
       return Optional.of(
           new Decision.Refuse(
               "another process answers at --advertise "
@@ -59,12 +57,19 @@ final class AddressCheck {
     return Optional.empty();
   }
 
+  static boolean hasOtherProcess(Survey survey, Address address) {
+    Result ownCall = survey.getResult(address);
+    return ownCall instanceof Result.OtherCluster
+        || (ownCall instanceof Result.Answered && !survey.isOwnProcess(address))
+        || survey.listPeers().stream().anyMatch(peer -> hasFoundOtherProcess(survey, peer));
+  }
+
   private static boolean listsMemberAt(Peer holder, Address address) {
     return holder.getAssignment().orElseThrow().view().members().stream()
         .anyMatch(member -> member.getPeerAddress().equals(address));
   }
 
-  private static boolean hasFoundProcess(Peer witness) {
+  static boolean hasFoundProcess(Peer witness) {
     return witness.callback().filter(CallbackResult.Answered.class::isInstance).isPresent();
   }
 

@@ -3,6 +3,7 @@ package io.turnstile.membership.identity;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
+import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.TermHistory;
@@ -25,6 +26,8 @@ import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +92,7 @@ public final class IdentityResolver {
   private long roundNumber;
   private boolean hasPingTimeoutElapsed;
   private boolean isResolved;
+  private Optional<LogPosition> incarnation = Optional.empty();
   private volatile boolean hasMetOtherRecovery;
   private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
   private @Nullable CompletableFuture<Integer> moveConfirmation;
@@ -166,6 +170,47 @@ public final class IdentityResolver {
   /** Follows the commit of this process's start record, which only current voters can have made. */
   public void markDirectoryCurrent() {
     commitMark.markDirectoryCurrent();
+  }
+
+  /** From now on, a later incarnation of this node ID ends this process. */
+  public void setIncarnation(LogPosition position) {
+    incarnation = Optional.of(position);
+  }
+
+  /**
+   * Asks other members which process answers at this node's address. If it is another one, this
+   * process must exit, and the result never completes. Members that do not answer prove nothing.
+   */
+  public CompletableFuture<Boolean> recheckAddress() {
+    var result = new CompletableFuture<Boolean>();
+    var hasConflict = new AtomicBoolean();
+    Runnable pass =
+        () -> {
+          if (!hasConflict.get()) {
+            result.complete(true);
+          }
+        };
+    Membership view = node.membershipView().getMembership().orElseThrow();
+    discovery.startRound(
+        Stream.concat(
+            Stream.of(getOwnAddress()),
+            PeerList.selectPeers(view, getOwnAddress()).stream().map(Member::getPeerAddress)),
+        survey -> {
+          if (AddressCheck.hasOtherProcess(survey, getOwnAddress())) {
+            if (!hasConflict.getAndSet(true)) {
+              refuse(
+                  "another process has taken --advertise "
+                      + getOwnAddress()
+                      + " while this one was paused");
+            }
+          } else if (survey.isComplete()) {
+            pass.run();
+          } else if (survey.listPeers().stream().anyMatch(AddressCheck::hasFoundProcess)) {
+            // One witness can still have a connection from before the pause.
+            var _ = loop.schedule(MAX_ROUND_DELAY, pass);
+          }
+        });
+    return result;
   }
 
   public IdentityStore getStore() {
@@ -437,6 +482,9 @@ public final class IdentityResolver {
                         + member.nodeId()
                         + " has moved to peerAddress="
                         + member.getPeerAddress()));
+    view.findMember(identity.nodeId())
+        .filter(member -> incarnation.filter(member.incarnation()::isAfter).isPresent())
+        .ifPresent(member -> refuse("another process has started as nodeId=" + member.nodeId()));
   }
 
   /** Records the removal if the disk allows, so that it also holds at another address. */

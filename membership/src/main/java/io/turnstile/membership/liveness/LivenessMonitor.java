@@ -1,5 +1,6 @@
 package io.turnstile.membership.liveness;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.replication.MembershipView;
@@ -7,6 +8,7 @@ import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.SequencerClient;
+import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
@@ -23,15 +25,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Pings members. The sequencer pings all of them, and publishes in the view which are down. Every
- * other member pings the sequencer, and all voters while it is silent. A ping also tells a process
- * with an empty directory that a cluster has a member at its address. One event loop owns the
- * state.
+ * other member pings the sequencer, all voters while it is silent, and then all members. So a
+ * member that was stopped learns of the later ones, even if all that it knows are lost. A ping also
+ * tells a process with an empty directory that a cluster has a member at its address. One event
+ * loop owns the state.
  */
 public final class LivenessMonitor {
   /** A cluster that can reach an address of one of its members calls it within this time. */
   public static final Duration MAX_PING_GAP = Duration.ofMillis(1500);
 
-  private record Ping(UUID clusterId) {}
+  /** Has the age of the sender's view, and the address at which to fetch it. */
+  private record Ping(
+      UUID clusterId, long viewTerm, LogPosition viewPosition, Optional<Address> senderAddress) {}
 
   /** {@code nodeId} is zero until the process holds one. */
   private record Pong(int nodeId, boolean isSequencer, boolean isCommitOverdue) {}
@@ -50,12 +55,16 @@ public final class LivenessMonitor {
 
   private static final int SEQUENCER_SILENCE_TICK_COUNT = 6;
 
+  /** Exceeds a failover, in which the members must not all connect to each other. */
+  private static final int SEARCH_TICK_COUNT = 4;
+
   private final Network network;
   private final MembershipView membershipView;
   private final SequencerClient sequencerClient;
   private final Clock clock;
   private final EventLoop loop;
   private final Map<Integer, Target> targets = new HashMap<>();
+  private CompletableFuture<?> viewFetch = CompletableFuture.allOf();
   private volatile int nodeId;
   private volatile int sequencerSilentTickCount;
   private volatile boolean isSequencerBlocked;
@@ -79,6 +88,7 @@ public final class LivenessMonitor {
         loop,
         ping -> {
           lastReceivedPing = new ReceivedPing(ping.clusterId(), clock.getMonotonicNanos());
+          fetchNewerView(ping);
           return CompletableFuture.completedFuture(
               new Pong(nodeId, isSequencer.getAsBoolean(), isCommitOverdue.getAsBoolean()));
         });
@@ -107,6 +117,20 @@ public final class LivenessMonitor {
     return isSequencerBlocked;
   }
 
+  /** A node that hears its sequencer gets each view from the log. */
+  private void fetchNewerView(Ping ping) {
+    if (nodeId == 0 || sequencerSilentTickCount <= 1 || !viewFetch.isDone()) {
+      return;
+    }
+    Membership view = membershipView.getMembership().orElseThrow();
+    if (ping.clusterId().equals(view.clusterId())
+        && (ping.viewTerm() == view.term()
+            ? ping.viewPosition().isAfter(view.position())
+            : ping.viewTerm() > view.term())) {
+      ping.senderAddress().ifPresent(address -> viewFetch = membershipView.refreshFrom(address));
+    }
+  }
+
   private void runTick() {
     Membership view = membershipView.getMembership().orElseThrow();
     int silentTickCount = sequencerSilentTickCount;
@@ -117,7 +141,8 @@ public final class LivenessMonitor {
       boolean isTarget =
           view.sequencerNodeId() == nodeId
               || view.sequencerNodeId() == member.nodeId()
-              || (silentTickCount > 0 && member.isVoter());
+              || (silentTickCount > 0 && member.isVoter())
+              || (silentTickCount >= SEARCH_TICK_COUNT && silentTickCount % 2 == 0);
       if (isTarget && !member.isDisplaced()) {
         Target target = previousTargets.get(member.nodeId());
         if (target == null || !target.member.incarnation().equals(member.incarnation())) {
@@ -148,7 +173,15 @@ public final class LivenessMonitor {
       if (!isPingPending) {
         isPingPending = true;
         loop.onCompletion(
-            network.call(member.getPeerAddress(), PING, new Ping(view.clusterId()), PING_TIMEOUT),
+            network.call(
+                member.getPeerAddress(),
+                PING,
+                new Ping(
+                    view.clusterId(),
+                    view.term(),
+                    view.position(),
+                    view.findMember(nodeId).map(Member::getPeerAddress)),
+                PING_TIMEOUT),
             pong -> handlePong(view, pong),
             _ -> isPingPending = false);
       }
