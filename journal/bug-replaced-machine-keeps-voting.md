@@ -17,3 +17,4 @@ acts until it gets a newer view, and an only voter may never get one. Stop a mac
 **Cost.** A leader that pauses for 5 s needs an election, even the only voter. A paused node resumes after one round trip, or up to 3 s if peers are silent.
 
 **Tests.** `HistorySimulationTest.pausedOnlyVoterCommitsNothingAfterACopyHasTakenItsAddress`, and `processEndsWhenItsNodeIdHasALaterIncarnation`.
+`runningOnlyVoterCommitsNothingAfterACopyHasTakenItsAddress` shows the open case.

@@ -21,4 +21,4 @@ other history fills with the first entries of terms that never had a sequencer, 
 
 **Cost.** Views have version 3, and are up to about 1.5 KiB larger.
 
-**Tests.** `TermHistoryTest`, and the two `replica...` tests of `HistorySimulationTest`.
+**Tests.** `TermHistoryTest`, and the `replica...` tests of `HistorySimulationTest`, of which one shows the limit of 64 terms as a known issue.

@@ -10,6 +10,7 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk.Operation;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
@@ -180,11 +181,7 @@ final class HistorySimulationTest {
     SimulatedNode voter = nodes.getFirst();
     commitBarriers(voter, 50);
     assertThat(startUntilRefusal(nodes.getLast())).contains("has commits through position=");
-    for (int i = 0; i < 70; i++) {
-      voter.killProcess();
-      voter.startProcess();
-      waitUntilServing(voter);
-    }
+    restartRepeatedly(voter, 70);
     purgeBeyond(voter, end.position());
 
     assertThat(startUntilRefusal(nodes.getLast()))
@@ -314,6 +311,50 @@ final class HistorySimulationTest {
 
     assertThat(replica.getCore().getLifecycle().getFailure().getNow(""))
         .contains("has commits through position=");
+  }
+
+  /** Its connections to itself outlast the move of the address, and it never pauses. */
+  @Test
+  void runningOnlyVoterCommitsNothingAfterACopyHasTakenItsAddress() {
+    startNodes(2);
+    cluster.getRaftChecker().allowFork();
+    SimulatedNode original = nodes.getFirst();
+    original.expectRefusal();
+    nodes.getLast().killProcess();
+    commitBarriers(original, 1);
+    SimulatedNode replica = nodes.getLast();
+    SimulatedNode replacement = original.startReplacement();
+    replica.startProcess();
+    waitUntilServing(replacement);
+    Cursor end = getEnd(original);
+
+    var _ = original.runCommand(core -> core.getSequencerClient().appendBarrier(1, false));
+    simulation.runFor(SETTLING_TIME);
+
+    KnownIssue.expectFailure(() -> assertThat(getEnd(original)).isEqualTo(end));
+  }
+
+  @Test
+  void replicaThatFirstReturnsAfterTheTermHistoryHasPassedItKeepsItsCommits() {
+    Cursor end = restoreVoterBehindReplica();
+    SimulatedNode voter = nodes.getFirst();
+    SimulatedNode replica = nodes.getLast();
+    restartRepeatedly(voter, 70);
+    purgeBeyond(voter, end.position());
+
+    replica.expectRefusal();
+    replica.startProcess();
+    simulation.runFor(TIMEOUT);
+
+    KnownIssue.expectFailure(() -> assertThat(getEnd(replica)).isEqualTo(end));
+  }
+
+  private void restartRepeatedly(SimulatedNode node, int restartCount) {
+    for (int i = 0; i < restartCount; i++) {
+      node.killProcess();
+      node.startProcess();
+      waitUntilServing(node);
+    }
   }
 
   /** Returns the first of three voters, whose view has no member that runs. */

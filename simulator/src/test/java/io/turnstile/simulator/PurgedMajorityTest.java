@@ -53,20 +53,27 @@ final class PurgedMajorityTest {
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
-  /** The lagging voter could not be demoted, so only the leader would hold the data. */
   @Test
-  void keepsTheLaggingVotersLogWhileAnotherIsDown() {
+  void laggingVoterCopiesAsAVoterWhileAnotherIsDown() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();
     nodes.get(1).killProcess();
     SimulatedNode lagging = nodes.get(2);
-    int resetCount = lagging.getCore().getChangeLog().getState().resetCount();
+    simulation.runFor(Duration.ofSeconds(1));
+    LogPosition position = cluster.getModel().getCommittedPosition();
     lagging.getProcess().setPaused(false);
 
-    simulation.runFor(Duration.ofMinutes(1));
+    simulation.runUntil(
+        () ->
+            lagging.isServing()
+                && lagging.getCore().getStore().getAppliedPosition().isAfter(position),
+        TIMEOUT);
 
-    assertThat(lagging.getCore().getChangeLog().getState().resetCount()).isEqualTo(resetCount);
-    assertThat(nodes.getFirst().getCore().getConsensus().getWaitReason().orElseThrow())
-        .contains("turnstile recover");
+    lagging.checkContents();
+    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds()).hasSize(3);
+    nodes.get(1).startProcess();
+    waitUntilAllServeAndVote();
+    nodes.forEach(SimulatedNode::checkContents);
+    assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
   private List<SimulatedNode> startWithLaggingLastVoter() {
