@@ -54,9 +54,6 @@ public final class RaftNode {
   private LogPosition syncedPosition = LogPosition.ZERO;
   private long lastSyncTick;
 
-  /** The last argument of {@link #commitAcknowledged}, until the log has reached it. */
-  private @Nullable EntryId acknowledgedEntry;
-
   /** The last tick at which no write of the vote was in progress, or another had begun. */
   private long lastVoteIdleTick;
 
