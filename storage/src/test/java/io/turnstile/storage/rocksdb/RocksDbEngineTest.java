@@ -656,6 +656,9 @@ final class RocksDbEngineTest {
 
   @Test
   void copiesABufferedValueOnlyOnRequest() {
+    factory.close();
+    factory = new RocksDbEngineFactory(Path.of("target", "native"), 64 << 20, 64 << 20);
+    engine = factory.openEngine(directory.resolve("shard"));
     byte[] value = new byte[LargeAllocations.MIN_RESERVED_BYTES];
     engine.write(
         List.of(new Mutation(Mutation.Kind.PUT, createNumberedKey(0, 1), value)), encodeState(1));
