@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -14,6 +15,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowLockingTest {
   private static final String HOLD_BEST_SEATS =
@@ -22,6 +26,9 @@ class RowLockingTest {
         (SELECT id FROM seats WHERE NOT is_held ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)
       RETURNING id
       """;
+
+  private static final String FREE_SEATS =
+      "SELECT id FROM seats WHERE NOT is_held ORDER BY id FOR UPDATE SKIP LOCKED";
 
   private final TestDatabase database = new TestDatabase();
 
@@ -43,6 +50,46 @@ class RowLockingTest {
     buyers.forEach(Transaction::close);
     assertThat(database.getTransactionManager().getLockRequestCount()).isEqualTo(buyerCount);
     assertThat(database.query("SELECT count(*) FROM seats WHERE is_held")).isEqualTo("800");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+WITH free AS (%s) SELECT id FROM free LIMIT 1                                  | 1    | 2
+SELECT id + 1 FROM (%s) free OFFSET 2 LIMIT 2                                  | 4;5  | 5
+SELECT id FROM (%s LIMIT 9) free LIMIT 1                                       | 1    | 2
+SELECT id FROM (%s LIMIT 2 OFFSET 3) free LIMIT 1                              | 4    | 6
+SELECT EXISTS (%s)                                                             | t    | 2
+WITH free AS (%s) SELECT (TABLE free LIMIT 1), (SELECT count(*) FROM free)     | 1,1000 | ''
+WITH free AS (%s) SELECT (SELECT max(id) FROM (TABLE free LIMIT g) f) FROM generate_series(1, 2) g | 1;2 | ''
+SELECT id FROM (%s) free ORDER BY -id LIMIT 1                                  | 1000 | ''
+SELECT id FROM (%s) free WHERE id = 1000 LIMIT 1                               | 1000 | ''
+SELECT count(*) FROM (%s) free LIMIT 1                                         | 1000 | ''
+""")
+  void locksOnlyTheRowsThatAnEnclosingQueryReads(
+      String template, String expectedRows, String expectedFreeId) {
+    try (Transaction holder = database.begin()) {
+      assertThat(database.query(holder, template.replace("%s", FREE_SEATS)))
+          .isEqualTo(expectedRows);
+      assertThat(database.query(FREE_SEATS + " LIMIT 1")).isEqualTo(expectedFreeId);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE free CURSOR FOR %s; FETCH 1 FROM free",
+        "SELECT id FROM (%s) free WHERE id > 0 LIMIT 1"
+      })
+  void leavesUnfetchedRowsUnlocked(String template) {
+    try (var holder = new TestSession(database)) {
+      assertThat(holder.execute("BEGIN; " + template.replace("%s", FREE_SEATS)).sqlState())
+          .isEmpty();
+      String freeId = database.query(FREE_SEATS + " LIMIT 1");
+      KnownIssue.expectFailure(() -> assertThat(freeId).isEqualTo("2"));
+    }
   }
 
   @Test

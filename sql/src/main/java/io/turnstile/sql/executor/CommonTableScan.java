@@ -17,6 +17,7 @@ public record CommonTableScan(
     ResultCache cache,
     int[] slots,
     BooleanSupplier isStreamed,
+    BooleanSupplier isOnlyScan,
     PlanNode streamingScan)
     implements PlanNode {
   @Override
@@ -31,7 +32,7 @@ public record CommonTableScan(
   @Override
   public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
     return new CommonTableScan(
-        name, query, cache, slots, isStreamed, streamingScan.pruneOutputs(isSlotUsed));
+        name, query, cache, slots, isStreamed, isOnlyScan, streamingScan.pruneOutputs(isSlotUsed));
   }
 
   @Override

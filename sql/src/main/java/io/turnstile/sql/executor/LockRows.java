@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param keySlots the slots of the row keys; exactly one under {@code SKIP LOCKED}
  * @param slots the slots that later operators read
  * @param rowBoundSlot see {@link StreamingOperators.Limit}
+ * @param outerBoundSlot see {@link LockBound}
  * @param skippedCountEstimate how many locked rows recent executions had to skip; it sizes the list
  *     of candidates so that one request usually suffices
  */
@@ -26,6 +27,7 @@ public record LockRows(
     int[] keySlots,
     int[] slots,
     int rowBoundSlot,
+    int outerBoundSlot,
     AtomicInteger skippedCountEstimate,
     Optional<SharedScan> sharedScan)
     implements PlanNode {
@@ -34,7 +36,10 @@ public record LockRows(
 
   @Override
   public RowCursor open(Frame frame) {
-    long rowBound = StreamingOperators.Limit.getRowBound(frame, rowBoundSlot);
+    long rowBound =
+        Math.min(
+            StreamingOperators.Limit.getRowBound(frame, rowBoundSlot),
+            StreamingOperators.Limit.getRowBound(frame, outerBoundSlot));
     var memory = new MemoryReservation(frame);
     List<@Nullable Object[]> lockedRows = new ArrayList<>();
     List<byte[]> changedKeys = new ArrayList<>();

@@ -114,6 +114,7 @@ final class RelationBinder {
                 table.cache(),
                 slots,
                 table::isStreamed,
+                () -> table.scanCount().get() == 1,
                 new StreamingOperators.Projection(query.root(), query.outputs(), slots));
         yield From.ofDerived(scan, columns, query.outerSlots(), table.isRecomputed(), alias);
       }

@@ -4,6 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.FunctionScan;
+import io.turnstile.sql.executor.LockBound;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.SharedScan;
@@ -14,6 +15,7 @@ import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Leaves.Column;
 import io.turnstile.sql.expression.Leaves.Constant;
 import io.turnstile.sql.expression.Predicates;
@@ -320,11 +322,18 @@ final class SelectPlanner {
               lockedKeySlots,
               laterSlots.stream().toArray(),
               rowBoundSlot,
+              state.allocateSlots(1),
               new AtomicInteger(),
               SharedScan.tryCreate(node, Immutability::isImmutable));
     }
     if (query.offset() != null) {
       node = projectVolatileOutputs(node);
+    }
+    if (query.limit() != null && lockedKeySlots.length == 0) {
+      boolean isConstant =
+          Stream.of(limit, offset)
+              .allMatch(count -> count.getSlots().isEmpty() && !count.isVolatile());
+      node = LockBound.of(node, new Leaves.Temporary(rowBoundSlot, SqlType.INT8), isConstant);
     }
     return rowBoundSlot < 0 ? node : new Limit(node, limit, offset, rowBoundSlot);
   }
