@@ -31,6 +31,8 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   private static final long MAX_HEAP_BYTES = 30L << 30;
 
   private static final long BYTES_PER_PROCESSOR = 512 << 20;
+  private static final int MAX_SQL_CONNECTION_COUNT = 2000;
+  private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
 
   /** Gives the heap 35%, and up to 50% of a small node. */
   public static MemoryPlan createDefault(long totalBytes) {
@@ -46,6 +48,11 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   /** Returns the most processors for which GC, compiler and node thread pools are sized. */
   public long getMaxProcessorCount() {
     return Math.max(2, totalBytes / BYTES_PER_PROCESSOR);
+  }
+
+  /** A connection holds memory outside the client budget, so a small heap admits fewer. */
+  int getMaxSqlConnectionCount() {
+    return (int) Math.min(MAX_SQL_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION);
   }
 
   /** Returns the memory of RocksDB, outside the heap. */

@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
 
 /** One node as a real process: {@link NodeCore} on Netty and RocksDB, with SQL and HTTP. */
 public final class Node {
-  private static final int MAX_SQL_CONNECTION_COUNT = 2000;
+
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
@@ -61,6 +61,7 @@ public final class Node {
   private final WriteStatistics writeStatistics = new WriteStatistics(environment);
 
   private final MemoryPlan.ClientBudgets budgets;
+  private final int maxSqlConnectionCount;
   private final NettyNetwork network;
   private final NodeCore core;
   private final ArchiveRegistry archives;
@@ -71,6 +72,7 @@ public final class Node {
     this.configuration = configuration;
     var memory = new MemoryPlan(configuration.memoryBytes(), Runtime.getRuntime().maxMemory());
     budgets = memory.createClientBudgets();
+    maxSqlConnectionCount = memory.getMaxSqlConnectionCount();
     Path directory = configuration.dataDirectory();
     DataDirectoryLock.acquireUntilExit(directory);
     var engineFactory =
@@ -230,7 +232,7 @@ public final class Node {
           new PgServerConfiguration(
               resolve(configuration.sqlListenAddress()),
               security.map(PgSecurity.class::cast),
-              MAX_SQL_CONNECTION_COUNT,
+              maxSqlConnectionCount,
               budgets.messages()),
           new SessionFactory(
               new SqlEngine(core.getOrigin(), budgets.queries()),
