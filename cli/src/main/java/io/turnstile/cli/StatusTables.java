@@ -62,14 +62,18 @@ final class StatusTables {
         }
         continue;
       }
+      boolean isStoreClosed =
+          status.state() != JoinStatus.State.SERVING
+              && status.diskBytes() == 0
+              && status.appliedPosition() == 0;
       table.addRow(
           member.nodeId(),
           member.sqlAddress(),
           member.zone(),
           role,
           member.leaving() ? "LEAVING" : status.state(),
-          status.appliedPosition(),
-          status.lagMillis() + " ms",
+          isStoreClosed ? "-" : status.appliedPosition(),
+          isStoreClosed ? "-" : status.lagMillis() + " ms",
           status.writesPerSecond(),
           String.format(Locale.ROOT, "%.1f ms", status.writeP99Millis()),
           status.diskBytes() == 0 && status.state() != JoinStatus.State.SERVING

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.cli.bench.LocalDeployment;
+import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.sql.session.Role;
 import io.turnstile.workload.sale.SaleLayout;
 import io.turnstile.workload.sale.SaleLoader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Needs {@code chromedriver} and Chromium. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -117,6 +122,67 @@ final class DashboardTest {
     openDashboard(cluster.addNodes(1, NodeOptions.NONE).getFirst());
     waitUntilShown("#health", "has not joined a cluster yet");
     assertThat(browser.getText("#joins")).contains("this node");
+  }
+
+  /** Renders fixed reports with the page's own script, which needs no node. */
+  @Test
+  void statesNothingFalseAboutNodesThatDoNotServe() throws Exception {
+    browser.openPage("about:blank");
+    browser.evaluateExpression(
+        "(document.documentElement.innerHTML = "
+            + readResourceAsJson("dashboard.html")
+            + ").length");
+    browser.evaluateExpression(
+        "(0, eval)('fetch = () => new Promise(() => {});' + "
+            + readResourceAsJson("dashboard.js")
+            + ") && 0");
+
+    renderSecondNode("{ member: {}, status: {} }");
+    assertThat(browser.getText("#health")).contains("Every node serves");
+    renderSecondNode("{ member: { leaving: true }, status: {} }");
+    assertThat(browser.getText("#health"))
+        .contains("Nodes [2] are being removed")
+        .doesNotContain("Every node");
+    renderSecondNode("{ member: { liveness: 'DISPLACED' } }");
+    assertThat(browser.getText("#health"))
+        .contains("Nodes [2] have lost their address")
+        .doesNotContain("Every node");
+    renderSecondNode(
+        "{ member: { voter: true }, status: { state: 'RECOVERING', diskBytes: 0, appliedPosition: 0 } }");
+    assertThat(browser.getText("#nodes tbody tr:last-child [data-label=Applied]"))
+        .isEqualTo("unknown");
+    assertThat(browser.getText("#joins")).doesNotContain("0 B / 0 B");
+  }
+
+  private static String readResourceAsJson(String name) throws IOException {
+    try (InputStream input = NodeStatus.class.getResourceAsStream("http/" + name)) {
+      return JsonMapper.shared()
+          .writeValueAsString(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+
+  /**
+   * Shows a serving sequencer, and a node that differs from a serving replica by {@code changes}.
+   */
+  private void renderSecondNode(String changes) throws Exception {
+    browser.evaluateExpression(
+"""
+((changes) => {
+  const member = { nodeId: 2, liveness: 'LIVE', sqlAddress: '', zone: '' };
+  const status = { nodeId: 1, members: [{ nodeId: 1 }], state: 'SERVING', phase: 'SERVING', waitReason: '', lastRestartReason: '',
+    appliedPosition: 7, diskBytes: 7, lagMillis: 0, writesPerSecond: 0, writeP99Millis: 0, snapshotBytesSent: 0, copiedBytes: 0,
+    totalBytes: 0, bytesPerSecond: 0, reusedBytes: 0, copyLimit: 'NONE', sourceNodeIds: [], barrierPosition: 0, copyRestartCount: 0 };
+  const nodes = [{ member: { ...member, nodeId: 1, sequencer: true }, status },
+    { member: { ...member, ...changes.member }, status: changes.status && { ...status, ...changes.status } }];
+  renderCluster({ clusterId: 'c', problems: [], nodes }, status);
+  renderHealth();
+  return 0;
+})
+"""
+                .strip()
+            + "("
+            + changes
+            + ")");
   }
 
   private void openDashboard(LocalNode node) throws Exception {

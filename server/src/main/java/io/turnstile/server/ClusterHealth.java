@@ -63,7 +63,10 @@ final class ClusterHealth {
         "The copies of nodes %s have stopped.",
         listNodeIds(
             nodes,
-            node -> node.status() != null && STOPPING_LIMITS.contains(node.status().copyLimit())));
+            node ->
+                node.status() != null
+                    && (STOPPING_LIMITS.contains(node.status().copyLimit())
+                        || node.status().waitReason().startsWith(JoinStallDetector.STALL_REASON))));
     addProblem(
         problems,
         "Nodes %s are recovering, and do not serve.",
@@ -75,7 +78,13 @@ final class ClusterHealth {
     NodeStatus status = node.status();
     return status != null
         && status.state() != JoinStatus.State.SERVING
-        && (status.state() == JoinStatus.State.RECOVERING || status.copyRestartCount() > 0);
+        && (status.state() == JoinStatus.State.RECOVERING
+            || (status.copyRestartCount() > 0 && hasServed(node.member(), status)));
+  }
+
+  /** A new node also copies a shard again, for example after its source has restarted. */
+  private static boolean hasServed(MemberStatus member, NodeStatus status) {
+    return member.voter() || status.phaseMillis().containsKey(JoinStatus.Phase.SERVING);
   }
 
   private static void addProblem(List<String> problems, String template, List<Integer> nodeIds) {

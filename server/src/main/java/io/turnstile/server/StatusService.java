@@ -48,6 +48,7 @@ public final class StatusService {
   private final LagTracker lagTracker;
   private final CommitPathMonitor commitPathMonitor;
   private final CopyTimeEstimator copyTimeEstimator = new CopyTimeEstimator();
+  private final JoinStallDetector stallDetector = new JoinStallDetector();
   private final EventLoop eventLoop;
 
   StatusService(
@@ -140,8 +141,12 @@ public final class StatusService {
         Optional.of(join.copyWaitReason())
             .filter(reason -> !reason.isEmpty())
             .or(network::findJoinerRefusal)
-            .or(core.getChangeLog()::findAppendPause)
-            .or(this::findNotReadyReason)
+            .or(
+                () ->
+                    core.getChangeLog()
+                        .findAppendPause()
+                        .or(this::findNotReadyReason)
+                        .map(stallDetector::explainWait))
             .orElse(""),
         join.installedShardCount(),
         join.shardCount(),
@@ -183,7 +188,9 @@ public final class StatusService {
 
   private CompletableFuture<ClusterStatus.Entry> fetchEntry(MemberStatus member) {
     // The view's liveness is current only while there is a sequencer.
+    // A joiner can answer before the sequencer hears from it.
     if (member.liveness() != Liveness.LIVE
+        && !member.joining()
         && core.getLiveness().hasSequencerContact()
         && member.nodeId() != core.getLifecycle().getStatus().nodeId()) {
       return CompletableFuture.completedFuture(new ClusterStatus.Entry(member, null, false));
@@ -191,12 +198,8 @@ public final class StatusService {
     return network
         .call(Address.parse(member.peerAddress()), GET_STATUS, new RpcMethod.Empty(), PEER_TIMEOUT)
         .thenApplyAsync(
-            json -> {
-              NodeStatus status = JsonMapper.shared().readValue(json.text(), NodeStatus.class);
-              // Another process can answer at the address of a member that is down.
-              boolean isMember = status.nodeId() == member.nodeId();
-              return new ClusterStatus.Entry(member, isMember ? status : null, isMember);
-            },
+            json ->
+                createEntry(member, JsonMapper.shared().readValue(json.text(), NodeStatus.class)),
             eventLoop)
         .exceptionally(
             failure ->
@@ -204,14 +207,34 @@ public final class StatusService {
                     member,
                     null,
                     Futures.unwrapFailure(failure) instanceof RpcException e
-                        && e.getReason() == RpcException.Reason.TIMEOUT
-                        && member.liveness() == Liveness.LIVE
-                        && core.getLiveness().hasSequencerContact()));
+                        && isRunning(
+                            member, e.getReason(), core.getLiveness().hasSequencerContact())));
+  }
+
+  static ClusterStatus.Entry createEntry(MemberStatus member, NodeStatus status) {
+    // Another process can answer at the address of a member that is down.
+    boolean isMember = status.nodeId() == member.nodeId();
+    boolean isRegistering = member.joining() && status.nodeId() == 0;
+    return new ClusterStatus.Entry(member, isMember ? status : null, isMember || isRegistering);
+  }
+
+  static boolean isRunning(
+      MemberStatus member, RpcException.Reason reason, boolean hasSequencerContact) {
+    return switch (reason) {
+      case TIMEOUT -> member.liveness() == Liveness.LIVE && hasSequencerContact;
+      // A joiner refuses calls until the reply to its registration arrives.
+      case HANDLER_FAILED, WRONG_CLUSTER -> member.joining();
+      case UNREACHABLE, CONNECTION_LOST -> false;
+    };
   }
 
   private void takeSample() {
     commitPathMonitor.startProbe();
     writeStatistics.takeSample();
+    stallDetector.takeSample(
+        clock.getMonotonicNanos(),
+        core.getLifecycle().getStatus(),
+        core.getStore().getAppliedPosition().value());
     copyTimeEstimator.takeSample(clock.getMonotonicNanos(), core.getLifecycle().getStatus());
     updateLagMillis();
   }

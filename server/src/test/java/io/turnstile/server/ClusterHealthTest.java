@@ -2,9 +2,13 @@ package io.turnstile.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.join.JoinStatus;
+import io.turnstile.transport.RpcException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.DeserializationFeature;
@@ -20,6 +24,8 @@ final class ClusterHealthTest {
       quoteCharacter = '"',
       value = {
         "'status': {'state': 'JOINING', 'copyLimit': 'NETWORK'} | \"\"",
+        "'status': {'state': 'JOINING', 'copyLimit': 'NETWORK', 'copyRestartCount': 1, 'phaseMillis': {'COPYING': 1}} | \"\"",
+        "'status': {'state': 'JOINING', 'copyLimit': 'NETWORK', 'copyRestartCount': 1, 'phaseMillis': {'SERVING': 1}} | Nodes [4] are recovering, and do not serve.",
         "'running': true | \"\"",
         "'running': false | Replicas [4] do not answer.",
         "'status': {'state': 'JOINING', 'copyLimit': 'DISK_SPACE'} | The copies of nodes [4] have stopped.",
@@ -37,7 +43,68 @@ final class ClusterHealthTest {
     assertThat(String.join(" ", ClusterHealth.listProblems(nodes))).isEqualTo(expectedProblem);
   }
 
+  @Test
+  void reportsAJoinThatMakesNoProgress() {
+    var detector = new JoinStallDetector();
+    long timeoutNanos = JoinStallDetector.STALL_TIMEOUT.toNanos();
+    detector.takeSample(0, createJoinStatus(0), 0);
+    detector.takeSample(timeoutNanos - 1, createJoinStatus(0), 1);
+    assertThat(detector.explainWait("copying")).isEqualTo("copying");
+    detector.takeSample(timeoutNanos, createJoinStatus(0), 2);
+    NodeStatus status =
+        JSON.convertValue(
+            Map.of(
+                "state",
+                "JOINING",
+                "copyLimit",
+                "NONE",
+                "waitReason",
+                detector.explainWait("copying")),
+            NodeStatus.class);
+    assertThat(
+            ClusterHealth.listProblems(
+                List.of(new ClusterStatus.Entry(parseJoiner(), status, true))))
+        .contains("The copies of nodes [4] have stopped.");
+    detector.takeSample(timeoutNanos + 1, createJoinStatus(1), 2);
+    assertThat(detector.explainWait("copying")).isEqualTo("copying");
+  }
+
+  @Test
+  void countsAJoinerThatIsStillRegisteringAsRunning() {
+    assertThat(
+            StatusService.createEntry(parseJoiner(), parseEntry("'status': {'nodeId': 0}").status())
+                .running())
+        .isTrue();
+    assertThat(
+            StatusService.createEntry(parseJoiner(), parseEntry("'status': {'nodeId': 5}").status())
+                .running())
+        .isFalse();
+    assertThat(StatusService.isRunning(parseJoiner(), RpcException.Reason.WRONG_CLUSTER, true))
+        .isTrue();
+    assertThat(StatusService.isRunning(parseJoiner(), RpcException.Reason.UNREACHABLE, true))
+        .isFalse();
+  }
+
+  private static NodeStatus.MemberStatus parseJoiner() {
+    return parseEntry("'member': {'nodeId': 4, 'joining': true, 'liveness': 'LIVE'}").member();
+  }
+
+  private static JoinStatus createJoinStatus(long copiedBytes) {
+    return JSON.convertValue(
+        Map.of(
+            "state",
+            "JOINING",
+            "phase",
+            "COPYING",
+            "copyLimit",
+            "NONE",
+            "copiedBytes",
+            copiedBytes),
+        JoinStatus.class);
+  }
+
   private static ClusterStatus.Entry parseEntry(String fields) {
-    return JSON.readValue("{" + fields.replace('\'', '"') + "}", ClusterStatus.Entry.class);
+    String json = fields.replace("'status': {", "'status': {'waitReason': '', ").replace('\'', '"');
+    return JSON.readValue("{" + json + "}", ClusterStatus.Entry.class);
   }
 }

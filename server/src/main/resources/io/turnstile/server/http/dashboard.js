@@ -79,6 +79,11 @@ function createNote({ member, status }) {
 // Adapts a formatter of the status to rows whose node may not have answered.
 const fromStatus = (format) => ({ status }) => (status ? format(status) : "");
 
+// Until its store is open, a node reports zero for what it has.
+const isStoreClosed = ({ state, diskBytes, appliedPosition }) => state !== "SERVING" && diskBytes === 0 && appliedPosition === 0;
+const fromStore = (format) => fromStatus((status) => (isStoreClosed(status) ? "unknown" : format(status)));
+const fromCopy = (format) => fromStatus((status) => (status.totalBytes > 0 ? format(status) : ""));
+
 // Each column is [heading, CSS class, cell content].
 const NODE_COLUMNS = [
   ["Node", "number", ({ member }) => member.nodeId],
@@ -86,8 +91,8 @@ const NODE_COLUMNS = [
   ["Role", "", ({ member }) => (member.sequencer ? "sequencer" : member.voter ? "voter" : "replica")],
   ["SQL address", "wide", ({ member }) => member.sqlAddress],
   ["Zone", "", ({ member }) => member.zone],
-  ["Applied", "number", fromStatus((status) => formatCount(status.appliedPosition))],
-  ["Lag", "number", fromStatus((status) => formatMillis(status.lagMillis))],
+  ["Applied", "number", fromStore((status) => formatCount(status.appliedPosition))],
+  ["Lag", "number", fromStore((status) => formatMillis(status.lagMillis))],
   ["Writes/s", "number", fromStatus((status) => formatCount(status.writesPerSecond))],
   ["Write p99", "number", fromStatus((status) => formatMillis(status.writeP99Millis))],
   ["Data", "number", fromStatus(({ state, diskBytes }) => (diskBytes === 0 && state !== "SERVING" ? "not open yet" : formatSize(diskBytes)))],
@@ -95,12 +100,17 @@ const NODE_COLUMNS = [
   ["Note", "", createNote],
 ];
 
+function createJoinNote({ status, running }) {
+  if (status) return status.lastRestartReason;
+  return running ? "It is running, but has not reported yet." : "It does not answer. If it has stopped, start it again to resume its copy.";
+}
+
 const JOIN_COLUMNS = [
   ["Node", "number", ({ member }) => member.nodeId],
   ["Phase", "", (node) => (node.status ? formatName(node.status.phase) : createStateLabel(node))],
   ["Progress", "", fromStatus(createProgressBar)],
-  ["Copied", "number wide", fromStatus((status) => `${formatSize(status.copiedBytes)} / ${formatSize(status.totalBytes)}`)],
-  ["Shards", "number", fromStatus((status) => `${status.installedShardCount} / ${status.shardCount}`)],
+  ["Copied", "number wide", fromCopy((status) => `${formatSize(status.copiedBytes)} / ${formatSize(status.totalBytes)}`)],
+  ["Shards", "number", fromCopy((status) => `${status.installedShardCount} / ${status.shardCount}`)],
   ["Rate", "number", fromStatus((status) => `${formatSize(status.bytesPerSecond)}/s`)],
   ["Limit", "", fromStatus(({ copyLimit }) => (copyLimit === "NONE" ? "" : formatName(copyLimit)))],
   ["Reused", "number", fromStatus((status) => formatSize(status.reusedBytes))],
@@ -108,7 +118,7 @@ const JOIN_COLUMNS = [
   ["Sources", "", fromStatus(formatSources)],
   ["Barrier", "number", fromStatus((status) => formatCount(status.barrierPosition))],
   ["Restarts", "number", fromStatus((status) => status.copyRestartCount)],
-  ["Note", "", ({ status, running }) => status?.lastRestartReason ?? (running ? "It is running, but answers late." : "Start it again to resume its copy.")],
+  ["Note", "", createJoinNote],
 ];
 
 function renderTable(sectionId, columns, rows) {
@@ -144,8 +154,13 @@ function assessHealth(problems, nodes, ownStatus) {
   const canCommit = nodes.some(({ member }) => member.sequencer) && nodes.some((node) => getState(node) === "serving");
   if (!canCommit) return ["unavailable", sentences];
   const joining = describeNodes((node) => ["joining", "slow"].includes(getState(node)), "do not serve yet");
-  if (sentences.length > 0) return ["degraded", [...sentences, ...joining]];
-  return joining.length > 0 ? ["joining", [...joining, "Writes commit."]] : ["healthy", ["Every node serves, and writes commit."]];
+  const departing = [
+    ...describeNodes((node) => getState(node) === "leaving", "are being removed"),
+    ...describeNodes(({ member, status }) => !status && member.liveness === "DISPLACED", "have lost their address to another node"),
+  ];
+  if (sentences.length > 0) return ["degraded", [...sentences, ...joining, ...departing]];
+  if (nodes.every((node) => getState(node) === "serving")) return ["healthy", ["Every node serves, and writes commit."]];
+  return [joining.length > 0 ? "joining" : "healthy", [...joining, ...departing, "Writes commit."]];
 }
 
 function renderCluster({ clusterId, problems, nodes: members }, ownStatus) {
