@@ -42,7 +42,8 @@ public record CommonTableScan(
     return filteredScan == null
         ? null
         : StreamingOperators.Filter.of(
-            new CommonTableScan(name, query, cache, slots, isStreamed, filteredScan), conditions);
+            new CommonTableScan(name, query, cache, slots, isStreamed, isOnlyScan, filteredScan),
+            conditions);
   }
 
   @Override
