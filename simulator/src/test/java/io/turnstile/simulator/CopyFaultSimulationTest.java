@@ -84,12 +84,10 @@ final class CopyFaultSimulationTest {
     List<SimulatedNode> relays = joiners.subList(0, 20);
     limitCopyRate(slowJoiner, 5 * CHUNK_BYTES);
     waitUntil(() -> relays.stream().allMatch(SimulatedNode::isServing), 60);
-    waitUntil(
-        () ->
-            getStatus(slowJoiner).totalBytes() - getStatus(slowJoiner).copiedBytes()
-                <= 2 * CHUNK_BYTES,
-        60);
-    slowJoiner.getDisk().setCapacityBytes(RESERVED_BYTES);
+    waitUntil(() -> getMissingBytes(slowJoiner) <= 20 * CHUNK_BYTES, 60);
+    limitCopyRate(slowJoiner, CHUNK_BYTES / 2);
+    waitUntil(() -> getMissingBytes(slowJoiner) <= 5 * CHUNK_BYTES, 120);
+    // This rate permits no chunk.
     limitCopyRate(slowJoiner, 1);
     for (SimulatedNode relay : relays) {
       relay.markFaulted();
@@ -103,7 +101,6 @@ final class CopyFaultSimulationTest {
         120);
     assertThat(slowJoiner.isServing()).isFalse();
 
-    slowJoiner.getDisk().setCapacityBytes(1L << 40);
     slowJoiner.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty());
     waitUntil(slowJoiner::isServing, 60);
   }
@@ -257,6 +254,10 @@ final class CopyFaultSimulationTest {
 
   private static void limitCopyRate(SimulatedNode node, long bytesPerSecond) {
     node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(bytesPerSecond));
+  }
+
+  private static long getMissingBytes(SimulatedNode node) {
+    return getStatus(node).totalBytes() - getStatus(node).copiedBytes();
   }
 
   private static long sumSentBytes(List<SimulatedNode> nodes) {
