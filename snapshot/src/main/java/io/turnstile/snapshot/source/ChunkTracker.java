@@ -190,9 +190,10 @@ final class ChunkTracker {
       IntPredicate tryReserveUpload,
       int joinerCount) {
     int windowSize =
-        joinerCount > 1 && seedDurations.isLinkSaturated()
-            ? 1
-            : Math.max(2, SOURCE_WINDOW_SIZE / joinerCount);
+        joinerCount == 1
+            ? SOURCE_WINDOW_SIZE
+            : Math.min(
+                seedDurations.getMaxWindowSize(), Math.max(2, SOURCE_WINDOW_SIZE / joinerCount));
     while (!grant.isFull()
         && grant.getLinkLoad(sourceNodeId) < windowSize
         && !candidates.isEmpty()) {

@@ -15,8 +15,11 @@ final class SeedDurations {
   /** Negative before the first seed is reported. */
   private long averageNanos = -1;
 
+  private long latestNanos;
+
   void recordDuration(long durationNanos) {
     long sampleNanos = Math.min(durationNanos, MAX_TIMEOUT_NANOS);
+    latestNanos = sampleNanos;
     averageNanos = averageNanos < 0 ? sampleNanos : averageNanos + (sampleNanos - averageNanos) / 8;
   }
 
@@ -29,8 +32,18 @@ final class SeedDurations {
     return averageNanos < 0 ? MAX_TIMEOUT_NANOS : Math.min(4 * averageNanos, MAX_TIMEOUT_NANOS);
   }
 
-  /** Returns whether seeds queue on the link, so that more of them would only time out. */
-  boolean isLinkSaturated() {
-    return averageNanos > SATURATION_NANOS;
+  /**
+   * Returns how many seeds each of several joiners may await, so that none times out in the link's
+   * queue.
+   */
+  int getMaxWindowSize() {
+    if (averageNanos < 0) {
+      return 2;
+    }
+    // The average lags behind a queue that is building up.
+    long durationNanos = Math.max(averageNanos, latestNanos);
+    return durationNanos > SATURATION_NANOS
+        ? 1
+        : durationNanos > SATURATION_NANOS / 2 ? 2 : Integer.MAX_VALUE;
   }
 }
