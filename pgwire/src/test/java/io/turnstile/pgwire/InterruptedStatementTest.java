@@ -2,6 +2,8 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,16 +37,24 @@ final class InterruptedStatementTest extends ServerTestBase {
   @Test
   void rollbackDoesNotWaitForTheAdmissionOfASkipLockedStatement() throws Exception {
     String query = "SELECT id FROM items FOR UPDATE SKIP LOCKED";
+    int concurrencyLimit = Math.clamp(4L * Runtime.getRuntime().availableProcessors(), 8, 32);
+    List<WireClient> buyers = new ArrayList<>();
+    while (buyers.size() < 40) {
+      buyers.add(connect());
+    }
+    assertThat(client.query(query)).isEqualTo("T D:1 C:SELECT 1 Z:I");
     var release = new CompletableFuture<Void>();
     replica.setLockListener(release::join);
     try {
       // The queue admits at most 32 statements, and more after a second without progress.
-      for (int index = 0; index < 40; index++) {
-        connect().addMessage('Q', query).send();
+      for (WireClient buyer : buyers) {
+        buyer.addMessage('Q', query).send();
       }
       waitUntil("all statements start", () -> replica.openTransactionCount.get() == 40);
+      waitUntil("the queue is full", () -> release.getNumberOfDependents() >= concurrencyLimit);
       replica.setLockListener(() -> {});
-      client.query("BEGIN; SET LOCAL statement_timeout = '100ms'; " + query);
+      client.query("BEGIN; SET LOCAL statement_timeout = '100ms'");
+      client.query(query);
       client.query("ROLLBACK");
     } finally {
       release.complete(null);

@@ -11,6 +11,7 @@ import io.turnstile.consensus.core.EntryId;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -296,5 +297,22 @@ final class CommitPathTest {
     assertThat(copy.origin.getNotServingReason()).get().asString().contains("is a copy");
     cluster.commitPut(2, KEY, 2);
     assertThat(original.origin.getStatistics().getSessionCount()).isEqualTo(1);
+  }
+
+  /** See journal/bug-memory-clone-commits.md. */
+  @Test
+  void copyThatReachesANewSequencerFirstIsFenced() {
+    TestCluster.Node original = cluster.nodes.get(2);
+    cluster.commitPut(2, KEY, 1);
+    cluster.links.isolateHost("node2");
+    cluster.electLeader(1, Duration.ZERO);
+    cluster.commitPut(0, KEY, 2);
+    TestCluster.Node copy = cluster.new Node(TestCluster.createDescriptor(3));
+
+    copy.origin.start(original.start);
+    copy.origin.setNotServingReason(Optional.empty());
+    simulation.runFor(Duration.ofSeconds(10));
+
+    KnownIssue.expectFailure(() -> assertThat(copy.origin.getNotServingReason()).isPresent());
   }
 }
