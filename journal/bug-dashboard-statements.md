@@ -13,3 +13,5 @@ Found by an independent tester (a model), in Chromium.
 **Cost.** A stalled join is still shown as joining for its first 30 s, and the reason does not say which disk is at fault.
 
 **Tests.** `ClusterHealthTest` has the first, second and last; `DashboardTest.statesNothingFalseAboutNodesThatDoNotServe` has the others.
+They use fixed reports, not real faults. Three joiners on one processor did not show the second statement again, with or without the
+fix, so its cause comes from reading.
