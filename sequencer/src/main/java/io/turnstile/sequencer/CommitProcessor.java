@@ -105,7 +105,10 @@ final class CommitProcessor {
     TransactionState state = submission.findState();
     LockTable.Owner owner = state == null ? null : state.lockOwner;
     LongStream.Builder lockHashes = LongStream.builder();
-    if (submission.commit().lockPolicy() != LockPolicy.BYPASS && !protections.isEmpty()) {
+    LockPolicy policy = submission.commit().lockPolicy();
+    if (policy != LockPolicy.BYPASS
+        && policy != LockPolicy.IGNORE_READ_PROTECTIONS
+        && !protections.isEmpty()) {
       // The publication of a stage shows as a range deletion at the start of its relation.
       protections.findBlockingLocks(owner, submission.writes(), lockHashes);
     }

@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.RetiredCounterException;
 import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.transaction.Transaction;
 import java.util.function.Function;
@@ -65,6 +66,13 @@ public final class StatementRepeater {
         return result;
       } catch (StaleSnapshotException _) {
         // The locks are kept, so each repetition can fail only on a row that was not yet locked.
+      } catch (RetiredCounterException conflict) {
+        if (wasErrorRepeated || !prepareRepetition(transaction, context, start)) {
+          // This fails too, and so counts as a loss for the contention policy.
+          context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
+          throw conflict;
+        }
+        wasErrorRepeated = true;
       } catch (SqlException error) {
         if (wasErrorRepeated
             || error.getState() == SqlState.QUERY_CANCELED
@@ -77,6 +85,18 @@ public final class StatementRepeater {
       context.await(transaction.restartFrom(start));
       transaction.releaseSavepoint(start);
     }
+  }
+
+  /**
+   * Returns whether a restart from {@code start} will see the sequence's new counter. After
+   * repeated losses it also makes further changes of the sequence wait.
+   */
+  private static boolean prepareRepetition(
+      Transaction transaction, ExecutionContext context, Transaction.Savepoint start) {
+    return (transaction.isSnapshotStrict()
+            && transaction.shouldLockReads()
+            && !context.await(transaction.lockContendedReads(start)))
+        || context.await(transaction.hasChangedReads(start, Catalog.RELATION_ID));
   }
 
   private static StatementResult finishRun(

@@ -58,6 +58,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
   public final Queue<TransactionException.Reason> stagingFailures = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean isNextCommitBlocked = new AtomicBoolean();
+
+  /** Makes each commit with writes wait, as if another transaction had protected its keys. */
+  volatile boolean areAllReadsProtected;
+
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
   public final AtomicInteger idlePeriodCount = new AtomicInteger();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
@@ -190,6 +194,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
     private long snapshot;
     private int openIteratorCount;
     private boolean isClosed;
+    private boolean shouldIgnoreReadProtections;
     private boolean isStrict;
     private boolean isReadIndexPrefetched;
     private CompletableFuture<Void> lastRestart = CompletableFuture.completedFuture(null);
@@ -470,6 +475,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
+    public void ignoreReadProtections() {
+      shouldIgnoreReadProtections = true;
+    }
+
+    @Override
     public void setIdle(Optional<Duration> lockRetention) {
       idlePeriodCount.incrementAndGet();
     }
@@ -543,7 +553,8 @@ public final class InMemoryTransactionManager implements TransactionManager {
             : CompletableFuture.completedFuture(new LogPosition(snapshot));
       }
       commitListener.run();
-      if (isNextCommitBlocked.getAndSet(false)) {
+      if (isNextCommitBlocked.getAndSet(false)
+          || (areAllReadsProtected && !shouldIgnoreReadProtections)) {
         lockTimeout.ifPresent(
             timeout ->
                 lockWaitEnd.completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));

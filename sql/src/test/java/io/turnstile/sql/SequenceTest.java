@@ -1,13 +1,20 @@
 package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.log.LogPosition;
+import io.turnstile.sql.session.SqlErrors;
 import io.turnstile.testing.KnownIssue;
+import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,6 +84,86 @@ class SequenceTest {
         Long.parseLong(
             database.query("SELECT setval('s', 99 + " + takeValues(database, 1).getFirst() + ")"));
     KnownIssue.expectFailure(() -> assertThat(newValue).isGreaterThan(otherValue));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CACHE 1", "ORDER"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void reservationStopsWaitingForAProtectedRead(String option) {
+    database.query("CREATE SEQUENCE s " + option);
+    try (Transaction transaction = database.begin()) {
+      database.getTransactionManager().areAllReadsProtected = true;
+      assertThat(database.query(transaction, "SELECT nextval('s')")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void retiredCounterIsARetryableConflict() {
+    database.query("CREATE SEQUENCE s");
+    database.query("CREATE TABLE invoices (number bigint DEFAULT nextval('s'))");
+    try (Transaction transaction =
+        database.getTransactionManager().begin(new Freshness.Validated(LogPosition.ZERO)).join()) {
+      otherNode.query("ALTER SEQUENCE s INCREMENT 1");
+      assertThatThrownBy(() -> database.query(transaction, "INSERT INTO invoices DEFAULT VALUES"))
+          .isInstanceOfSatisfying(
+              TransactionException.class,
+              failure -> assertThat(SqlErrors.isRetryable(failure)).isTrue());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void setvalFromNextvalConflictsWithALaterValue(boolean isSameNode) {
+    database.query("CREATE SEQUENCE s");
+    try (Transaction transaction = database.begin()) {
+      database.query(transaction, "SELECT setval('s', nextval('s') + 99)");
+      takeValues(isSameNode ? database : otherNode, 1);
+      assertThatThrownBy(() -> transaction.commit().join())
+          .hasCauseInstanceOf(TransactionException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void setvalContinuesAfterValuesReservedSinceItsNextval(int increment) {
+    database.query("CREATE SEQUENCE s ORDER INCREMENT " + increment);
+    database.query("CREATE SEQUENCE trigger_sequence ORDER");
+    List<Long> values = new ArrayList<>();
+    var commitCount = new AtomicInteger();
+    database
+        .getTransactionManager()
+        .setCommitListener(
+            () -> {
+              // The second commit is the reservation of trigger_sequence.
+              if (commitCount.incrementAndGet() == 2) {
+                values.addAll(takeValues(otherNode, 10));
+              }
+            });
+    database.query(
+        "SELECT setval('s', nextval('s') + nextval('trigger_sequence') * " + increment + ")");
+    values.addAll(takeValues(otherNode, 10));
+    assertThat(values).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alterKeepsTheSnapshotOfTheSystemCatalogs(boolean hasLaterReservation) {
+    String query = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'";
+    database.query("CREATE SEQUENCE s");
+    try (Transaction transaction = database.begin()) {
+      assertThat(database.query(transaction, query)).isEqualTo("0");
+      otherNode.query("CREATE TABLE invoices (number bigint)");
+      if (hasLaterReservation) {
+        takeValues(otherNode, 1);
+      }
+      database.query(transaction, "ALTER SEQUENCE s INCREMENT 2");
+      String tableCount = database.query(transaction, query);
+      if (hasLaterReservation) {
+        KnownIssue.expectFailure(() -> assertThat(tableCount).isEqualTo("0"));
+      } else {
+        assertThat(tableCount).isEqualTo("0");
+      }
+    }
   }
 
   @Test

@@ -139,6 +139,12 @@ public interface Transaction extends AutoCloseable {
   void setLockTimeout(Optional<Duration> timeout);
 
   /**
+   * Makes {@link #commit} wait only for locks on the keys that it writes. A transaction that has
+   * protected a read of such a key then fails with {@code CONFLICT}. A retry does not inherit this.
+   */
+  void ignoreReadProtections();
+
+  /**
    * Declares that the transaction waits for its client. After {@code lockRetention}, a waiter for
    * one of its locks takes them all away.
    */

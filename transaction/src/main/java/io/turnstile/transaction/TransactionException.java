@@ -5,7 +5,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction cannot continue. Futures of this package fail with it, and reads throw it. */
-public final class TransactionException extends RuntimeException {
+public class TransactionException extends RuntimeException {
   @Serial private static final long serialVersionUID = 1;
 
   /** The cause. Only {@link #OUTCOME_UNKNOWN} leaves open whether the transaction committed. */

@@ -42,6 +42,32 @@ final class LockingTest {
   }
 
   @Test
+  void commitCanIgnoreAProtectedReadButNotALock() {
+    Transaction reader = cluster.beginStrict(1, cluster.createStarvingClient(_ -> {}));
+    simulation.await(cluster.runStatement(reader, 1, () -> reader.get(FIRST_KEY)));
+    Transaction blockedWriter = cluster.beginStrict(2);
+    blockedWriter.setLockTimeout(Optional.of(Duration.ofSeconds(1)));
+    blockedWriter.put(FIRST_KEY, encodeValue(1));
+    cluster.assertFails(blockedWriter.commit(), Reason.LOCK_NOT_AVAILABLE);
+    blockedWriter.close();
+
+    Transaction holder = beginAndLock(0, SECOND_KEY);
+    Transaction writer = cluster.beginStrict(2);
+    writer.ignoreReadProtections();
+    writer.put(FIRST_KEY, encodeValue(2));
+    writer.put(SECOND_KEY, encodeValue(2));
+    CompletableFuture<?> commit = writer.commit();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(commit).isNotDone();
+    holder.close();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(commit).isCompleted();
+
+    reader.put(SECOND_KEY, encodeValue(3));
+    cluster.assertFails(reader.commit(), Reason.CONFLICT);
+  }
+
+  @Test
   void waiterSeesTheHoldersWriteAfterRestart() {
     Transaction holder = beginAndLock(0, FIRST_KEY);
     Transaction waiter = cluster.beginStrict(1);

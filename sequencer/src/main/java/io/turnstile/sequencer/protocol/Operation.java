@@ -18,7 +18,9 @@ public sealed interface Operation {
     /** Like {@link #CONFLICTING_WRITES}, and accepts {@link Outcome.ForwardedValue}s. */
     CONFLICTING_WRITES_WITH_VALUES,
     /** All written keys; the reads are protected as by {@link ProtectReads}. */
-    ALL
+    ALL,
+    /** Like {@link #CONFLICTING_WRITES}, and the commit does not wait for protected reads. */
+    IGNORE_READ_PROTECTIONS
   }
 
   /** Asks for a position that includes every transaction that any client has seen. */

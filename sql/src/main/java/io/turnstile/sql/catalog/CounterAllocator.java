@@ -2,15 +2,15 @@ package io.turnstile.sql.catalog;
 
 import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
-import io.turnstile.sql.SqlException;
-import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -45,6 +45,8 @@ public final class CounterAllocator {
 
   /** A block that is used up faster than this is followed by a larger one. */
   private static final long GROWTH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final Duration RESERVATION_LOCK_TIMEOUT = Duration.ofSeconds(1);
 
   private record Block(long start, long end) {}
 
@@ -126,8 +128,23 @@ public final class CounterAllocator {
     }
   }
 
+  /**
+   * Returns how many numbers of the counter any node can have used, and gives up this node's later
+   * ones. Any further reservation makes the commit of {@code transaction} conflict.
+   */
+  public long countUsedNumbers(long counterId, Transaction transaction, FunctionContext context) {
+    // The snapshot must include the reservations for this transaction's own calls.
+    awaitReservation(counterId, context);
+    if (!transaction.isSnapshotStrict()
+        || readReservedCount(counterId, transaction::getUntracked)
+            != fetchReservedCount(counterId, context)) {
+      context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
+    }
+    return releaseBlocks(counterId, readReservedCount(counterId, transaction::get));
+  }
+
   /** Waits until this node's pending reservation for the counter, if any, has ended. */
-  public void awaitReservation(long counterId, FunctionContext context) {
+  private void awaitReservation(long counterId, FunctionContext context) {
     Counter counter = getCounter(counterId);
     CompletableFuture<Block> nextBlock;
     counter.lock.lock();
@@ -184,7 +201,7 @@ public final class CounterAllocator {
    * Gives up this node's unused numbers at the end of the {@code reservedCount} that all nodes have
    * reserved, and returns the count without them.
    */
-  public long releaseBlocks(long counterId, long reservedCount) {
+  private long releaseBlocks(long counterId, long reservedCount) {
     Counter counter = getCounter(counterId);
     counter.lock.lock();
     try {
@@ -238,19 +255,46 @@ public final class CounterAllocator {
 
   /** {@code sizeByStart} returns the size of the block, given its first number. */
   private CompletableFuture<Block> reserveBlock(long counterId, LongUnaryOperator sizeByStart) {
-    byte[] key = encodeKey(counterId);
-    return runAsync(
+    Function<Transaction, Optional<Block>> reservation =
         transaction -> {
           if (transaction.get(encodeRetirementKey(counterId)) != null) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "a concurrent transaction has changed the sequence")
-                .withHint("Retry the transaction.");
+            return Optional.empty();
           }
           long start = readReservedCount(counterId, transaction::get);
           long end = start + sizeByStart.applyAsLong(start);
-          transaction.put(key, ByteBuffer.allocate(Long.BYTES).putLong(end).array());
-          return new Block(start, end);
+          transaction.put(
+              encodeKey(counterId), ByteBuffer.allocate(Long.BYTES).putLong(end).array());
+          return Optional.of(new Block(start, end));
+        };
+    return CompletableFuture.supplyAsync(
+        () -> commitReservation(reservation).orElseThrow(RetiredCounterException::new),
+        Thread::startVirtualThread);
+  }
+
+  /**
+   * A transaction that protects its read of the counter can be waiting for this reservation, itself
+   * or through another's lock, and deadlock detection does not see that edge. The reservation
+   * therefore ignores such reads after {@code RESERVATION_LOCK_TIMEOUT}. Only reservations lock the
+   * counter's key.
+   */
+  private Optional<Block> commitReservation(Function<Transaction, Optional<Block>> reservation) {
+    try {
+      return InternalTransactions.run(
+          transactionManager,
+          transaction -> {
+            transaction.setLockTimeout(Optional.of(RESERVATION_LOCK_TIMEOUT));
+            return reservation.apply(transaction);
+          });
+    } catch (TransactionException e) {
+      if (e.getReason() != TransactionException.Reason.LOCK_NOT_AVAILABLE) {
+        throw e;
+      }
+    }
+    return InternalTransactions.run(
+        transactionManager,
+        transaction -> {
+          transaction.ignoreReadProtections();
+          return reservation.apply(transaction);
         });
   }
 

@@ -5,7 +5,6 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
-import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition;
@@ -69,13 +68,7 @@ public final class SchemaEditor {
 
   /** Returns how many numbers of a counter any node can have used. */
   long countUsedNumbers(long counterId) {
-    // The snapshot must include the reservations for this transaction's own calls. The read is
-    // tracked, so that a later reservation makes the commit conflict.
-    services.counters().awaitReservation(counterId, context);
-    context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
-    return services
-        .counters()
-        .releaseBlocks(counterId, CounterAllocator.readReservedCount(counterId, transaction::get));
+    return services.counters().countUsedNumbers(counterId, transaction, context);
   }
 
   Frame createFrame(TablePlanner planner) {

@@ -12,23 +12,25 @@ import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.transaction.Transaction;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence functions of one statement. */
 public final class SequenceAccess {
 
+  private final Transaction transaction;
   private final Catalog catalog;
   private final CounterAllocator counters;
   private final ExecutionContext context;
   private final Map<String, SequenceDefinition> sequencesByArgument = new HashMap<>();
-  private final Set<Long> followingCounterIds = new HashSet<>();
+
+  /** The last result of {@code nextval} for each counter, after {@link #followOtherNodes}. */
+  private final Map<Long, Long> lastValuesByCounterId = new HashMap<>();
+
   private boolean shouldFollowOtherNodes;
 
   SequenceAccess(Transaction transaction, CounterAllocator counters, ExecutionContext context) {
-
+    this.transaction = transaction;
     this.catalog = new Catalog(transaction);
     this.counters = counters;
     this.context = context;
@@ -44,7 +46,8 @@ public final class SequenceAccess {
 
   public Long getNextValue(String argument) {
     SequenceDefinition sequence = getSequence(argument);
-    if (shouldFollowOtherNodes && followingCounterIds.add(sequence.origin().counterId())) {
+    if (shouldFollowOtherNodes
+        && !lastValuesByCounterId.containsKey(sequence.origin().counterId())) {
       counters.discardOvertakenBlocks(sequence.origin().counterId(), context);
     }
     Long value =
@@ -54,6 +57,9 @@ public final class SequenceAccess {
                 sequence.parameters().getMinBlockSize(),
                 sequence.getUsableCount(),
                 context));
+    if (shouldFollowOtherNodes) {
+      lastValuesByCounterId.put(sequence.origin().counterId(), value);
+    }
     context.getSequenceValues().recordNextValue(sequence, value);
     return value;
   }
@@ -84,13 +90,38 @@ public final class SequenceAccess {
           "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
               .formatted(value, sequence.name(), parameters.minValue(), parameters.maxValue()));
     }
-    var origin = new SequenceDefinition.Origin(counters.allocateObjectId(context), value, isUsed);
-    catalog.replaceCounter(sequence, origin, parameters);
+    catalog.replaceCounter(sequence, createOrigin(sequence, value, isUsed), parameters);
     sequencesByArgument.clear();
     if (isUsed) {
       context.getSequenceValues().recordValue(sequence.id(), value);
     }
     return value;
+  }
+
+  /**
+   * A {@code value} beyond this statement's own {@code nextval} advances the sequence. It must then
+   * not move back over the values that other sessions take before the commit.
+   */
+  private SequenceDefinition.Origin createOrigin(
+      SequenceDefinition sequence, long value, boolean isUsed) {
+    var origin = new SequenceDefinition.Origin(counters.allocateObjectId(context), value, isUsed);
+    long counterId = sequence.origin().counterId();
+    Long ownValue = lastValuesByCounterId.get(counterId);
+    if (ownValue == null || !startsAfter(origin, ownValue, sequence.parameters())) {
+      return origin;
+    }
+    long lastValue =
+        sequence.getLastValue(counters.countUsedNumbers(counterId, transaction, context));
+    return startsAfter(origin, lastValue, sequence.parameters())
+        ? origin
+        : new SequenceDefinition.Origin(origin.counterId(), lastValue, true);
+  }
+
+  private static boolean startsAfter(
+      SequenceDefinition.Origin origin, long value, SequenceDefinition.Parameters parameters) {
+    return origin.firstValue() == value
+        ? origin.isUsed()
+        : (origin.firstValue() > value) == (parameters.increment() > 0);
   }
 
   /** Returns the quoted name of the sequence of a serial or identity column, or null. */

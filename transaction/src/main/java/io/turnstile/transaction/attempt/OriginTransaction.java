@@ -244,6 +244,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void ignoreReadProtections() {
+    attempt.contention().ignoreReadProtections();
+  }
+
+  @Override
   public void setIdle(Optional<Duration> lockRetention) {
     locks.setIdle(lockRetention);
   }

@@ -41,6 +41,7 @@ public final class ContentionPolicy {
   private int refusalCount;
   private boolean hasConflict;
   private boolean hasLockedEverything;
+  private boolean shouldIgnoreReadProtections;
 
   public ContentionPolicy(ContendedStatements statements, ConflictHistory conflicts) {
     this.statements = statements;
@@ -72,8 +73,15 @@ public final class ContentionPolicy {
     return List.copyOf(keys);
   }
 
+  public synchronized void ignoreReadProtections() {
+    shouldIgnoreReadProtections = true;
+  }
+
   /** {@code isRetryable}: the client has seen no result, so a retry can run on forwarded values. */
   public synchronized LockPolicy chooseCommitLocks(boolean isRetryable) {
+    if (shouldIgnoreReadProtections) {
+      return LockPolicy.IGNORE_READ_PROTECTIONS;
+    }
     if (earlierLossCount + refusalCount >= LOSS_COUNT_TO_LOCK_EVERYTHING) {
       return LockPolicy.ALL;
     }
