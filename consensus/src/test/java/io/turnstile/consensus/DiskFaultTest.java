@@ -160,6 +160,7 @@ final class DiskFaultTest {
     TestNode failing = cluster.getNode(followerIds.getFirst());
     if (isHung) {
       failing.process.setWorkerDelay(() -> Duration.ofHours(1));
+      failing.process.hangThread("change-log");
     } else {
       failing.disk.injectErrors((operation, _) -> operation == Operation.WRITE);
     }
