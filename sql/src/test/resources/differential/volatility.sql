@@ -135,3 +135,10 @@ SELECT k, -((id + nextval('s')) % 4) AS m, sum(id) FROM o WHERE id > 0 GROUP BY 
 SELECT nextval('s'), setval('s', 1, false)
 SELECT nextval('s') % 2 + 10, (SELECT nextval('s') % 2 + 100) > 0 FROM o GROUP BY nextval('s') % 2
 SELECT nextval('s'), setval('s', 1, false)
+-- A volatile key of GROUP BY inside an aggregate.
+SELECT nextval('s') % 2 k, sum(nextval('s') % 2) FROM o GROUP BY nextval('s') % 2 HAVING nextval('s') % 2 >= 0
+SELECT nextval('s'), setval('s', 1, false)
+SELECT sum(nextval('s') % 2 + id), max(nextval('s') % 2), count(*) FILTER (WHERE nextval('s') % 2 = 0) FROM o GROUP BY nextval('s') % 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT array_agg(id ORDER BY nextval('s') % 2, id DESC) FROM o GROUP BY nextval('s') % 2
+SELECT nextval('s'), setval('s', 1, false)

@@ -111,6 +111,11 @@ class PostgresDifferentialTest {
             "SELECT nextval('s')"),
         List.of(
             sequence,
+            "CREATE TABLE u (a int, b bigint)",
+            table,
+            "INSERT INTO u (b, a) SELECT nextval('s'), generate_series(1, 2) FROM t RETURNING *"),
+        List.of(
+            sequence,
             table,
             "SELECT nextval('s') * 0 FROM t ORDER BY nextval('s')",
             "SELECT nextval('s')"),

@@ -18,6 +18,8 @@ import java.util.List;
 
 /** Binds calls of aggregates. */
 final class AggregateBinder {
+  static final String ARGUMENTS_CLAUSE_NAME = "the arguments of an aggregate";
+
   private final ExpressionBinder binder;
   private final PlanningState state;
   private final Coercions coercions;
@@ -31,13 +33,7 @@ final class AggregateBinder {
   Expression bindAggregate(FunctionCall call) {
     var argumentBinder =
         new ExpressionBinder(
-            state,
-            binder.scope(),
-            "the arguments of an aggregate",
-            binder.isStored(),
-            null,
-            null,
-            null);
+            state, binder.scope(), ARGUMENTS_CLAUSE_NAME, binder.isStored(), null, null, null);
     List<Expression> writtenArguments = new FunctionBinder(argumentBinder).bindArguments(call);
     if (writtenArguments.isEmpty() && !call.isStar()) {
       throw new SqlException(
@@ -54,6 +50,7 @@ final class AggregateBinder {
     Expression filter = argumentBinder.bindCondition(call.filter());
     BitSet slots = filter.getSlots();
     arguments.forEach(argument -> argument.collectSlots(slots));
+    state.getVolatileGroupKeys(binder.scope()).forEach(key -> slots.clear(key.column().slot()));
     if (!slots.isEmpty() && !slots.intersects(binder.scope().namespace().getSlots())) {
       throw SqlException.createUnsupported("an aggregate of an enclosing query's columns");
     }

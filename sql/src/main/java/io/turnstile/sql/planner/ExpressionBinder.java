@@ -101,7 +101,7 @@ record ExpressionBinder(
   Expression bind(ExpressionSyntax syntax) {
     state.countNodes(1);
     Expression expression = state.planNested(1, () -> bindNode(syntax));
-    if (aggregates != null) {
+    if (aggregates != null || clauseName.equals(AggregateBinder.ARGUMENTS_CLAUSE_NAME)) {
       expression = state.replaceVolatileGroupKey(scope, expression);
     }
     TypeAnnotator annotator = state.getTypeAnnotator();

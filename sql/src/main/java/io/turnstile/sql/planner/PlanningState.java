@@ -351,9 +351,13 @@ final class PlanningState {
     volatileGroupKeys.put(scope, keys);
   }
 
+  List<VolatileKey> getVolatileGroupKeys(Scope scope) {
+    return volatileGroupKeys.getOrDefault(scope, List.of());
+  }
+
   /** Returns the column of the key that {@code expression} repeats, or else {@code expression}. */
   Expression replaceVolatileGroupKey(Scope scope, Expression expression) {
-    for (VolatileKey key : volatileGroupKeys.getOrDefault(scope, List.of())) {
+    for (VolatileKey key : getVolatileGroupKeys(scope)) {
       if (isEquivalent(key.expression, expression)) {
         return key.column;
       }

@@ -121,7 +121,8 @@ final class SelectPlanner {
     if (volatileKeys.isEmpty()
         || state.getViewAnalyzer().isPresent()
         || Stream.concat(
-                having.stream(),
+                Stream.concat(
+                    having.stream(), aggregates.stream().flatMap(SelectPlanner::streamInputs)),
                 listFinalExpressions().stream()
                     .flatMap(expression -> expression.operands().stream()))
             .noneMatch(expression -> containsAnyKey(expression, volatileKeys))) {
@@ -138,6 +139,12 @@ final class SelectPlanner {
     planner.groupKeys.replaceAll(key -> state.replaceVolatileGroupKey(scope, key));
     planner.sharedGroupKeys.addAll(keys);
     return planner;
+  }
+
+  private static Stream<Expression> streamInputs(Aggregation.Aggregate aggregate) {
+    return Stream.concat(
+        Stream.concat(aggregate.arguments().stream(), Stream.of(aggregate.filter())),
+        aggregate.orderBy().stream().map(Sort.Key::expression));
   }
 
   private boolean containsAnyKey(Expression expression, List<Expression> keys) {
