@@ -40,6 +40,20 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
+  void portalThatSurvivesARollbackKeepsItsLocks() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0)");
+    bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");
+    client.query("SAVEPOINT a");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    client.query("ROLLBACK TO a");
+    assertThat(executePortal(1)).isEqualTo("D:2 s Z:T");
+    assertThat(replica.lockReleaseRequestCount).hasValue(0);
+    client.addMessage('C', 'P', "p").sync();
+    client.query("ROLLBACK TO a");
+    assertThat(replica.lockReleaseRequestCount).hasValue(1);
+  }
+
+  @Test
   void moveSkipsRowsOfAPortal() throws IOException {
     bindPortal("SELECT generate_series(1, 5)");
     assertThat(client.query("MOVE FORWARD 2 p")).isEqualTo("C:MOVE 2 Z:T");

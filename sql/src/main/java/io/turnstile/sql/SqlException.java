@@ -39,6 +39,16 @@ public final class SqlException extends RuntimeException {
     return state;
   }
 
+  /**
+   * Throws this error if it says nothing about the statement's text: a cancellation, a timeout or a
+   * lack of memory. A caller that tolerates invalid text must call it first.
+   */
+  public void rethrowIfTransient() {
+    if (state.getCode().startsWith("53") || state.getCode().startsWith("57")) {
+      throw this;
+    }
+  }
+
   public Map<Field, String> getFields() {
     return Collections.unmodifiableMap(fields);
   }

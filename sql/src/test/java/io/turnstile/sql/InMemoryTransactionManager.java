@@ -63,6 +63,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
   volatile boolean areAllReadsProtected;
 
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
+
+  /** The rollbacks to a savepoint that would release locks. This manager keeps them. */
+  public final AtomicInteger lockReleaseRequestCount = new AtomicInteger();
+
   public final AtomicInteger idlePeriodCount = new AtomicInteger();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
 
@@ -326,6 +330,12 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public void rollbackTo(Savepoint savepoint) {
+      lockReleaseRequestCount.incrementAndGet();
+      rollbackWritesTo(savepoint);
+    }
+
+    @Override
+    public void rollbackWritesTo(Savepoint savepoint) {
       rangeDeletions.tailMap(((Mark) savepoint).writeCount()).clear();
       while (undoLog.size() > ((Mark) savepoint).writeCount) {
         Write write = undoLog.removeLast();
@@ -335,7 +345,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public CompletableFuture<Void> restartFrom(Savepoint savepoint) {
-      rollbackTo(savepoint);
+      rollbackWritesTo(savepoint);
       reads.subList(((Mark) savepoint).readCount, reads.size()).clear();
       lastRestart =
           (isReadIndexPrefetched ? moveToCurrentSnapshot() : refreshSnapshot())

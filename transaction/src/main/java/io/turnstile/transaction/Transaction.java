@@ -74,6 +74,9 @@ public interface Transaction extends AutoCloseable {
    */
   void rollbackTo(Savepoint savepoint);
 
+  /** Like {@link #rollbackTo}, but keeps all locks. */
+  void rollbackWritesTo(Savepoint savepoint);
+
   /**
    * Discards the later writes and reads, whose results no client has seen, and moves to a snapshot
    * that includes the last write to every locked key. Keeps the locks. Fails with {@code CONFLICT}

@@ -294,8 +294,9 @@ public final class Catalog {
       StoredText text = StoredText.ofExpression(expression);
       names.addAll(text.listNames(NameUse.Kind.TYPE));
       names.addAll(text.listNames(NameUse.Kind.RELATION_LITERAL));
-    } catch (SqlException _) {
+    } catch (SqlException e) {
       // A table with text that only an earlier release could parse can still be changed or dropped.
+      e.rethrowIfTransient();
     }
   }
 

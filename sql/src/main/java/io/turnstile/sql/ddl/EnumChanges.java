@@ -144,6 +144,7 @@ final class EnumChanges {
       try {
         new IndexChanges(editor).redefineExpressions(table);
       } catch (SqlException e) {
+        e.rethrowIfTransient();
         throw e.withHint(
             "Drop the index of table \"" + table.name() + "\" that converts an enum to text.");
       }

@@ -112,7 +112,8 @@ final class ViewChanges {
       return Optional.of(
           ViewAnalyzer.analyzeQuery(
               catalog, view.queryText(), view.getColumnNames(), LiteralContext.STORED));
-    } catch (SqlException _) {
+    } catch (SqlException e) {
+      e.rethrowIfTransient();
       return Optional.empty();
     }
   }

@@ -142,6 +142,7 @@ public final class ExpressionResolver {
       try {
         return resolution.apply(definition);
       } catch (SqlException e) {
+        e.rethrowIfTransient();
         if (context.relabeledEnum().isPresent() && e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
           throw e;
         }

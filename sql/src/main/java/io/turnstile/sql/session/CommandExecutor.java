@@ -127,7 +127,7 @@ final class CommandExecutor {
           runCommand(
               "ROLLBACK",
               () -> {
-                client.closePortalsSince(block.rollbackToSavepoint(name));
+                block.rollbackToSavepoint(name, client::closePortalsSince);
                 releaseUnusedAdvisoryLocks();
               });
       case Command.ChangeSettings change ->

@@ -14,7 +14,15 @@ public final class Portal implements AutoCloseable {
   private final StatementContext context;
   private final Set<Portal> openPortals;
 
-  Portal(StatementResult result, StatementContext context, Set<Portal> openPortals) {
+  /** The session's last savepoint number when the statement locked its rows, or 0. */
+  private final long lockSavepointNumber;
+
+  Portal(
+      StatementResult result,
+      StatementContext context,
+      Set<Portal> openPortals,
+      long lockSavepointNumber) {
+    this.lockSavepointNumber = lockSavepointNumber;
     this.result = result;
     this.context = context;
     this.openPortals = openPortals;
@@ -60,6 +68,10 @@ public final class Portal implements AutoCloseable {
         throw exception;
       }
     }
+  }
+
+  boolean hasLockedSince(long savepointNumber) {
+    return lockSavepointNumber >= savepointNumber;
   }
 
   void detachFromTransaction() {

@@ -155,7 +155,11 @@ public final class Session implements AutoCloseable {
           new Portal(
               executor.execute(prepared.getCommand(), parameters, isLastStatement),
               context,
-              block.getOpenPortals());
+              block.getOpenPortals(),
+              prepared.getCommand() instanceof Command.Engine(SqlStatement statement)
+                      && statement.locksRows()
+                  ? block.getLastSavepointNumber()
+                  : 0);
       prepared.checkResultColumns(portal.getColumns());
       return portal;
     } catch (SqlException exception) {

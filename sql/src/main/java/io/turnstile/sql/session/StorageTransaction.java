@@ -170,9 +170,15 @@ final class StorageTransaction {
   }
 
   /** Follows {@link #awaitLastCall}. */
-  void rollbackTo(Transaction.@Nullable Savepoint savepoint) {
-    if (transaction != null) {
-      transaction.rollbackTo(savepoint != null ? savepoint : requireNonNull(initialSavepoint));
+  void rollbackTo(Transaction.@Nullable Savepoint savepoint, boolean shouldKeepLocks) {
+    if (transaction == null) {
+      return;
+    }
+    Transaction.Savepoint target = savepoint != null ? savepoint : requireNonNull(initialSavepoint);
+    if (shouldKeepLocks) {
+      transaction.rollbackWritesTo(target);
+    } else {
+      transaction.rollbackTo(target);
       addLockRelease(transaction.confirmRelease());
     }
   }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The transitions between the values of {@link TransactionStatus}, and the savepoints. */
@@ -288,19 +289,23 @@ final class TransactionBlock {
     return lastSavepointNumber;
   }
 
-  /** Returns the savepoint's number. */
-  long rollbackToSavepoint(String name) {
+  /** {@code closePortalsSince} receives the savepoint's number. */
+  void rollbackToSavepoint(String name, LongConsumer closePortalsSince) {
     requireExplicit("ROLLBACK TO SAVEPOINT");
     storage.awaitLastCall();
     removeSavepointsFrom(findSavepointIndex(name) + 1);
-    cursors.closeSince(savepoints.getLast().number);
+    long number = savepoints.getLast().number;
+    cursors.closeSince(number);
+    closePortalsSince.accept(number);
     materializePortals();
-    storage.rollbackTo(savepoints.getLast().writes);
+    // A portal locks all its rows when it starts, and one that survives will return more of them.
+    storage.rollbackTo(
+        savepoints.getLast().writes,
+        openPortals.stream().anyMatch(portal -> portal.hasLockedSince(number)));
     storage.awaitLockRelease();
     savepoints.getLast().restoreLocksAndConstraints.run();
     settings.restoreState(savepoints.getLast().settings);
     status = TransactionStatus.EXPLICIT;
-    return savepoints.getLast().number;
   }
 
   private void removeSavepointsFrom(int index) {

@@ -167,8 +167,13 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public void rollbackTo(Savepoint savepoint) {
+  public void rollbackWritesTo(Savepoint savepoint) {
     writes.rollbackTo((WriteSet.Mark) savepoint);
+  }
+
+  @Override
+  public void rollbackTo(Savepoint savepoint) {
+    rollbackWritesTo(savepoint);
     remote.unlockKeysAfter(((WriteSet.Mark) savepoint).getKeyLockCount());
   }
 
