@@ -1,15 +1,17 @@
-# One dead voter and one behind the retention stopped writes
+# One dead voter and one behind the retention stop writes (open)
 
-Found by an independent tester (a model). Two of three voters ran and nothing was lost, but writes waited for `recover`.
+Found by an independent tester (a model). Two of three voters run and nothing is lost, but writes wait for the third voter, a new node, or `recover`.
 
-**Cause.** The lagging voter could acknowledge only after [skipping the purged batches](purged-majority.md). The leader offered that only if it could demote the voter afterwards.
+**Cause.** The lagging voter can acknowledge only after [skipping the purged batches](purged-majority.md). The leader offers that only if it can demote the voter afterwards.
 
-**Fix.** It also offers the skip if it has the data itself. A voter that acknowledges entries and cannot be demoted keeps its vote and its new log, and copies the shards.
+**Attempt, reverted.** The leader also offered the skip if it had the data itself. The voter kept its vote, acknowledged new commits, and copied the shards meanwhile. The argument was that every
+later commit is in the logs of the leader and of that voter.
 
-**Why safety needs no wait.** Every commit up to the skip is on the leader and on the dead voter, which were its majority. Every later one is in the logs of the leader and the lagging voter. Until its copy
-ends, that voter counts as old, so a loss of the leader's disk meanwhile makes three faulty voters. The `recover` that was advised left the leader as the only voter for just as long.
-A leader without data offers no such skip, because the voter would give up its own.
+**The loss.** Another independent tester (a model) showed that this holds only until the voter's first purge. With `--log-retention 1MiB`, a slow copy and the third voter paused, commits were acknowledged
+through position 852. The copying voter's log started at 881 while it had 8 of 16 shards. The leader's disk was then lost, and `recover` printed "Certainly lost: positions 644 to 1453",
+although two of three disks were intact. The purge occurred in 6 of 6 runs, and the loss in both runs that reached the end.
 
-**Cost.** Writes still wait for the stall timeout of 15 s. The voter's disk then takes the copy while commits wait for it.
+**Why safety needs the wait.** An acknowledgment promises a second copy. A voter without shards holds a commit only in its log, and the skip has just cut that log off from every other follower's data.
+Keeping the log from the skip point would not be enough: the batches between the absent voter's end and that point can be on the leader alone, and the later commits cannot be applied without them.
 
-**Test.** `PurgedMajorityTest.laggingVoterCopiesAsAVoterWhileAnotherIsDown`, which replaces a test that required the wait.
+**Tests.** `PurgedMajorityTest.keepsTheLaggingVotersLogWhileAnotherIsDown` requires the wait again. `commitsWithALaggingVoterWhileAnotherIsDown` marks the missing availability as a known issue.

@@ -6,6 +6,7 @@ import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -53,23 +54,35 @@ final class PurgedMajorityTest {
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
+  /** The lagging voter could not be demoted, so only the leader would hold the data. */
   @Test
-  void laggingVoterCopiesAsAVoterWhileAnotherIsDown() {
+  void keepsTheLaggingVotersLogWhileAnotherIsDown() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();
     nodes.get(1).killProcess();
     SimulatedNode lagging = nodes.get(2);
-    simulation.runFor(Duration.ofSeconds(1));
-    LogPosition position = cluster.getModel().getCommittedPosition();
+    int resetCount = lagging.getCore().getChangeLog().getState().resetCount();
     lagging.getProcess().setPaused(false);
 
-    simulation.runUntil(
-        () ->
-            lagging.isServing()
-                && lagging.getCore().getStore().getAppliedPosition().isAfter(position),
-        TIMEOUT);
+    simulation.runFor(Duration.ofMinutes(1));
 
-    lagging.checkContents();
-    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds()).hasSize(3);
+    assertThat(lagging.getCore().getChangeLog().getState().resetCount()).isEqualTo(resetCount);
+    assertThat(nodes.getFirst().getCore().getConsensus().getWaitReason().orElseThrow())
+        .contains("turnstile recover");
+  }
+
+  @Test
+  void commitsWithALaggingVoterWhileAnotherIsDown() {
+    List<SimulatedNode> nodes = startWithLaggingLastVoter();
+    nodes.get(1).killProcess();
+    simulation.runFor(Duration.ofSeconds(1));
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    nodes.get(2).getProcess().setPaused(false);
+
+    boolean hasCommitted =
+        simulation.pollUntil(
+            () -> cluster.getModel().getCommittedPosition().isAfter(position), TIMEOUT);
+
+    KnownIssue.expectFailure(() -> assertThat(hasCommitted).isTrue());
     nodes.get(1).startProcess();
     waitUntilAllServeAndVote();
     nodes.forEach(SimulatedNode::checkContents);

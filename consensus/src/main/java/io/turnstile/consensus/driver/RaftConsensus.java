@@ -450,16 +450,12 @@ public final class RaftConsensus implements Consensus {
                             member ->
                                 !member.isVoter() && VoterEligibility.isCandidate(view, member)))
             .isPresent();
-    // Otherwise the voter would give up its data, and have no node to copy from.
-    boolean hasSource = findMember(node.getNodeId()).flatMap(Member::servingSince).isPresent();
     return new SkipResponse(
         node.getLeader()
             .filter(Leader::isStalled)
             .filter(
                 leader ->
-                    hasSource
-                        || hasReplacement
-                        || leader.hasAnsweringMajorityWithout(request.voterNodeId()))
+                    hasReplacement || leader.hasAnsweringMajorityWithout(request.voterNodeId()))
             .flatMap(_ -> log.getBounds())
             .filter(bounds -> request.position().isBefore(bounds.start().position()))
             .map(_ -> log.getCommitPoint()));

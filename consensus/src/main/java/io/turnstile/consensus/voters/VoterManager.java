@@ -206,14 +206,6 @@ public final class VoterManager {
               .filter(voter -> voter.condition() == Condition.DEMOTED)
               .forEach(voter -> completeDemotion(voter.nodeId()));
         }
-        // The commits need this voter's log, so that log is current, and it copies only the shards.
-        voters.stream()
-            .filter(voter -> voter.condition() == Condition.DEMOTED && isDemoting(voter.nodeId()))
-            .filter(voter -> voter.nodeId() != leaderNodeId && voter.isResponding())
-            .filter(
-                voter ->
-                    membership.findMember(voter.nodeId()).flatMap(Member::servingSince).isEmpty())
-            .forEach(voter -> completeDemotion(voter.nodeId()));
         List.copyOf(optionalDemotionNodeIds).forEach(this::completeDemotion);
       }
     }
