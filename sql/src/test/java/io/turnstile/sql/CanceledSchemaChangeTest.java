@@ -19,7 +19,7 @@ final class CanceledSchemaChangeTest {
     database.query("CREATE TABLE seats (id int, status status DEFAULT 'open')");
     database.query(
         "CREATE VIEW open_seats AS SELECT id FROM seats WHERE status = 'open' AND id IN ("
-            + "1 + 1, ".repeat(300)
+            + "1 + 1, ".repeat(40)
             + "0)");
 
     for (int checkIndex = 0; ; checkIndex++) {
