@@ -76,6 +76,20 @@ final class OldImageSimulationTest {
   }
 
   @Test
+  void onlyVoterWaitsIfItsMarkIsBeyondAnImageThatListsNoOtherMember() {
+    addNodes(1, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    voter.saveImage();
+    commitBarriers(voter, 3);
+    voter.killProcess();
+    voter.restoreImage(/* isWholeMachine= */ false);
+    voter.startProcess();
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(voter.describeState()).contains("is an old image");
+  }
+
+  @Test
   void onlyVoterRestartsWithoutItsReplica() {
     addNodes(2, 1);
     cluster.getNodes().forEach(SimulatedNode::killProcess);

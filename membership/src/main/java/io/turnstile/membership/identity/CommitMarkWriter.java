@@ -13,6 +13,7 @@ final class CommitMarkWriter {
   private final Machine machine;
   private final ConsensusLog log;
   private volatile boolean isDirectoryCurrent;
+  private volatile boolean isDirectoryOld;
 
   /** Confined to the log's listener calls, which are serial. */
   private LogPosition writtenMark = LogPosition.ZERO;
@@ -24,12 +25,19 @@ final class CommitMarkWriter {
 
   /** Compares the log with the previous process's mark. Blocks. */
   void loadMark(UUID diskId) {
-    isDirectoryCurrent = !log.getState().last().position().isBefore(machine.readCommitMark(diskId));
+    LogPosition mark = machine.readCommitMark(diskId);
+    isDirectoryCurrent = !log.getState().last().position().isBefore(mark);
+    isDirectoryOld = !isDirectoryCurrent && !mark.equals(Machine.UNKNOWN_COMMIT_MARK);
   }
 
   /** Returns whether the directory is known not to be an old image. */
   boolean isDirectoryCurrent() {
     return isDirectoryCurrent;
+  }
+
+  /** Returns whether a valid mark was beyond the log at the start. */
+  boolean isDirectoryOld() {
+    return isDirectoryOld;
   }
 
   void markDirectoryCurrent() {

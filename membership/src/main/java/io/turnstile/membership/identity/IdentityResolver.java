@@ -286,6 +286,7 @@ public final class IdentityResolver {
         new StartPolicy.LocalLog(
             node.changeLog().getState(),
             commitMark.isDirectoryCurrent(),
+            commitMark.isDirectoryOld(),
             node.membershipView()::isContradictedByLog,
             node.changeLog()
                 .getLatestMembership()

@@ -19,13 +19,15 @@ import java.util.stream.Stream;
  * @param view the newest known view
  * @param isDirectoryCurrent whether the machine's commit mark shows that {@code log} has not been
  *     rolled back
+ * @param isDirectoryOld whether that mark shows that it has
  */
 record RollbackCheck(
     int nodeId,
     Membership view,
     LogState log,
     Optional<PeerList> peerList,
-    boolean isDirectoryCurrent) {
+    boolean isDirectoryCurrent,
+    boolean isDirectoryOld) {
   /** Returns whether that many voters can all be in a minority of later ones. */
   static boolean hasFewVoters(int voterCount) {
     return voterCount == 1 || voterCount == 2;
@@ -49,6 +51,16 @@ record RollbackCheck(
         survey.describePossibleMatches(
             requiredAddresses,
             peer -> peer.assignment().isEmpty() && peer.committed().isAfter(getOwnPosition()));
+    if (possiblyNewerPeers.isEmpty()
+        && isDirectoryOld
+        && isUnprovenVoter()
+        && survey.listPeers().stream().allMatch(peer -> peer.getAssignment().isEmpty())) {
+      return Optional.of(
+          "this data directory is an old image: its machine has committed beyond position="
+              + log.last().position()
+              + ". Start a later member, and name it in --join. To lose the later commits instead, run"
+              + " 'turnstile node confirm-move --endpoints HOST:HTTP_PORT'");
+    }
     return possiblyNewerPeers.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -47,11 +47,13 @@ record StartPolicy(
    * The directory's change log.
    *
    * @param isCurrent see {@link CommitMarkWriter#isDirectoryCurrent}
+   * @param isOld see {@link CommitMarkWriter#isDirectoryOld}
    * @param contradictsView whether a peer's view is from another history
    */
   record LocalLog(
       LogState state,
       boolean isCurrent,
+      boolean isOld,
       Predicate<Membership> contradictsView,
       TermHistory history) {}
 
@@ -324,7 +326,12 @@ record StartPolicy(
 
   private RollbackCheck createRollbackCheck(Membership view) {
     return new RollbackCheck(
-        identity.orElseThrow().nodeId(), view, log.state(), findFormerCluster(), log.isCurrent());
+        identity.orElseThrow().nodeId(),
+        view,
+        log.state(),
+        findFormerCluster(),
+        log.isCurrent(),
+        log.isOld());
   }
 
   /**

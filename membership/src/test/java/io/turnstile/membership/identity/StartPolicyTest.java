@@ -297,6 +297,7 @@ class StartPolicyTest {
     return new StartPolicy.LocalLog(
         new LogState(cursor, cursor, 0, LogPosition.ZERO, List.of(), List.of(), 0),
         isCurrent,
+        false,
         _ -> false,
         TermHistory.EMPTY);
   }
