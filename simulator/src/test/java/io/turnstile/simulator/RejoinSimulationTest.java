@@ -12,6 +12,7 @@ import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -38,22 +39,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RejoinSimulationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int VOTER_COUNT = 5;
+  private static final double MAX_UPLOADED_COPIES = 1.5;
   private static final int SHARD_COUNT = 6;
 
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          new Scenario(
-              Scenario.Focus.JOINERS,
-              SHARD_COUNT,
-              64,
-              20e3,
-              new ChangeLogConfiguration(32 << 10, Duration.ofDays(1), 4 << 10, 1 << 20, 1),
-              ConsensusTuning.DEFAULT,
-              new SequencerConfiguration(1024),
-              TransactionLimits.DEFAULT));
-  private final Operator operator = new Operator(cluster);
+  private Simulation simulation = new Simulation(1);
+  private SimulatedCluster cluster = createCluster(simulation);
+  private Operator operator = new Operator(cluster);
+
+  private static SimulatedCluster createCluster(Simulation simulation) {
+    return new SimulatedCluster(
+        simulation,
+        new Scenario(
+            Scenario.Focus.JOINERS,
+            SHARD_COUNT,
+            64,
+            20e3,
+            new ChangeLogConfiguration(32 << 10, Duration.ofDays(1), 4 << 10, 1 << 20, 1),
+            ConsensusTuning.DEFAULT,
+            new SequencerConfiguration(1024),
+            TransactionLimits.DEFAULT));
+  }
 
   @Test
   void replicasThatReturnTogetherShareTheirSnapshots() {
@@ -67,6 +72,30 @@ final class RejoinSimulationTest {
       copyDirectory(replicas.getFirst(), replica, "shards");
       copyDirectory(replicas.getFirst(), replica, "log");
     }
+    assertThat(measureUploadedCopies(voters, replicas))
+        .isPositive()
+        .isLessThanOrEqualTo(MAX_UPLOADED_COPIES);
+  }
+
+  /** Replicas whose old files differ can choose different sources, as in one seed of about 30. */
+  @Test
+  void replicasWithDifferentOldFilesShareTheirSnapshots() {
+    double copies = 0;
+    for (int seed = 1; seed <= 300 && copies <= MAX_UPLOADED_COPIES; seed++) {
+      simulation = new Simulation(seed);
+      cluster = createCluster(simulation);
+      operator = new Operator(cluster);
+      List<SimulatedNode> voters = startVoters();
+      List<SimulatedNode> replicas = addReplicas(12);
+      stopUntilPurged(replicas);
+      copies = measureUploadedCopies(voters, replicas);
+    }
+    double maxCopies = copies;
+    KnownIssue.expectFailure(() -> assertThat(maxCopies).isLessThanOrEqualTo(MAX_UPLOADED_COPIES));
+  }
+
+  /** Starts {@code replicas}, and divides what {@code voters} upload by what a replica receives. */
+  private double measureUploadedCopies(List<SimulatedNode> voters, List<SimulatedNode> replicas) {
     long sentBytesBefore = sumStatus(voters, JoinStatus::snapshotBytesSent);
 
     for (SimulatedNode replica : replicas) {
@@ -76,9 +105,8 @@ final class RejoinSimulationTest {
     waitUntilAllServe();
 
     long differenceBytes = sumStatus(replicas, JoinStatus::snapshotBytesReceived) / replicas.size();
-    assertThat(sumStatus(voters, JoinStatus::snapshotBytesSent) - sentBytesBefore)
-        .isPositive()
-        .isLessThanOrEqualTo(differenceBytes * 3 / 2);
+    return (double) (sumStatus(voters, JoinStatus::snapshotBytesSent) - sentBytesBefore)
+        / differenceBytes;
   }
 
   @Test

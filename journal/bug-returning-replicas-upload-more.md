@@ -1,0 +1,17 @@
+# Returning replicas with different old files make the sources upload more than one copy
+
+**Found by.** CI; an independent tester (a model) rejected the first response.
+
+**How it showed.** `RejoinSimulationTest.replicasThatReturnTogetherShareTheirSnapshots` began to fail with its one seed, at 1.8 copies against a limit
+of 1.5. About one seed in 30 fails, also without the changes that had shifted it.
+
+**Cause.** Each joiner chooses the source whose files are most like its own. Replicas that have compacted differently can disagree, and then share no
+snapshot.
+
+**Fix.** None yet. It costs uploads, and no data.
+
+**Rejected or failed.** The test was first changed to give all replicas the same files, which hid the case. That version stays as a second test.
+
+**Cost.** The sources upload more in such a rejoin.
+
+**Test.** `RejoinSimulationTest.replicasWithDifferentOldFilesShareTheirSnapshots`, an expected failure
