@@ -61,6 +61,7 @@ public final class LogCommand {
 
     @Option(
         names = "--start-at-end",
+        fallbackValue = "true",
         description =
             "Begin a new archive at the present position, for a log with a damaged entry.")
     private boolean shouldStartAtEnd;
