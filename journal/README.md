@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision, with the options, their measurements and the wrong guesses. An entry describes the code at
+One file for each design decision, with the options, their measurements and the wrong guesses, and one for each [bug](#bugs). An entry describes the code at
 the time of its decision; [docs/](../docs/) describes the present.
 
 ## The log and consensus
@@ -113,3 +113,202 @@ the time of its decision; [docs/](../docs/) describes the present.
 
 - [The consensus library, and how much of it is used](consensus-library.md)
 - [Ratis's tail latency and CPU](ratis-latency.md)
+
+## Bugs
+
+Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
+
+### Backups and archives
+
+- [`log archive` continued a truncated segment](bug-archive-continued-truncated-segment.md)
+- [`log archive` erased an archive whose manifest was damaged](bug-archive-erased-without-manifest.md)
+- [After `recover`, no log was kept for an archive that had been ahead](bug-archive-position-ahead-after-recover.md)
+- [A restart made a node purge log that an archive had not read](bug-archive-position-lost-at-restart.md)
+- [The shipped archive unit could not start on the documented secrets](bug-archive-unit-lacked-password.md)
+- [`log archive` exited if one endpoint stopped while it started](bug-archiver-exited-if-endpoint-stopped.md)
+- [The archiver stopped after a certificate rotation](bug-archiver-ignored-rotated-certificates.md)
+- [The archiver waited silently beside a restored cluster](bug-archiver-silent-after-restore.md)
+- [A continued backup kept a damaged file](bug-continued-backup-kept-damaged-file.md)
+- [A copied archive hid the lag of the original](bug-copied-archive-shared-id.md)
+- [A damaged log entry stalled the archive without an alert](bug-damaged-log-stalled-archive.md)
+- [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)
+- [`backup --base` failed if hashing a shard took 10 s](bug-incremental-backup-outlasted-snapshot.md)
+- [An unfinished new part hid archived commits from `restore`](bug-new-part-hid-archived-commits.md)
+- [`log prune` deleted discarded commits that followed its backup](bug-prune-deleted-discarded-history.md)
+- [`log release` gave a running archiver a gap](bug-release-dropped-running-archive.md)
+- [Replacing the nodes dropped the unread log of a stopped archive](bug-replaced-nodes-forgot-archive.md)
+- [`restore` confused a full disk with damaged input](bug-restore-exit-codes.md)
+- [`restore` took damage for the end of an archive](bug-restore-stopped-at-damage.md)
+- [`restore --before-time` included the commit that it should omit](bug-restore-time-after-clock-step.md)
+- [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
+
+### Consensus, recovery and identity
+
+- [A joiner made the only voter exit](bug-checkpoint-ends-only-voter.md)
+- [A crash inside a log skip left a voter without a log](bug-crash-inside-log-skip.md)
+- [A damaged log manifest blocked an only voter, or exhausted a small heap](bug-damaged-log-manifest.md)
+- [A discarded log counted as the newest one](bug-discarded-log-counts-as-newest.md)
+- [After any `recover`, a later joiner erased commits that the voters lacked](bug-earlier-recovery-disables-check.md)
+- [0.2.0 truncated the log of a converted directory](bug-earlier-release-truncates-log.md)
+- [A voter with a failing disk answered no poll](bug-failing-voter-blocks-gate.md)
+- [A node that was cloned with its memory committed as the original](bug-memory-clone-commits.md)
+- [An old data directory at its former path started a second history](bug-old-directory-at-former-path.md)
+- [An only voter served from a directory that its commit mark proved to be old](bug-old-directory-ignores-higher-mark.md)
+- [An old replica's tail overwrote the commits after `recover`](bug-old-tail-replaces-recovery.md)
+- [Two races left a commit to the sequencer although its origin could count the majority](bug-origin-quorum-races.md)
+- [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
+- [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
+- [`/readyz` stayed 200 while the only voter's fsync hung](bug-ready-while-fsync-hangs.md)
+- [`recover` preferred a stale replica to one that was restarting](bug-recover-skips-restarted-survivor.md)
+- [`recover` accepted a joiner without data](bug-recover-without-data.md)
+- [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)
+- [A removal just after another voter's death left no majority](bug-removal-beside-dead-voter.md)
+- [A frozen voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)
+- [A replica erased the last copy of commits that the voters lacked](bug-replica-discards-last-copy.md)
+- [A copy of a restored directory created its cluster a second time](bug-restored-copy-splits-cluster.md)
+- [A node with a host name could not return after another took its IP address](bug-reused-ip-address.md)
+- [With commits slower than 3 s, no failover or restart completed](bug-slow-commits-block-failover.md)
+- [One volume snapshot rolled back the data and its commit mark](bug-snapshot-of-commit-mark.md)
+- [A restarted node never learned of later members, and `recover` ignored them](bug-stale-view-recovers.md)
+- [Two stalls during the removal of a voter](bug-stalls-during-voter-removal.md)
+- [The tail halted a voter whose log was being replaced](bug-tail-halts-during-log-reset.md)
+- [A start on a full disk could tear acknowledged batches](bug-torn-rewrite-on-full-disk.md)
+- [Truncating the commit mark halted the node](bug-truncated-commit-mark.md)
+- [The clock decided between two recoveries](bug-two-recoveries-ordered-by-clock.md)
+- [The survivor of `recover` still expected the discarded positions](bug-unready-after-recover.md)
+- [A voter that could not store its term stayed ready](bug-unwritable-vote-file.md)
+- [`verify` made the correct one of two voters copy wrong data](bug-verify-deletes-correct-voter.md)
+
+### Joins, storage and repair
+
+- [A node that caught up filled its disk with log](bug-backlog-fills-disk.md)
+- [A backlog of compressible rows ended a restarted node or a joiner](bug-compressible-backlog.md)
+- [Damage that the page cache hid blocked every join](bug-damage-below-page-cache.md)
+- [Joiners took the last descriptors of the voters](bug-joiners-exhaust-descriptors.md)
+- [A source with little free space refused joins without a reason](bug-low-source-refuses-joins.md)
+- [One commit with many range deletions ended every node](bug-many-range-deletions.md)
+- [Joiners on a source's narrow link made it refuse writes](bug-narrow-link-stops-writes.md)
+- [Sources with narrow links uploaded three copies](bug-narrow-link-uploads.md)
+- [A copy that paused for space filled the disk with its log](bug-paused-copy-pins-log.md)
+- [A joiner never finished after its relays were removed](bug-removed-relays.md)
+- [A voter that could not be demoted never repaired its shard, or exited](bug-repair-needs-demotion.md)
+- [Errors on all nodes made intact data unreadable for good](bug-repair-without-serving-node.md)
+- [A repaired node did not vote for 30 s](bug-repaired-node-not-promoted.md)
+- [A connection reset during the check of a lease restarted a copy](bug-reset-during-lease-check.md)
+- [A restart kept a dropped table's space](bug-restart-keeps-dropped-table.md)
+- [`lastRestartReason` named an effect instead of the cause](bug-restart-reason-overwritten.md)
+- [A test of file reuse depended on compaction](bug-reuse-test-needs-shared-files.md)
+- [A source that sent no chunk was never replaced](bug-source-sends-no-chunks.md)
+- [A joiner waited for a source that had failed as a relay](bug-suspended-relay-as-source.md)
+- [After `verify`, wrong nodes served without an alert](bug-verify-alerts.md)
+- [A lateral subquery reused volatile results](bug-volatile-lateral-join.md)
+- [A start deleted an operator's `warm-up` directory](bug-warm-up-deletes-operator-files.md)
+
+### Transactions and locks
+
+- [A wrong clock gave an advisory lock two holders](bug-advisory-lock-compared-clocks.md)
+- [A cursor escaped validation after an interrupted statement](bug-cursor-reads-not-validated.md)
+- [A block got `40P01` although all clients updated in key order](bug-deadlock-despite-key-order.md)
+- [A `pg_advisory_lock` call that failed with `40001` kept the lock](bug-failed-advisory-call-held-lock.md)
+- [One failed request abandoned all of a session's advisory locks](bug-failed-request-abandoned-advisory-locks.md)
+- [The commit of a block that added a foreign key never returned](bug-foreign-key-commit-starves.md)
+- [An implicit transaction was retried without end](bug-implicit-transaction-starves.md)
+- [A timeout left a row or a table locked by no session](bug-lock-outlives-transaction.md)
+- [`FOR UPDATE` locked rows that nobody fetched](bug-locks-of-unfetched-rows.md)
+- [Row locks outlived an acknowledged `ROLLBACK`](bug-locks-outlive-rollback.md)
+- [A large `CREATE INDEX` in a block lost its table lock](bug-long-validation-yields-locks.md)
+- [A cycle of an advisory lock and a row lock was not detected](bug-mixed-deadlock-undetected.md)
+- [A client's own commits, learned out of order, gave a stale read](bug-own-commits-out-of-order.md)
+- [A `FOR UPDATE` portal returned unlocked rows after `ROLLBACK TO`](bug-portal-loses-locks-at-rollback.md)
+- [One commit with many range reads stopped the sequencer](bug-range-reads-stall-sequencer.md)
+- [A block that only read got `40001` after its connection had lost a conflict](bug-reader-fails-after-loss.md)
+- [A commit that waited for the apply ignored timeouts and cancel requests](bug-refresh-ignores-cancel.md)
+- [`ROLLBACK TO` hung after a queued `SKIP LOCKED` had timed out](bug-rollback-to-hangs.md)
+- [Millions of row locks exhausted the sequencer's heap](bug-row-locks-exhaust-heap.md)
+- [`ROLLBACK TO` kept the row locks of the statements that it undid](bug-savepoint-keeps-row-locks.md)
+- [`SKIP LOCKED` repeated without end after a failover](bug-skip-locked-spins.md)
+- [A transaction of 10 MB over 2,000 tables took minutes](bug-staging-many-tables.md)
+- [Clients of a node whose apply had stalled waited without an error](bug-stalled-apply-gives-no-error.md)
+- [A client that stalled in `COPY FROM` kept its row locks](bug-stalled-copy-keeps-locks.md)
+- [A lock holder whose reads hung blocked other nodes for five minutes](bug-stalled-reads-keep-locks.md)
+
+### Protocol, limits and commands
+
+- [A batch of single-row writes ignored a cancel request, and committed](bug-batch-ignores-cancel.md)
+- [A cancel request after Flush failed the next statement](bug-cancel-after-flush.md)
+- [Catalog queries on a large schema exhausted the heap](bug-catalog-scan-memory.md)
+- [Many connections exhausted a small heap](bug-connections-in-small-heap.md)
+- [`COPY` did not name the column of a value that was too long](bug-copy-error-without-column.md)
+- [The dashboard made five false statements](bug-dashboard-statements.md)
+- [`EXECUTE` converted any argument, and changed its result type silently](bug-execute-conversions.md)
+- [`--never-vote` made a node vote if its options file also had it](bug-flag-inverts-configured-value.md)
+- [A client without a password ended a node through its HTTP port](bug-http-responses-without-limit.md)
+- [An index build was online only if Sync followed within 1 ms](bug-index-build-needs-early-sync.md)
+- [A statement above 32 KiB was not retried](bug-large-statement-not-retried.md)
+- [A late forwarded cancel request hit the next statement](bug-late-cancel-request.md)
+- [psycopg 3 hung on a reply above 8 KiB over TLS](bug-libpq-hangs-on-large-records.md)
+- [A timeout of `node remove` exited with 1](bug-node-timeout-exit-code.md)
+- [Cached plans exhausted the heap](bug-plan-cache-size.md)
+- [A portal saw a write that followed its Bind](bug-portal-sees-later-write.md)
+- [SQL commands missed the protocol's portals](bug-portals-beside-sql-commands.md)
+- [A prepared `timestamptz` literal took the zone of its execution](bug-prepared-literal-time-zone.md)
+- [An autocommit statement of asyncpg was not retried](bug-prepared-write-not-retried.md)
+- [`RESET ALL` behind PgBouncer made a drain fail statements](bug-reset-all-removes-lifetime.md)
+- [Slow readers of results that were kept for a retry ended a node](bug-retained-output-outside-budget.md)
+- [A retry after `DEALLOCATE ALL` got `26000`](bug-retry-after-deallocate.md)
+- [A transaction with `FETCH`, `CLOSE` or `PREPARE` was not retried](bug-retry-with-cursor.md)
+- [Scans over large rows exhausted the heap](bug-scans-over-large-rows.md)
+- [A stack overflow disabled a feature until a restart](bug-stack-overflow.md)
+- [A query after asyncpg's `prepare()` read an old snapshot](bug-stale-read-after-prepare.md)
+- [A starting node reset connections to its ports](bug-starting-node-resets-connections.md)
+- [A suspended `FETCH` moved its cursor too little](bug-suspended-fetch.md)
+- [Planning and some functions ignored cancellation](bug-uncancellable-statements.md)
+- [Four kinds of read-only request exhausted the heap](bug-uncharged-values.md)
+- [Unfinished handshakes on the peer port stalled commits](bug-unfinished-peer-handshakes.md)
+- [A malformed line of `users` put its verifier in the log](bug-verifier-in-log.md)
+- [Wrong HTTP passwords locked out first logins](bug-wrong-passwords-block-logins.md)
+
+### SQL and schema changes
+
+- [`ALTER TABLE` evaluated unrelated checks](bug-alter-rechecks-constraints.md)
+- [`ALTER SEQUENCE` changed what `pg_tables` showed in its block](bug-alter-sequence-moves-snapshot.md)
+- [A canceled schema change committed half of its work](bug-canceled-schema-change-commits.md)
+- [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
+- [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)
+- [SQLAlchemy reflected enum labels in a scrambled order](bug-enum-label-oids.md)
+- [Two volatile calls got one value](bug-equal-volatile-calls-merged.md)
+- [A row that the query excludes raised an error](bug-excluded-row-raises-error.md)
+- [A foreign key was dropped with an unrelated primary key](bug-foreign-key-dropped-with-later-key.md)
+- [A validated foreign key had an orphan](bug-foreign-key-validated-across-type-change.md)
+- [Two clients ended each other's index builds](bug-index-builds-end-each-other.md)
+- [`INSERT ... SELECT` evaluated its list in the wrong order](bug-insert-select-evaluation-order.md)
+- [`IntervalStyle` corrupted an index on an interval's text](bug-interval-style-corrupts-index.md)
+- [`jsonb_agg` over a function's alias wrapped each element](bug-json-of-function-alias.md)
+- [A new primary key value checked a `NOT VALID` foreign key](bug-moved-row-checks-not-valid-key.md)
+- [A nested array was stored as an array of texts](bug-nested-array-stored-as-text.md)
+- [An online change ignored timeouts while it waited for a lock](bug-online-change-ignores-timeouts.md)
+- [An online change failed after a rename, but stayed in force](bug-online-change-lost-by-rename.md)
+- [One writer made an online primary key fail](bug-primary-key-build-staged-conflict.md)
+- [A regular expression misread a count with a leading zero](bug-regex-count-with-leading-zero.md)
+- [A rename ended another table's primary key build](bug-rename-ends-primary-key-build.md)
+- [A repeated subquery did not match itself](bug-repeated-subquery-refused.md)
+- [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)
+- [`ALTER SEQUENCE` stopped inserts on every node](bug-reservation-deadlock.md)
+- [An autocommit `INSERT` got `40001` beside `ALTER SEQUENCE`](bug-retired-counter-not-retried.md)
+- [Returning replicas with different old files make the sources upload more than one copy](bug-returning-replicas-upload-more.md)
+- [Valid schema statements were refused](bug-schema-statements-refused.md)
+- [One node reserved all of a bounded sequence](bug-sequence-exhausted-by-blocks.md)
+- [`ALTER SEQUENCE` missed its own transaction's values](bug-sequence-read-at-snapshot.md)
+- [`setval` from `nextval` moved a sequence back](bug-setval-below-other-nodes.md)
+- [`setval` from `nextval` in a block repeated values](bug-setval-in-block-repeats-values.md)
+- [Six small differences in expressions and time zones](bug-small-expression-differences.md)
+- [A session missed its own online schema change](bug-stale-read-misses-online-change.md)
+- [A type change altered or skipped a check](bug-type-change-alters-checks.md)
+- [A type change left a validated check that a row violates](bug-type-change-skips-check.md)
+- [A foreign key that failed to be added had already cascaded](bug-unfinished-foreign-key-cascades.md)
+- [An unfinished primary key could be neither seen nor dropped](bug-unfinished-primary-key-invisible.md)
+- [A change to an unrelated object failed a block](bug-unrelated-schema-change-conflicts.md)
+- [`ON CONFLICT (lower(email))` failed after an upgrade](bug-upsert-after-upgrade.md)
+- [An upsert used an unfinished index](bug-upsert-on-unfinished-index.md)
+- [A column change missed a concurrent view](bug-view-created-during-column-change.md)
+- [An aggregate called a volatile group key again](bug-volatile-group-key-in-aggregate.md)
