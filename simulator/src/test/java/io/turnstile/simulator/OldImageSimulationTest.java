@@ -90,6 +90,30 @@ final class OldImageSimulationTest {
   }
 
   @Test
+  void onlyVoterWaitsAtEachStartIfItsRunningReplicaLacksTheMarkedCommits() {
+    addNodes(2, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    SimulatedNode replica = cluster.getNodes().getLast();
+    replica.killProcess();
+    voter.saveImage();
+    commitBarriers(voter, 20);
+    voter.killProcess();
+    voter.restoreImage(/* isWholeMachine= */ false);
+    replica.startProcess();
+
+    voter.startProcess();
+    checkNodesWait(List.of(voter));
+    voter.killProcess();
+    voter.startProcess();
+    checkNodesWait(List.of(voter));
+
+    assertThat(voter.describeState()).contains("this node had committed position=");
+    int nodeId =
+        simulation.await(voter.runCommand(core -> core.getLifecycle().confirmMove(List.of())));
+    assertThat(nodeId).isEqualTo(1);
+  }
+
+  @Test
   void onlyVoterRestartsWithoutItsReplica() {
     addNodes(2, 1);
     cluster.getNodes().forEach(SimulatedNode::killProcess);

@@ -3,6 +3,7 @@ package io.turnstile.membership.identity;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.LogPosition;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -13,9 +14,9 @@ final class CommitMarkWriter {
   private final Machine machine;
   private final ConsensusLog log;
   private volatile boolean isDirectoryCurrent;
-  private volatile boolean isDirectoryOld;
+  private volatile Optional<LogPosition> unreachedMark = Optional.empty();
 
-  /** Confined to the log's listener calls, which are serial. */
+  /** Guarded by {@code this}. */
   private LogPosition writtenMark = LogPosition.ZERO;
 
   CommitMarkWriter(Machine machine, ConsensusLog log) {
@@ -27,7 +28,15 @@ final class CommitMarkWriter {
   void loadMark(UUID diskId) {
     LogPosition mark = machine.readCommitMark(diskId);
     isDirectoryCurrent = !log.getState().last().position().isBefore(mark);
-    isDirectoryOld = !isDirectoryCurrent && !mark.equals(Machine.UNKNOWN_COMMIT_MARK);
+    unreachedMark =
+        isDirectoryCurrent || mark.equals(Machine.UNKNOWN_COMMIT_MARK)
+            ? Optional.empty()
+            : Optional.of(mark);
+  }
+
+  /** Returns the previous process's mark, if it is valid and beyond the end of the log. */
+  Optional<LogPosition> getUnreachedMark() {
+    return unreachedMark;
   }
 
   /** Returns whether the directory is known not to be an old image. */
@@ -35,12 +44,11 @@ final class CommitMarkWriter {
     return isDirectoryCurrent;
   }
 
-  /** Returns whether a valid mark was beyond the log at the start. */
-  boolean isDirectoryOld() {
-    return isDirectoryOld;
-  }
-
-  void markDirectoryCurrent() {
+  synchronized void markDirectoryCurrent(UUID diskId) {
+    if (unreachedMark.isPresent()) {
+      unreachedMark = Optional.empty();
+      machine.writeCommitMark(diskId, Machine.UNKNOWN_COMMIT_MARK);
+    }
     isDirectoryCurrent = true;
   }
 
@@ -49,7 +57,14 @@ final class CommitMarkWriter {
     var _ = log.addListener(batch -> writeMark(diskId, batch));
   }
 
-  private void writeMark(UUID diskId, Batch batch) {
+  private synchronized void writeMark(UUID diskId, Batch batch) {
+    // A restart during the catch-up must find the same evidence.
+    if (unreachedMark.isPresent()) {
+      if (batch.getEndCursor().position().isBefore(unreachedMark.get())) {
+        return;
+      }
+      unreachedMark = Optional.empty();
+    }
     LogPosition mark =
         isDirectoryCurrent && RollbackCheck.hasFewVoters(log.getState().committedVoters().size())
             ? batch.getEndCursor().position()

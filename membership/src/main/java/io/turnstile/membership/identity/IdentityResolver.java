@@ -169,7 +169,7 @@ public final class IdentityResolver {
 
   /** Follows the commit of this process's start record, which only current voters can have made. */
   public void markDirectoryCurrent() {
-    commitMark.markDirectoryCurrent();
+    commitMark.markDirectoryCurrent(store.get().diskId());
   }
 
   /** From now on, a later incarnation of this node ID ends this process. */
@@ -286,7 +286,7 @@ public final class IdentityResolver {
         new StartPolicy.LocalLog(
             node.changeLog().getState(),
             commitMark.isDirectoryCurrent(),
-            commitMark.isDirectoryOld(),
+            commitMark.getUnreachedMark(),
             node.membershipView()::isContradictedByLog,
             node.changeLog()
                 .getLatestMembership()

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param view the newest known view
  * @param isDirectoryCurrent whether the machine's commit mark shows that {@code log} has not been
  *     rolled back
- * @param isDirectoryOld whether that mark shows that it has
+ * @param unreachedMark a valid commit mark beyond the end of {@code log}
  */
 record RollbackCheck(
     int nodeId,
@@ -27,7 +27,7 @@ record RollbackCheck(
     LogState log,
     Optional<PeerList> peerList,
     boolean isDirectoryCurrent,
-    boolean isDirectoryOld) {
+    Optional<LogPosition> unreachedMark) {
   /** Returns whether that many voters can all be in a minority of later ones. */
   static boolean hasFewVoters(int voterCount) {
     return voterCount == 1 || voterCount == 2;
@@ -42,6 +42,31 @@ record RollbackCheck(
   }
 
   Optional<String> findWaitReason(Survey survey) {
+    return findPossiblyNewerPeers(survey).or(() -> findMissingCommits(survey));
+  }
+
+  /**
+   * An only voter syncs each batch before it commits, so no crash leaves its mark beyond its log.
+   * Any other node can commit a batch before it writes it.
+   */
+  private Optional<String> findMissingCommits(Survey survey) {
+    boolean isOnlyVoter =
+        listVoterNodeIds().equals(List.of(nodeId))
+            && log.voters().stream().map(Voter::nodeId).toList().equals(List.of(nodeId));
+    return unreachedMark
+        .filter(mark -> isOnlyVoter && findRequiredPosition(survey).isBefore(mark))
+        .map(
+            mark ->
+                "this data directory may be an old image: its log ends at position="
+                    + log.last().position()
+                    + ", but this node had committed position="
+                    + mark
+                    + ". Start it on its newest directory, or name a node that has those commits in"
+                    + " --join. To continue without them, run 'turnstile node confirm-move"
+                    + " --endpoints HOST:HTTP_PORT'");
+  }
+
+  private Optional<String> findPossiblyNewerPeers(Survey survey) {
     Stream<Address> requiredAddresses =
         isUnprovenVoter() && !hasCurrentVoter(survey)
             ? Stream.concat(listAddressesToCall(), survey.getSeeds().stream())
@@ -52,7 +77,7 @@ record RollbackCheck(
             requiredAddresses,
             peer -> peer.assignment().isEmpty() && peer.committed().isAfter(getOwnPosition()));
     if (possiblyNewerPeers.isEmpty()
-        && isDirectoryOld
+        && unreachedMark.isPresent()
         && isUnprovenVoter()
         && survey.listPeers().stream().allMatch(peer -> peer.getAssignment().isEmpty())) {
       return Optional.of(

@@ -1,5 +1,6 @@
 package io.turnstile.membership.identity;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
@@ -47,13 +48,13 @@ record StartPolicy(
    * The directory's change log.
    *
    * @param isCurrent see {@link CommitMarkWriter#isDirectoryCurrent}
-   * @param isOld see {@link CommitMarkWriter#isDirectoryOld}
+   * @param unreachedMark see {@link CommitMarkWriter#getUnreachedMark}
    * @param contradictsView whether a peer's view is from another history
    */
   record LocalLog(
       LogState state,
       boolean isCurrent,
-      boolean isOld,
+      Optional<LogPosition> unreachedMark,
       Predicate<Membership> contradictsView,
       TermHistory history) {}
 
@@ -331,7 +332,7 @@ record StartPolicy(
         log.state(),
         findFormerCluster(),
         log.isCurrent(),
-        log.isOld());
+        log.unreachedMark());
   }
 
   /**

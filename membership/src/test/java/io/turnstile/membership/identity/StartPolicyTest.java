@@ -297,7 +297,7 @@ class StartPolicyTest {
     return new StartPolicy.LocalLog(
         new LogState(cursor, cursor, 0, LogPosition.ZERO, List.of(), List.of(), 0),
         isCurrent,
-        false,
+        Optional.empty(),
         _ -> false,
         TermHistory.EMPTY);
   }
