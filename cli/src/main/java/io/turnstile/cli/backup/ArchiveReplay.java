@@ -5,6 +5,7 @@ import io.turnstile.log.Batch;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
+import io.turnstile.runtime.MalformedDataException;
 import java.time.Instant;
 import java.util.function.Consumer;
 
@@ -22,6 +23,7 @@ final class ArchiveReplay {
   /** Whether every commit through {@link #end} is known to precede {@link #beforeTime}. */
   private boolean isBeforeTime;
 
+  private LogPosition checkedPosition = LogPosition.ZERO;
   private boolean hasReachedTime;
   private boolean hasUntimedCommit;
 
@@ -54,11 +56,25 @@ final class ArchiveReplay {
       Consumer<Batch> consumer) {
     var replay = new ArchiveReplay(backup, lastPosition, beforeTime, consumer);
     if (!beforeTime.equals(Instant.MAX)) {
-      archive.visitBatches(LogPosition.ZERO, replay.end.position(), replay::checkBatchOfBackup);
+      replay.checkBatchesOfBackup(archive);
     }
     archive.visitBatches(replay.end.position(), lastPosition, replay::visitBatch);
     replay.checkTarget();
     return replay.end;
+  }
+
+  /** Checks the readable batches that the backup includes. The restore replays none of them. */
+  private void checkBatchesOfBackup(LogArchive archive) {
+    for (LogPosition start : archive.listSegmentStarts()) {
+      if (!start.isBefore(checkedPosition) && start.isBefore(end.position())) {
+        try {
+          archive.visitBatches(start.plus(1), end.position(), this::checkBatchOfBackup);
+          return;
+        } catch (MalformedDataException _) {
+          // The check continues at the segment after the damage.
+        }
+      }
+    }
   }
 
   /** Times can decrease along the log, so a later batch says nothing about the backup's commits. */
@@ -69,6 +85,7 @@ final class ArchiveReplay {
           "it precedes the backup, which has a commit with time=%s after position=%s; use an earlier backup, or --before-position"
               .formatted(LogArchive.getTime(batch), batch.getPreviousCursor().position()));
     }
+    checkedPosition = batch.getEndCursor().position();
     return true;
   }
 

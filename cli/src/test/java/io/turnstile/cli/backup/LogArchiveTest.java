@@ -97,6 +97,25 @@ final class LogArchiveTest {
         .hasMessageContaining("precedes the backup");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoreToATimeSkipsAnUnreadableSegmentBeforeTheBackup(boolean isMissing) {
+    List<Batch> added =
+        appendTimedBatches(List.of(COMMIT, COMMIT, COMMIT, COMMIT), 900, 500, 600, 1000);
+    Path segment = listSegments(archive).get(1);
+    if (isMissing) {
+      disk.deleteRecursively(segment);
+    } else {
+      disk.corruptByte(segment, 30, 1);
+    }
+    Cursor backup = added.get(1).getEndCursor();
+    assertThat(replayRecords(backup, LogPosition.MAX, LogArchive.getTime(added.getLast())))
+        .containsExactly(COMMIT);
+    assertThatThrownBy(
+            () -> replayRecords(backup, LogPosition.MAX, LogArchive.getTime(added.getFirst())))
+        .hasMessageContaining("precedes the backup, which has a commit");
+  }
+
   @Test
   void aBatchWithoutACommitDoesNotEndTheReplayAtItsTime() {
     var barrier = new LogRecord.Barrier(1, false);
