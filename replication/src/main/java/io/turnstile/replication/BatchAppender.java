@@ -27,11 +27,18 @@ final class BatchAppender {
   private final ChangeLog changeLog;
   private final AtomicReference<Report> latestReport = new AtomicReference<>(Report.NONE);
   private final AtomicLong appendedBytes = new AtomicLong();
+  private final AtomicLong fragmentCount = new AtomicLong();
+  private volatile boolean isDiskFull;
   private boolean isEnabled = true;
 
   BatchAppender(ChangeLog changeLog) {
     this.changeLog = changeLog;
-    var _ = changeLog.addListener(batch -> appendedBytes.addAndGet(batch.getBytes().length));
+    var _ =
+        changeLog.addListener(
+            batch -> {
+              appendedBytes.addAndGet(batch.getBytes().length);
+              isDiskFull = false;
+            });
   }
 
   synchronized void setEnabled(boolean shouldAppend) {
@@ -43,7 +50,20 @@ final class BatchAppender {
   }
 
   synchronized AppendResult appendReceived(Batch batch) {
-    return isEnabled ? changeLog.append(batch) : AppendResult.GAP;
+    AppendResult result = isEnabled ? changeLog.append(batch) : AppendResult.GAP;
+    isDiskFull = result == AppendResult.DISK_FULL;
+    return result;
+  }
+
+  /** Counts a fragment, unless it repeats a batch that the disk had no space for. */
+  void recordFragment() {
+    if (!isDiskFull) {
+      fragmentCount.incrementAndGet();
+    }
+  }
+
+  long getFragmentCount() {
+    return fragmentCount.get();
   }
 
   /** Returns the size of all batches committed to the log, from either source. */

@@ -87,6 +87,11 @@ public final class RelayTail implements Tail {
         .orElse(reported);
   }
 
+  /** Returns a count that grows while a large batch arrives, unless the disk has refused it. */
+  public long getFragmentCount() {
+    return context.appender().getFragmentCount();
+  }
+
   public TailStatistics getStatistics() {
     TailFollower current = follower;
     return new TailStatistics(

@@ -29,6 +29,9 @@ final class Subscription {
     /** {@code batch} has passed its hash and follows the previous one. */
     void onBatch(Batch batch);
 
+    /** A fragment has arrived that does not complete its batch. */
+    void onPartialBatch();
+
     void onFailure(Refusal refusal, String description);
   }
 
@@ -195,6 +198,8 @@ final class Subscription {
     if (partialBatchBytes == buffer.length) {
       partialBatch = null;
       deliverBatch(buffer);
+    } else {
+      listener.onPartialBatch();
     }
   }
 

@@ -139,6 +139,11 @@ final class TailFollower implements Subscription.Listener {
   }
 
   @Override
+  public void onPartialBatch() {
+    appender.recordFragment();
+  }
+
+  @Override
   public void onFailure(Refusal refusal, String description) {
     Member upstream = Objects.requireNonNull(subscription).getUpstream();
     logger.info("The tail from nodeId={} ended: {}", upstream.nodeId(), description);

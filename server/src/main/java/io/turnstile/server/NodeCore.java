@@ -147,6 +147,7 @@ public final class NodeCore {
             configuration.seedAddresses(),
             liveness,
             new LifecycleListener());
+    origin.setFragmentCounter(tail::getFragmentCount);
     origin.setCongestionListener(lifecycle::pauseUploads);
     consensus.setAddressCheck(lifecycle::recheckAddress);
     network.register(

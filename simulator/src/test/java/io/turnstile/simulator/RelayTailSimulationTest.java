@@ -278,6 +278,16 @@ class RelayTailSimulationTest {
   }
 
   @Test
+  void fragmentCountGrowsBeforeALargeBatchIsAppended() {
+    startNodes(1, 6, 0);
+    Node replica = nodes.getLast();
+    replica.bytesPerSecond = 1e6;
+    commitFor(1, 3_000_000, 1);
+    assertThat(replica.log.getBounds().orElseThrow().end()).isEqualTo(INITIAL);
+    assertThat(replica.tail.getFragmentCount()).isPositive();
+  }
+
+  @Test
   void joinersKeepUpWithManySmallBatches() {
     startNodes(1, 5, 3);
     commitFor(10, 20_000, 400);

@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,11 @@ public final class Origin implements TransactionManager {
   private volatile @Nullable OriginServices services;
   private volatile @Nullable ReadIndex lastReadIndex;
   private volatile Runnable congestionListener = () -> {};
+  private volatile LongSupplier fragmentCounter = () -> 0;
+
+  // Confined to the event loop.
+  private long lastFragmentCount;
+  private Duration stallAtLastFragment = Duration.ZERO;
 
   /**
    * Creates an origin whose read gate is closed.
@@ -152,6 +158,11 @@ public final class Origin implements TransactionManager {
    */
   public void setCongestionListener(Runnable listener) {
     congestionListener = listener;
+  }
+
+  /** {@code counter} grows while the log's next batch arrives in fragments. */
+  public void setFragmentCounter(LongSupplier counter) {
+    fragmentCounter = counter;
   }
 
   public OriginStatistics getStatistics() {
@@ -326,6 +337,23 @@ public final class Origin implements TransactionManager {
         getServices().client(), context, transactionId, userName, snapshots.getRecoveryCount());
   }
 
+  /** Returns the part of {@code applyStall} after the last fragment that the apply waited for. */
+  private Duration subtractTransferTime(Duration applyStall) {
+    long fragmentCount = fragmentCounter.getAsLong();
+    boolean isAwaitingTransfer =
+        fragmentCount != lastFragmentCount
+            && context
+                .changeLog()
+                .getBounds()
+                .filter(bounds -> bounds.end().position().value() <= gate.getServedPosition())
+                .isPresent();
+    lastFragmentCount = fragmentCount;
+    if (isAwaitingTransfer || applyStall.compareTo(stallAtLastFragment) < 0) {
+      stallAtLastFragment = applyStall;
+    }
+    return applyStall.minus(stallAtLastFragment);
+  }
+
   private void checkTimeouts() {
     long nowNanos = context.getNowNanos();
     openTransactions.values().forEach(open -> open.checkTimeouts(nowNanos));
@@ -333,7 +361,7 @@ public final class Origin implements TransactionManager {
       congestionListener.run();
     }
     Duration applyStall = gate.measureStall(nowNanos);
-    if (applyStall.compareTo(APPLY_TIMEOUT) >= 0) {
+    if (subtractTransferTime(applyStall).compareTo(APPLY_TIMEOUT) >= 0) {
       gate.failStalledWaiters();
     }
     if (applyStall.compareTo(MAX_STALL) >= 0

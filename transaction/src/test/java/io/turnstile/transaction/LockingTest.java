@@ -558,6 +558,27 @@ final class LockingTest {
     assertThat(decodeValue(cluster.beginStrict(2).get(FIRST_KEY))).isEqualTo(1);
   }
 
+  @Test
+  void applyTimeoutCountsFromTheLastFragmentOfABatchInTransfer() {
+    long transferEndNanos = simulation.getNowNanos() + Duration.ofSeconds(100).toNanos();
+    cluster
+        .nodes
+        .get(2)
+        .origin
+        .setFragmentCounter(() -> Math.min(simulation.getNowNanos(), transferEndNanos));
+    cluster.nodes.get(2).isTailPaused = true;
+    cluster.commitPut(0, FIRST_KEY, 1);
+    CompletableFuture<Transaction> begin =
+        cluster.nodes.get(2).origin.begin(new Freshness.Strict());
+    simulation.runFor(Duration.ofSeconds(128));
+    assertThat(begin).isNotDone();
+
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(begin).isDone();
+    cluster.assertFails(begin, Reason.NOT_SERVING);
+  }
+
   private static List<byte[]> createKeys(long relationId, int count) {
     return IntStream.range(0, count).mapToObj(i -> createKey(relationId, i)).toList();
   }
