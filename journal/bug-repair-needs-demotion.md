@@ -9,6 +9,6 @@ But a node needs a demotion only to discard its log. One that copies a shard kee
 **Fix.** The new command `StartRepair` asks for `demoteVoterIfPossible`, which also completes when `VoterPlanner` has no change to make. A node that
 discards its log still uses the strict withdrawal. Relaxing the planner's majority rule would have left two voters, one of them dead.
 
-**Cost.** Such a voter's disk takes a copy while commits wait for it.
+**Cost.** Such a voter's disk takes a copy while commits wait for it. It must also [keep its log](bug-repairing-voter-purges-its-log.md).
 
 **Tests.** `RepairSimulationTest.voterRepairsAShardWhileAnotherIsDown` and `onlyVoterWaitsForALateReplica`.

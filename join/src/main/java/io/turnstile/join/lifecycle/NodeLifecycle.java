@@ -8,6 +8,7 @@ import io.turnstile.join.copy.PeerShards;
 import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.join.copy.SnapshotCopier;
 import io.turnstile.join.copy.WitnessMarker;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -96,6 +97,9 @@ public final class NodeLifecycle {
 
   private @Nullable ServiceAnnouncer announcer;
   private CompletableFuture<Void> copiesStopped = CompletableFuture.allOf();
+
+  /** Keeps the whole log while this node is a voter and lacks a shard. */
+  private ChangeLog.@Nullable Pin voterLogPin;
 
   private boolean isLeaving;
 
@@ -280,12 +284,34 @@ public final class NodeLifecycle {
   private void handleEvent(Event event) {
     Phase previousPhase = machine.getState().getPhase();
     Optional<State> next = machine.applyEvent(event);
+    updateVoterLogPin();
     progress.setShardCounts(machine.getShardCount(), machine.getInstalledShardCount());
     if (next.isPresent() && next.get().getPhase() != previousPhase) {
       logger.info(
           "phase={} appliedPosition={}", next.get().getPhase(), node.store().getAppliedPosition());
     }
     next.ifPresent(this::enterState);
+  }
+
+  /**
+   * A voter's acknowledgment counts as a copy of the commit. For a missing shard that copy is the
+   * log alone, and an absent voter needs it if the leader's disk is lost. A shard copy pins only
+   * the log after its own snapshot, which may never be installed.
+   */
+  private void updateVoterLogPin() {
+    boolean isPinRequired =
+        !machine.listMissingShardIndexes().isEmpty()
+            && node.membershipView()
+                .getMembership()
+                .flatMap(view -> view.findMember(progress.getNodeId()))
+                .filter(Member::isVoter)
+                .isPresent();
+    if (isPinRequired && voterLogPin == null) {
+      voterLogPin = node.changeLog().createPin(LogPosition.ZERO);
+    } else if (!isPinRequired && voterLogPin != null) {
+      voterLogPin.cancel();
+      voterLogPin = null;
+    }
   }
 
   private void enterState(State state) {
@@ -359,6 +385,7 @@ public final class NodeLifecycle {
     }
     listener.onStarted(start);
     var _ = node.membershipView().addListener(_ -> loop.execute(this::leaveIfRequested));
+    var _ = node.membershipView().addListener(_ -> loop.execute(this::updateVoterLogPin));
     leaveIfRequested();
     handleEvent(new Event.Registered());
   }

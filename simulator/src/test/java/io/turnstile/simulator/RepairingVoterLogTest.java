@@ -1,0 +1,110 @@
+package io.turnstile.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.join.JoinStatus.Phase;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.LogPosition;
+import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.TransactionLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A voter acknowledges commits while it copies its shards, because another voter is paused. */
+final class RepairingVoterLogTest {
+  private static final int SHARD_COUNT = 16;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new Scenario(
+              Scenario.Focus.ALL,
+              SHARD_COUNT,
+              4096,
+              1e6,
+              new ChangeLogConfiguration(16 << 10, Duration.ofDays(1), 4 << 10, 4 << 10, 1),
+              ConsensusTuning.DEFAULT,
+              new SequencerConfiguration(1024),
+              TransactionLimits.DEFAULT));
+  private final Operator operator = new Operator(cluster);
+
+  @Test
+  void keepsItsLogUntilAllShardsAreInstalled() {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(1, 2);
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    cluster.addNodes(2, 0);
+    operator.waitForAll(
+        node ->
+            node.isServing()
+                && node.getCore().getChangeLog().getState().committedVoters().size() == 3,
+        "serve and vote");
+    cluster.getNodes().forEach(SimulatedNode::markFaulted);
+    SimulatedNode leader = cluster.findLeader().orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    SimulatedNode repairing = followers.getFirst();
+    SimulatedNode paused = followers.getLast();
+    // Otherwise the repair would share the snapshots of the initial join.
+    runUntilPurged(repairing);
+    LogPosition pausePosition = paused.getCore().getChangeLog().getState().committed().position();
+    paused.getProcess().setPaused(true);
+    var lifecycle = repairing.getCore().getLifecycle();
+    lifecycle.setMaxCopyRate(OptionalLong.of(1));
+    List<Integer> shardIndexes = IntStream.range(0, SHARD_COUNT).boxed().toList();
+    var _ =
+        repairing.runCommand(
+            core -> core.getLifecycle().replaceShards(shardIndexes, "they are damaged"));
+    runUntilPurged(leader);
+    // The queued shards get snapshots that are newer than the paused voter's log.
+    lifecycle.setMaxCopyRate(OptionalLong.of(200));
+    simulation.runUntil(() -> countOpenShards(repairing) >= SHARD_COUNT / 2, TIMEOUT);
+    lifecycle.setMaxCopyRate(OptionalLong.of(1));
+    runUntilPurged(leader);
+    // The installed shards flush meanwhile, which moves their pins.
+    simulation.runFor(Duration.ofSeconds(70));
+
+    assertThat(lifecycle.getStatus().phase()).isEqualTo(Phase.COPYING);
+    assertThat(getLogStart(repairing)).isLessThanOrEqualTo(pausePosition);
+
+    leader.killProcess();
+    LogPosition committedPosition = cluster.getModel().getCommittedPosition();
+    paused.getProcess().setPaused(false);
+    lifecycle.setMaxCopyRate(OptionalLong.empty());
+    simulation.runUntil(
+        () ->
+            followers.stream()
+                .allMatch(
+                    node ->
+                        node.isServing()
+                            && node.getCore()
+                                .getStore()
+                                .getAppliedPosition()
+                                .isAfter(committedPosition)),
+        TIMEOUT);
+    followers.forEach(SimulatedNode::checkContents);
+    simulation.runUntil(() -> getLogStart(repairing).isAfter(pausePosition), TIMEOUT);
+  }
+
+  private void runUntilPurged(SimulatedNode node) {
+    LogPosition position = cluster.getModel().getCommittedPosition().plus(100);
+    simulation.runUntil(() -> getLogStart(node).isAfter(position), TIMEOUT);
+  }
+
+  private static long countOpenShards(SimulatedNode node) {
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(shardIndex -> node.getCore().getStore().findShardCursor(shardIndex).isPresent())
+        .count();
+  }
+
+  private static LogPosition getLogStart(SimulatedNode node) {
+    return node.getCore().getChangeLog().getBounds().orElseThrow().start().position();
+  }
+}
