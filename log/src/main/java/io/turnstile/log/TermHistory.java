@@ -14,8 +14,8 @@ public record TermHistory(List<Entry> entries) {
   /**
    * A term with a sequencer, or a forced recovery.
    *
-   * @param position the end of the term's first batch, which has no transaction; or the position
-   *     after which the operator has accepted the loss of every other history
+   * @param position the end of the term's first batch, which has no transaction; or the last commit
+   *     of the recovered log, after which the recovery discards every other history
    * @param nonce distinguishes two histories in which the same term began at the same position
    */
   public record Entry(long term, LogPosition position, long nonce) {

@@ -349,6 +349,33 @@ final class HistorySimulationTest {
     KnownIssue.expectFailure(() -> assertThat(getEnd(replica)).isEqualTo(end));
   }
 
+  @Test
+  void nodeCopiesAgainAfterARecoveryFromTheUncommittedSuffixOfAFormerLeader() {
+    startNodes(3);
+    SimulatedNode formerLeader = nodes.getFirst();
+    SimulatedNode returning = nodes.getLast();
+    cluster.separateNodes(List.of(formerLeader));
+    for (int i = 0; i < 50; i++) {
+      var _ = formerLeader.runCommand(core -> core.getSequencerClient().appendBarrier(1, false));
+    }
+    commitBarriers(returning, 3);
+    simulation.runFor(SETTLING_TIME);
+    LogPosition discarded = getEnd(returning).position();
+    nodes.subList(1, 3).forEach(SimulatedNode::killProcess);
+    cluster.getLinks().unblockAll();
+    simulation.runFor(SETTLING_TIME);
+    assertThat(planRecovery(formerLeader).keptPosition()).isGreaterThan(discarded.value());
+    cluster.getRaftChecker().allowFork();
+    recoverFrom(formerLeader);
+    waitUntilServing(formerLeader);
+    Cursor acknowledged = commitBarriers(formerLeader, 3);
+
+    returning.startProcess();
+
+    waitUntilServing(returning);
+    assertThat(getEnd(returning).position().isBefore(acknowledged.position())).isFalse();
+  }
+
   private void restartRepeatedly(SimulatedNode node, int restartCount) {
     for (int i = 0; i < restartCount; i++) {
       node.killProcess();

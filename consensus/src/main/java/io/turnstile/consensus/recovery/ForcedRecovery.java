@@ -144,9 +144,12 @@ public final class ForcedRecovery {
         logView = Optional.ofNullable(batch.findLastMembership().orElse(logView.orElse(null)));
       }
     }
+    // A later term can have replaced the kept suffix, and the recovery then discards that term.
     var recovery =
         new TermHistory.Entry(
-            request.term(), kept.position(), node.getIo().getRandomLong(Long.MAX_VALUE));
+            request.term(),
+            LogPosition.min(kept.position(), point.cursor().position()),
+            node.getIo().getRandomLong(Long.MAX_VALUE));
     Membership newest = logView.map(known::merge).orElse(known);
     return new Membership(
         newest.clusterId(),

@@ -27,7 +27,7 @@ record DiscardCheck(ConsensusLog log, RefusalFile refusalFile) {
       String reason =
           "the data directory has commits through position="
               + point.cursor().position()
-              + " that the sequencer lacks, so the voters run on old disks. The directory is unchanged; empty it to join them and lose those commits";
+              + " that the sequencer lacks. No 'turnstile recover' is known to have discarded all of them, so the voters may run on old disks. The directory is unchanged; empty it to join them and lose those commits";
       refusalFile.write(reason);
       throw new SequencerClient.RejectedException(reason);
     }
