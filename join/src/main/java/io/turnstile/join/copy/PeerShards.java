@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -75,6 +76,38 @@ public final class PeerShards {
    */
   public CompletableFuture<List<List<ShardReport>>> findTrustedCopies(
       List<Integer> shardIndexes, Cursor cursor) {
+    return findTrustedCopies(shardIndexes, cursor, _ -> {});
+  }
+
+  /**
+   * Fails unless {@link #findTrustedCopies} has a copy of each of {@code shardIndexes}. Does not
+   * wait for further answers once one member has verified copies of all.
+   */
+  public CompletableFuture<?> checkTrustedCopiesExist(List<Integer> shardIndexes, Cursor cursor) {
+    var result = new CompletableFuture<Boolean>();
+    loop.onCompletion(
+        findTrustedCopies(
+            shardIndexes,
+            cursor,
+            answer -> {
+              if (selectTrustedCopies(answer.reports(), /* haveAllAnswered= */ false).size()
+                  == shardIndexes.size()) {
+                result.complete(true);
+              }
+            }),
+        copies -> result.complete(copies.stream().noneMatch(List::isEmpty)),
+        result::completeExceptionally);
+    return result.thenAccept(
+        hasCopies -> {
+          if (!hasCopies) {
+            throw new IllegalStateException(
+                "the other members lack a copy of some shard at position=" + cursor.position());
+          }
+        });
+  }
+
+  private CompletableFuture<List<List<ShardReport>>> findTrustedCopies(
+      List<Integer> shardIndexes, Cursor cursor, Consumer<Answer> onAnswer) {
     List<Member> peers =
         node.membershipView().getMembership().orElseThrow().members().stream()
             .filter(member -> member.nodeId() != localShards.getNodeId())
@@ -82,6 +115,13 @@ public final class PeerShards {
     return Futures.collectAll(
             peers.stream()
                 .map(peer -> queryPeer(peer, new Query(peer.nodeId(), cursor, shardIndexes)))
+                .map(
+                    query ->
+                        query.thenApply(
+                            answer -> {
+                              answer.ifPresent(onAnswer);
+                              return answer;
+                            }))
                 .toList())
         .thenApplyAsync(
             answers -> {

@@ -25,4 +25,7 @@ sealed interface Event {
 
   /** No node can continue from the end of the change log. */
   record TailLost() implements Event {}
+
+  /** A forced recovery has followed {@link TailLost}, and nothing has been discarded yet. */
+  record TailLossCanceled() implements Event {}
 }

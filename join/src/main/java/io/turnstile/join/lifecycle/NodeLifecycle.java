@@ -85,6 +85,7 @@ public final class NodeLifecycle {
   private final IdentityResolver resolver;
   private final WitnessMarker witnessMarker;
   private final ShardVerification verification;
+  private final PeerShards peerShards;
   private final ReadyBarrier readyBarrier;
   private final JoinProgress progress;
   private final SnapshotCopier copier;
@@ -111,6 +112,11 @@ public final class NodeLifecycle {
 
   /** The log's recovery count, if the tail was last lost because it contradicts the sequencer's. */
   private OptionalLong divergedRecoveryCount = OptionalLong.empty();
+
+  /** The view's recovery count when the tail was lost; empty once the discard has begun. */
+  private OptionalLong pendingLossRecoveryCount = OptionalLong.empty();
+
+  private int canceledLossCount;
 
   private volatile boolean isRemoved;
 
@@ -157,7 +163,7 @@ public final class NodeLifecycle {
             witnessMarker,
             loop,
             identityWorker);
-    var peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
+    peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
     readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress, peerShards);
     copier =
         new SnapshotCopier(
@@ -386,7 +392,9 @@ public final class NodeLifecycle {
     listener.onStarted(start);
     var _ = node.membershipView().addListener(_ -> loop.execute(this::leaveIfRequested));
     var _ = node.membershipView().addListener(_ -> loop.execute(this::updateVoterLogPin));
+    var _ = node.membershipView().addListener(_ -> loop.execute(this::cancelTailLossIfRecovered));
     leaveIfRequested();
+    cancelTailLossIfRecovered();
     handleEvent(new Event.Registered());
   }
 
@@ -423,6 +431,7 @@ public final class NodeLifecycle {
         new Step("withdraw from service", getAnnouncer()::withdrawIfInService),
         new Step("stop skipping the log", logSkipper::stop),
         new Step("check that the log may be discarded", this::checkLogMayBeDiscarded),
+        new Step("find a current copy of every shard", this::checkCurrentCopiesExist),
         new Step("stop the tail and discard the shards", this::stopLogReaders),
         new Step("start the change log", () -> resetLogUnlessVoter(state.isTailLost())));
   }
@@ -442,8 +451,24 @@ public final class NodeLifecycle {
             identityWorker);
   }
 
+  /**
+   * Fails unless other members have every shard at a new barrier. The view is no evidence: it lists
+   * a member as serving until its failure is detected or its withdrawal commits.
+   */
+  private CompletableFuture<?> checkCurrentCopiesExist() {
+    if (pendingLossRecoveryCount.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    List<Integer> shardIndexes = IntStream.range(0, getMembership().shardCount()).boxed().toList();
+    return node.sequencerClient()
+        .appendBarrier(getIdentity().nodeId(), false)
+        .thenComposeAsync(
+            barrier -> peerShards.checkTrustedCopiesExist(shardIndexes, barrier), loop);
+  }
+
   /** A refusal ends the process, as it does before a reset of the log. */
   private CompletableFuture<Void> prepareSkip(CommitPoint point) {
+    int expectedCanceledLossCount = canceledLossCount;
     return CompletableFuture.runAsync(
             () ->
                 point
@@ -459,7 +484,12 @@ public final class NodeLifecycle {
               }
             },
             loop)
-        .thenCompose(_ -> stopLogReaders());
+        .thenCompose(
+            _ ->
+                canceledLossCount == expectedCanceledLossCount
+                    ? stopLogReaders()
+                    : CompletableFuture.failedFuture(
+                        new IllegalStateException("a forced recovery has canceled the skip")));
   }
 
   /**
@@ -483,6 +513,7 @@ public final class NodeLifecycle {
 
   /** Shards that are not open yet cannot cross the gap either. */
   private CompletableFuture<Void> stopLogReaders() {
+    pendingLossRecoveryCount = OptionalLong.empty();
     List<Integer> shardIndexes =
         machine.isTailLost()
             ? IntStream.range(0, getMembership().shardCount()).boxed().toList()
@@ -547,7 +578,9 @@ public final class NodeLifecycle {
         new Step("withdraw from service", getAnnouncer()::withdrawForRepair),
         new Step("record the unverified shards", verification::saveStatuses),
         new Step("disable reads", () -> node.store().setServing(false)),
-        new Step("receive the tail", this::waitUntilTailContinues));
+        new Step(
+            "receive the tail",
+            () -> CompletableFuture.allOf(copiesStopped, waitUntilTailContinues())));
   }
 
   /** If no node can continue an old log, the shards that were copied meanwhile are discarded. */
@@ -632,6 +665,7 @@ public final class NodeLifecycle {
     if (!machine.isTailLost()) {
       planningSteps.cancelSteps();
       areAllShardsObsolete = true;
+      pendingLossRecoveryCount = OptionalLong.of(Terms.getRecoveryCount(getMembership().term()));
       divergedRecoveryCount =
           loss.hasDiverged()
               ? OptionalLong.of(Terms.getRecoveryCount(node.changeLog().getCommitPoint().term()))
@@ -639,6 +673,26 @@ public final class NodeLifecycle {
       progress.recordRestart("every shard: " + loss.reason());
       logSkipper.start();
       handleEvent(new Event.TailLost());
+    }
+  }
+
+  /**
+   * A forced recovery can continue this node's log, and depend on its shards. If it does not, the
+   * tail is lost again.
+   */
+  private void cancelTailLossIfRecovered() {
+    long term = getMembership().term();
+    if (pendingLossRecoveryCount.isPresent()
+        && Terms.getRecoveryCount(term) > pendingLossRecoveryCount.getAsLong()) {
+      logger.info(
+          "Keeping the log and the shards, because a forced recovery precedes term={}", term);
+      pendingLossRecoveryCount = OptionalLong.empty();
+      canceledLossCount++;
+      areAllShardsObsolete = false;
+      var _ = logSkipper.stop();
+      getAnnouncer().cancelRequests();
+      startTail();
+      handleEvent(new Event.TailLossCanceled());
     }
   }
 

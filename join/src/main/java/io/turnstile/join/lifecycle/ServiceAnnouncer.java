@@ -3,6 +3,7 @@ package io.turnstile.join.lifecycle;
 import io.turnstile.log.Membership;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -14,6 +15,7 @@ final class ServiceAnnouncer {
   private final JoinDependencies node;
   private final NodeStart start;
   private CompletableFuture<?> lastRequest = CompletableFuture.allOf();
+  private CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
   ServiceAnnouncer(JoinDependencies node, NodeStart start) {
     this.node = node;
@@ -48,6 +50,15 @@ final class ServiceAnnouncer {
         : CompletableFuture.allOf();
   }
 
+  /**
+   * Stops the retries of all requests issued so far. An attempt that is in flight cannot commit
+   * after a later request, because the sequencer refuses its outdated view.
+   */
+  void cancelRequests() {
+    cancellation.complete(true);
+    cancellation = new CompletableFuture<>();
+  }
+
   private boolean isInService() {
     return !lastRequest.isDone()
         || node.membershipView()
@@ -58,8 +69,19 @@ final class ServiceAnnouncer {
   }
 
   private <T> CompletableFuture<T> enqueue(Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<Boolean> requestCancellation = cancellation;
     CompletableFuture<T> result =
-        lastRequest.handle((_, _) -> start).thenCompose(_ -> request.get());
+        lastRequest
+            .handle((_, _) -> start)
+            .thenCompose(
+                _ -> {
+                  if (requestCancellation.isDone()) {
+                    throw new CancellationException();
+                  }
+                  CompletableFuture<T> call = request.get();
+                  var _ = requestCancellation.thenRun(() -> call.cancel(false));
+                  return call;
+                });
     lastRequest = result;
     return result;
   }

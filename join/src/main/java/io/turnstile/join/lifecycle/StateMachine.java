@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
  * The transitions of a node's lifecycle, without I/O. A first join and a restart pass through the
@@ -21,6 +20,10 @@ import java.util.stream.IntStream;
  */
 final class StateMachine {
   private final Set<Integer> missingShardIndexes = new TreeSet<>();
+
+  /** The missing shards that are intact, and count as missing only because the tail is lost. */
+  private final Set<Integer> obsoleteShardIndexes = new TreeSet<>();
+
   private State state = new State.ResolvingIdentity();
   private boolean hasLog;
   private boolean isTailLost;
@@ -51,6 +54,7 @@ final class StateMachine {
             checkState(State.StartingLog.class, event);
             hasLog = true;
             isTailLost = false;
+            obsoleteShardIndexes.clear();
             yield Optional.of(planRepair());
           }
           case Event.StoreOpened opened -> {
@@ -82,11 +86,18 @@ final class StateMachine {
           }
           case Event.ShardLost(int shardIndex) -> {
             missingShardIndexes.add(shardIndex);
+            obsoleteShardIndexes.remove(shardIndex);
             yield planAfterLoss();
           }
           case Event.TailLost _ -> {
             isTailLost = true;
             yield planAfterLoss();
+          }
+          case Event.TailLossCanceled _ -> {
+            isTailLost = false;
+            missingShardIndexes.removeAll(obsoleteShardIndexes);
+            obsoleteShardIndexes.clear();
+            yield state instanceof State.StartingLog ? Optional.of(planRepair()) : Optional.empty();
           }
         };
     state = next.orElse(state);
@@ -130,7 +141,11 @@ final class StateMachine {
   /** Returns the state that provides the first thing missing: the log, the store, or shards. */
   private State planRepair() {
     if (!hasLog || isTailLost) {
-      IntStream.range(0, shardCount).forEach(missingShardIndexes::add);
+      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+        if (missingShardIndexes.add(shardIndex)) {
+          obsoleteShardIndexes.add(shardIndex);
+        }
+      }
       return new State.StartingLog(isTailLost, List.copyOf(missingShardIndexes));
     }
     if (shardCount == 0) {

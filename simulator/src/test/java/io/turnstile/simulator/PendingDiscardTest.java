@@ -1,0 +1,146 @@
+package io.turnstile.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.TransactionLimits;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes behind the purged log have decided to copy again. Barriers stand for transactions. */
+final class PendingDiscardTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new Scenario(
+              Scenario.Focus.ALL,
+              3,
+              4096,
+              1e6,
+              new ChangeLogConfiguration(16 << 10, Duration.ofDays(1), 4 << 10, 4 << 10, 1),
+              ConsensusTuning.DEFAULT,
+              new SequencerConfiguration(1024),
+              TransactionLimits.DEFAULT));
+  private final List<SimulatedNode> nodes = cluster.getNodes();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void recoveryCancelsTheSurvivorsPendingDiscard(int survivorCount) {
+    startNodes(3);
+    cluster.addNodes(survivorCount - 1, 0);
+    nodes.forEach(this::waitUntilServing);
+    simulation.runFor(SETTLING_TIME);
+    List<SimulatedNode> survivors = nodes.subList(2, nodes.size());
+    loseTailsWithoutQuorum(survivors);
+    nodes.getFirst().getProcess().setPaused(true);
+    List<Integer> resetCounts = listResetCounts(survivors);
+
+    recoverFrom(survivors.getFirst());
+
+    survivors.forEach(this::waitUntilServing);
+    commitBarriers(survivors.getFirst(), 3);
+    simulation.runFor(TIMEOUT);
+    assertThat(survivors).allMatch(SimulatedNode::isServing);
+    assertThat(listResetCounts(survivors)).isEqualTo(resetCounts);
+    survivors.forEach(SimulatedNode::checkContents);
+  }
+
+  @Test
+  void replicaKeepsItsLogUntilAnotherMemberHasEveryShard() {
+    startNodes(2);
+    SimulatedNode voter = nodes.getFirst();
+    SimulatedNode replica = nodes.getLast();
+    Cursor end = getEnd(replica);
+    replica.getProcess().setPaused(true);
+    purgeBeyond(voter, end.position().plus(100));
+    simulation.await(voter.runCommand(core -> core.getStore().discardShard(0)));
+
+    replica.getProcess().setPaused(false);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(replica.isServing()).isFalse();
+    assertThat(getEnd(replica).position().isBefore(end.position().plus(100))).isTrue();
+    assertThat(replica.getCore().getStore().findShardCursor(0)).isPresent();
+  }
+
+  /** Leaves the leader without a majority, so that the withdrawals of {@code lagging} wait. */
+  private void loseTailsWithoutQuorum(List<SimulatedNode> lagging) {
+    LogPosition position = getEnd(nodes.getFirst()).position();
+    lagging.forEach(node -> node.getProcess().setPaused(true));
+    purgeBeyond(nodes.getFirst(), position.plus(100));
+    purgeBeyond(nodes.get(1), position.plus(100));
+    nodes.get(1).getProcess().setPaused(true);
+    lagging.forEach(node -> node.getProcess().setPaused(false));
+    simulation.runUntil(() -> lagging.stream().noneMatch(SimulatedNode::isServing), TIMEOUT);
+  }
+
+  private static List<Integer> listResetCounts(List<SimulatedNode> nodes) {
+    return nodes.stream()
+        .map(node -> node.getCore().getChangeLog().getState().resetCount())
+        .toList();
+  }
+
+  private void startNodes(int nodeCount) {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(nodeCount, 0);
+    new Operator(cluster)
+        .waitForAll(
+            node ->
+                node.isServing()
+                    && cluster.getRaftChecker().getCommittedVoterNodeIds().size()
+                        == (nodeCount == 3 ? 3 : 1),
+            "serve");
+    simulation.runFor(SETTLING_TIME);
+  }
+
+  private void purgeBeyond(SimulatedNode node, LogPosition position) {
+    ChangeLog log = node.getCore().getChangeLog();
+    while (!log.getBounds().orElseThrow().start().position().isAfter(position)) {
+      commitBarriers(node, 20);
+      simulation.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  private RecoveryPlan planRecovery(SimulatedNode node) {
+    return simulation.await(node.runCommand(core -> core.getConsensus().planRecovery()));
+  }
+
+  private void recoverFrom(SimulatedNode node) {
+    simulation.runFor(SETTLING_TIME);
+    long keptPosition = planRecovery(node).keptPosition();
+    cluster.getModel().allowDiscardAfter(new LogPosition(keptPosition));
+    simulation.await(node.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+  }
+
+  private Cursor commitBarriers(SimulatedNode node, int barrierCount) {
+    Cursor end = getEnd(node);
+    for (int i = 0; i < barrierCount; i++) {
+      end =
+          simulation.await(
+              node.runCommand(core -> core.getSequencerClient().appendBarrier(1, false)));
+    }
+    return end;
+  }
+
+  private void waitUntilServing(SimulatedNode node) {
+    assertThat(simulation.pollUntil(node::isServing, TIMEOUT)).as(node::describeState).isTrue();
+  }
+
+  private static Cursor getEnd(SimulatedNode node) {
+    return node.getCore().getChangeLog().getState().committed();
+  }
+}
