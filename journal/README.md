@@ -140,6 +140,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`restore` confused a full disk with damaged input](bug-restore-exit-codes.md)
 - [`restore` took damage for the end of an archive](bug-restore-stopped-at-damage.md)
 - [`restore --before-time` included the commit that it should omit](bug-restore-time-after-clock-step.md)
+- [`restore --before-time` failed on damage in a segment that precedes the backup](bug-restore-time-needs-old-segments.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity
@@ -155,6 +156,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [An old data directory at its former path started a second history](bug-old-directory-at-former-path.md)
 - [An only voter served from a directory that its commit mark proved to be old](bug-old-directory-ignores-higher-mark.md)
 - [An old replica's tail overwrote the commits after `recover`](bug-old-tail-replaces-recovery.md)
+- [A lagging replica ended the wait of a rolled-back only voter](bug-only-voter-ignores-higher-mark.md)
 - [Two races left a commit to the sequencer although its origin could count the majority](bug-origin-quorum-races.md)
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
 - [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
@@ -163,6 +165,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`recover` accepted a joiner without data](bug-recover-without-data.md)
 - [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)
 - [A removal just after another voter's death left no majority](bug-removal-beside-dead-voter.md)
+- [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)
 - [A frozen voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)
 - [A replica erased the last copy of commits that the voters lacked](bug-replica-discards-last-copy.md)
 - [A copy of a restored directory created its cluster a second time](bug-restored-copy-splits-cluster.md)
@@ -272,6 +275,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 
 - [`ALTER TABLE` evaluated unrelated checks](bug-alter-rechecks-constraints.md)
 - [`ALTER SEQUENCE` changed what `pg_tables` showed in its block](bug-alter-sequence-moves-snapshot.md)
+- [A replica that was receiving one large commit failed its clients](bug-batch-in-transfer-counts-as-stall.md)
 - [A canceled schema change committed half of its work](bug-canceled-schema-change-commits.md)
 - [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)
@@ -286,6 +290,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`jsonb_agg` over a function's alias wrapped each element](bug-json-of-function-alias.md)
 - [A new primary key value checked a `NOT VALID` foreign key](bug-moved-row-checks-not-valid-key.md)
 - [A nested array was stored as an array of texts](bug-nested-array-stored-as-text.md)
+- [Three small differences remain beside their fixes](bug-nested-limits-and-collated-arbiter.md)
 - [An online change ignored timeouts while it waited for a lock](bug-online-change-ignores-timeouts.md)
 - [An online change failed after a rename, but stayed in force](bug-online-change-lost-by-rename.md)
 - [One writer made an online primary key fail](bug-primary-key-build-staged-conflict.md)
@@ -294,6 +299,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A repeated subquery did not match itself](bug-repeated-subquery-refused.md)
 - [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)
 - [`ALTER SEQUENCE` stopped inserts on every node](bug-reservation-deadlock.md)
+- [Clients wait without an error while a batch's transfer keeps restarting](bug-restarted-transfer-never-times-out.md)
 - [An autocommit `INSERT` got `40001` beside `ALTER SEQUENCE`](bug-retired-counter-not-retried.md)
 - [Returning replicas with different old files make the sources upload more than one copy](bug-returning-replicas-upload-more.md)
 - [Valid schema statements were refused](bug-schema-statements-refused.md)

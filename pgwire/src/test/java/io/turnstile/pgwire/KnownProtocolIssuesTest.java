@@ -29,6 +29,16 @@ final class KnownProtocolIssuesTest extends ServerTestBase {
   }
 
   @Test
+  void boundQueryWithLastvalSeesNoLaterWrite() throws IOException {
+    client.query("CREATE SEQUENCE numbers; BEGIN; SELECT nextval('numbers')");
+    client.addParse("s", "SELECT count(*), lastval() FROM items").addBind("p", "s").sync();
+    assertThat(client.query("INSERT INTO items VALUES (2, 0)")).isEqualTo("C:INSERT 0 1 Z:T");
+    String reply = client.addMessage('E', "p", 0).sync();
+    assertThat(reply).endsWith("C:SELECT 1 Z:T");
+    expectFailure(() -> assertThat(reply).startsWith("D:1,1 "));
+  }
+
+  @Test
   void chainedTransactionIsRetried() throws IOException {
     replica.commitFailures.addAll(
         List.of(Optional.empty(), Optional.of(TransactionException.Reason.CONFLICT)));

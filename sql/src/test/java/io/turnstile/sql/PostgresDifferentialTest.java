@@ -145,6 +145,16 @@ class PostgresDifferentialTest {
         () -> assertThat(session.execute(statements.getLast())).isEqualTo(expected));
   }
 
+  @Test
+  void upsertStillInfersAnIndexOfAnotherCollation() {
+    compareOutcomes(
+        "CREATE TABLE users (email text); CREATE UNIQUE INDEX ON users (lower(email COLLATE \"C\"))");
+    String upsert = "INSERT INTO users VALUES ('a') ON CONFLICT (lower(email)) DO NOTHING";
+    assertThat(postgres.execute(upsert).sqlState()).isEqualTo("42P10");
+    KnownIssue.expectFailure(
+        () -> assertThat(session.execute(upsert).sqlState()).isEqualTo("42P10"));
+  }
+
   static LongStream getSeeds() {
     return LongStream.range(0, Long.getLong("turnstile.seedCount", 20));
   }

@@ -81,7 +81,8 @@ SELECT count(*) FROM (%s) free LIMIT 1                                         |
   @ValueSource(
       strings = {
         "DECLARE free CURSOR FOR %s; FETCH 1 FROM free",
-        "SELECT id FROM (%s) free WHERE id > 0 LIMIT 1"
+        "SELECT id FROM (%s) free WHERE id > 0 LIMIT 1",
+        "SELECT id FROM (SELECT id FROM (%s) free LIMIT 100) first_free LIMIT 1"
       })
   void leavesUnfetchedRowsUnlocked(String template) {
     try (var holder = new TestSession(database)) {

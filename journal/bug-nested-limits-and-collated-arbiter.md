@@ -1,0 +1,16 @@
+# Three small differences remain beside their fixes
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** `LIMIT 1` around `LIMIT 100` around `FOR UPDATE SKIP LOCKED` locked 100 rows. `ON CONFLICT (lower(email))` accepted a new index
+with `COLLATE "C"`. A bound query with `lastval()` saw a later write.
+
+**Cause.** `LockBound.of` stops at an inner bound. A converted index cannot be told from a new one with that collation. A query that reads sequence
+values begins at its Execute.
+
+**Fix.** None yet. The second stays because the alternative fails every such upsert after an upgrade from 0.2.0.
+
+**Cost.** None.
+
+**Test.** The expected failures `RowLockingTest.leavesUnfetchedRowsUnlocked`, `PostgresDifferentialTest.upsertStillInfersAnIndexOfAnotherCollation`
+and `KnownProtocolIssuesTest.boundQueryWithLastvalSeesNoLaterWrite`
