@@ -163,6 +163,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`/readyz` stayed 200 while the only voter's fsync hung](bug-ready-while-fsync-hangs.md)
 - [`recover` preferred a stale replica to one that was restarting](bug-recover-skips-restarted-survivor.md)
 - [`recover` accepted a joiner without data](bug-recover-without-data.md)
+- [A node refused to rejoin after `recover` from a former leader](bug-recovery-from-former-leader.md)
 - [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)
 - [A removal just after another voter's death left no majority](bug-removal-beside-dead-voter.md)
 - [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)
@@ -309,6 +310,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`setval` from `nextval` in a block repeated values](bug-setval-in-block-repeats-values.md)
 - [Six small differences in expressions and time zones](bug-small-expression-differences.md)
 - [A session missed its own online schema change](bug-stale-read-misses-online-change.md)
+- [The survivors of `recover` discarded every copy of the kept data](bug-survivors-discard-kept-data.md)
 - [A type change altered or skipped a check](bug-type-change-alters-checks.md)
 - [A type change left a validated check that a row violates](bug-type-change-skips-check.md)
 - [A foreign key that failed to be added had already cascaded](bug-unfinished-foreign-key-cascades.md)
