@@ -6,14 +6,18 @@ An independent tester (a model) found it on real processes.
 
 **Cause.** `SourceSession.isStalled` counted only failed claims, and the check of the lease that follows succeeded too.
 
-**Fix.** A link records for how long its source's chunks have timed out, failed or been damaged, with none intact in between. After 15 to 35
+**Partial fix.** A link records for how long its source's chunks have failed or been damaged, with none intact in between. After 15 to 35
 s of that, a download that has not advanced moves to another node, and the source is avoided for ten minutes. A failed claim clears the
 record, since the joiner may be the one that is cut off. Without another node the download goes on, and `waitReason` says why.
 
 **Failed attempt.** Counting for each download. One download had all the requests, so the others were replaced one after another, 40 s
 apart.
 
-**Cost.** A link on which no chunk arrives within two request timeouts counts as a failed source. A backup from such a source now fails
-instead of waiting.
+**Failed attempt.** Counting timeouts, which cures the symptom above. `RelayFaultTest` holds a joiner's bulk links, and when that lasted
+31 s, the joiner gave up healthy sources and restarted all four shards. The joiner cannot tell the two cases apart, so a source whose reads
+hang is still not replaced. The source would have to report its own stalled reads.
+
+**Cost.** A backup from a source that sends only errors or damaged chunks now fails instead of waiting.
 
 **Test.** `CopyFaultSimulationTest.replacesASourceThatAnswersButSendsNoIntactChunk` and `waitsForTheOnlySourceAndSaysWhy`.
+`replacesASourceWhoseChunkRequestsTimeOut` is an expected failure.

@@ -81,7 +81,11 @@ final class ChunkFetch {
                 link.suspendAfterRelayFailure(context.getNowNanos());
               } else {
                 suspendLink(SOURCE_SUSPENSION.toNanos());
-                link.recordSourceFailure(context.getNowNanos());
+                // A slow link to a healthy source times out too, and must not restart the copy.
+                if (!(failure instanceof RpcException timeout
+                    && timeout.getReason() == RpcException.Reason.TIMEOUT)) {
+                  link.recordSourceFailure(context.getNowNanos());
+                }
               }
               finish();
             });

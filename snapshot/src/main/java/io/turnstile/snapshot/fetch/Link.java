@@ -97,7 +97,7 @@ final class Link {
     }
   }
 
-  /** Records that the node, as a source, has not sent a chunk or has sent it damaged. */
+  /** Records that the node, as a source, has failed a chunk request or sent a damaged chunk. */
   void recordSourceFailure(long nowNanos) {
     firstSourceFailureNanos = hasSourceFailures ? firstSourceFailureNanos : nowNanos;
     lastSourceFailureNanos = nowNanos;
