@@ -15,7 +15,8 @@ apart.
 
 **Failed attempt.** Counting timeouts, which cures the symptom above. `RelayFaultTest` holds a joiner's bulk links, and when that lasted
 31 s, the joiner gave up healthy sources and restarted all four shards. The joiner cannot tell the two cases apart, so a source whose reads
-hang is still not replaced. The source would have to report its own stalled reads.
+hang is still not replaced. The source would have to report its own stalled reads. Excluding only timeouts changed nothing, since a
+timeout closes the bulk connection, and the other requests on it then fail as lost.
 
 **Cost.** A backup from a source that sends only errors or damaged chunks now fails instead of waiting.
 

@@ -76,16 +76,13 @@ final class ChunkFetch {
                   && failure instanceof RpcException rpcFailure
                   && rpcFailure.getReason() == RpcException.Reason.HANDLER_FAILED) {
                 session.reportSuspectChunk(chunkIndex);
+                // Timeouts and lost connections do not count: a slow link causes them too.
+                link.recordSourceFailure(context.getNowNanos());
               }
               if (isRelayed) {
                 link.suspendAfterRelayFailure(context.getNowNanos());
               } else {
                 suspendLink(SOURCE_SUSPENSION.toNanos());
-                // A slow link to a healthy source times out too, and must not restart the copy.
-                if (!(failure instanceof RpcException timeout
-                    && timeout.getReason() == RpcException.Reason.TIMEOUT)) {
-                  link.recordSourceFailure(context.getNowNanos());
-                }
               }
               finish();
             });
