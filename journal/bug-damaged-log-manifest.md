@@ -7,7 +7,7 @@ The only voter waited without end, with no hint of the cause. A replica with 256
 **Cause.** A rebuild from the segments cannot know the voters if their record is purged. Nor can it know what is committed, so it read the last two segments,
 up to 128 MiB, into memory as the uncommitted suffix.
 
-**Fix.** A node keeps `manifest.copy`, and renews it at each new segment and every 4 MiB. Any earlier sync mark is valid, so a start with the copy is like one after a crash.
+**Fix.** A node keeps `manifest.spare`, and renews it at each new segment and every 4 MiB. Any earlier sync mark is valid, so a start with the copy is like one after a crash.
 The rebuild remains for damage to both files, and the gate then names `recover`.
 
 **Rejected.** Taking all intact batches for committed, which commits what a later leader may have replaced. Taking the voters from the view, which can be older than the log.
@@ -15,3 +15,6 @@ The rebuild remains for damage to both files, and the gate then names `recover`.
 **Cost.** One more small file write for each 4 MiB of log, at most twice a second and off the commit path. With both files damaged, the rebuild still needs that memory.
 
 **Tests.** `ConsensusLogTest.copyOfADamagedManifestHasTheVotersOfPurgedBatches`, and `copyOfADamagedManifestBoundsTheSuffixInMemory`.
+
+**Failed attempt.** The file was first named `manifest.copy`, as an operator may name a copy made by hand. `OperatorFilesTest` has such a
+file, and failed in CI whenever the node renewed its own before the test ended.

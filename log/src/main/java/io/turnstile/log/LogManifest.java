@@ -59,7 +59,7 @@ record LogManifest(
   /** Returns the file of a recent manifest, which replaces a damaged one. */
   static StateFile<LogManifest> getCopyFile(Disk disk, Path directory) {
     return new StateFile<>(
-        disk, directory.resolve("manifest.copy"), FORMAT_VERSION, Codec.derive(LogManifest.class));
+        disk, directory.resolve("manifest.spare"), FORMAT_VERSION, Codec.derive(LogManifest.class));
   }
 
   static StateFile<LogManifest> getFile(Disk disk, Path directory) {
