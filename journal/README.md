@@ -152,7 +152,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [After any `recover`, a later joiner erased commits that the voters lacked](bug-earlier-recovery-disables-check.md)
 - [0.2.0 truncated the log of a converted directory](bug-earlier-release-truncates-log.md)
 - [A voter with a failing disk answered no poll](bug-failing-voter-blocks-gate.md)
-- [A failover after inbound packet loss takes 468 ms](bug-failover-inbound-loss.md)
+- [A failover after inbound packet loss took 468 ms](bug-failover-inbound-loss.md)
 - [A node that was cloned with its memory committed as the original](bug-memory-clone-commits.md)
 - [An old data directory at its former path started a second history](bug-old-directory-at-former-path.md)
 - [An only voter served from a directory that its commit mark proved to be old](bug-old-directory-ignores-higher-mark.md)

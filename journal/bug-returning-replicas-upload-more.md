@@ -10,7 +10,7 @@ snapshot.
 
 **Fix.** None yet. It costs uploads, and no data.
 
-**Rejected or failed.** The test was first changed to give all replicas the same files, which hid the case. That version stays as a second test.
+**Rejected or failed.** The test was first changed to give all replicas the same files, which hid the case. That version stays as a second test, beside the original.
 
 **Cost.** The sources upload more in such a rejoin.
 

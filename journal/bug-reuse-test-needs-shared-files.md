@@ -14,4 +14,5 @@ unchanged.
 
 **Cost.** The test loads 176 MiB instead of 96.
 
-**Test.** The same test.
+**Test.** The same test. An independent reviewer (a model) found that one shard loses coverage, so
+`staleReplicaReusesTheIntactFilesOfSeveralShards` keeps the original workload, and damages as many files as leave one intact.

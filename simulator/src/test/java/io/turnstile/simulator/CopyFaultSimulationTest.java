@@ -49,10 +49,19 @@ final class CopyFaultSimulationTest {
 
   @Test
   void replacesASourceWhoseChunkRequestsTimeOut() {
-    withholdChunks(startSources(3, 0).getLast());
+    SimulatedNode source = startSources(3, 0).getLast();
+    withholdChunks(source);
     SimulatedNode joiner = addJoiners(1).getFirst();
 
-    KnownIssue.expectFailure(() -> waitUntil(joiner::isServing, 60));
+    KnownIssue.expectFailure(
+        () -> {
+          waitUntil(joiner::isServing, 60);
+          assertThat(getStatus(joiner).lastRestartReason()).contains("sends no intact chunk");
+        });
+    assertThat(getMissingBytes(joiner)).isPositive();
+    source.markFaulted();
+    source.killProcess();
+    waitUntil(joiner::isServing, 60);
   }
 
   @Test

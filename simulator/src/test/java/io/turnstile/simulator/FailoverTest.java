@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -48,13 +47,9 @@ final class FailoverTest {
   void delaysNoWriteBeyond300MillisWhenTheSequencerFails(Fault fault) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       startCluster(seed);
-      var latency = assertThat(measureMaxLatency(getLeader(), fault)).as("seed=%d", seed);
-      if (fault == Fault.INBOUND_PACKET_LOSS && seed == 2) {
-        latency.isLessThan(Duration.ofMillis(500));
-        KnownIssue.expectFailure(() -> latency.isLessThan(Duration.ofMillis(300)));
-      } else {
-        latency.isLessThan(Duration.ofMillis(300));
-      }
+      assertThat(measureMaxLatency(getLeader(), fault))
+          .as("seed=%d", seed)
+          .isLessThan(Duration.ofMillis(300));
     }
   }
 

@@ -64,6 +64,16 @@ final class RejoinSimulationTest {
   void replicasThatReturnTogetherShareTheirSnapshots() {
     List<SimulatedNode> voters = startVoters();
     List<SimulatedNode> replicas = addReplicas(12);
+    stopUntilPurged(replicas);
+    assertThat(measureUploadedCopies(voters, replicas))
+        .isPositive()
+        .isLessThanOrEqualTo(MAX_UPLOADED_COPIES);
+  }
+
+  @Test
+  void replicasWithEqualOldFilesShareTheirSnapshots() {
+    List<SimulatedNode> voters = startVoters();
+    List<SimulatedNode> replicas = addReplicas(12);
     // Only joiners with the same old files choose the same sources, and any flush can compact them.
     isolateAndFlush(replicas.getFirst());
     stopUntilPurged(replicas);

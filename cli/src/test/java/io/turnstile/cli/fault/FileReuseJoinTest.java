@@ -40,10 +40,26 @@ final class FileReuseJoinTest {
   void staleReplicaReusesItsIntactFilesAndLosesWhatWasDeleted() throws Exception {
     // About ten full table files, of which later compactions rewrite only those at the ends.
     cluster.start(1, 176 << 20, "--shards=1", "--log-retention=" + RETENTION_BYTES);
+    createTableAndStartLoad();
+    waitUntilHistoryIsCompacted();
+    checkRejoinWithDamagedFiles(5);
+  }
+
+  /** Compactions decide how many files stay shared, so fewer than five can be damaged. */
+  @Test
+  void staleReplicaReusesTheIntactFilesOfSeveralShards() throws Exception {
+    cluster.start(1, 96 << 20, "--log-retention=" + RETENTION_BYTES);
+    createTableAndStartLoad();
+    checkRejoinWithDamagedFiles(1);
+  }
+
+  private void createTableAndStartLoad() throws Exception {
     executeOnSource("CREATE TABLE dropped (id int PRIMARY KEY)");
     executeOnSource("INSERT INTO dropped SELECT * FROM generate_series(1, 100)");
     cluster.startLoad();
-    waitUntilHistoryIsCompacted();
+  }
+
+  private void checkRejoinWithDamagedFiles(int minDamagedCount) throws Exception {
     ObservedJoin.start(cluster, REPLICA, NodeOptions.NONE).finish();
     cluster.getNode(REPLICA).stop();
     executeOnSource("DROP TABLE dropped");
@@ -51,12 +67,17 @@ final class FileReuseJoinTest {
     purgeCurrentPosition();
 
     List<Path> tables = findSharedTables();
-    assertThat(tables).hasSizeGreaterThan(5);
-    long damagedBytes = tables.stream().limit(5).mapToLong(DataFiles::getSizeBytes).sum();
-    DataFiles.damageFile(tables.get(0), Damage.ALTERED);
-    DataFiles.damageFile(tables.get(1), Damage.TRUNCATED);
-    DataFiles.damageFile(tables.get(2), Damage.DELETED);
-    swapFiles(tables.get(3), tables.get(4));
+    assertThat(tables).hasSizeGreaterThan(minDamagedCount);
+    int damagedCount = tables.size() > 5 ? 5 : Math.min(3, tables.size() - 1);
+    long damagedBytes =
+        tables.stream().limit(damagedCount).mapToLong(DataFiles::getSizeBytes).sum();
+    List<Damage> damages = List.of(Damage.ALTERED, Damage.TRUNCATED, Damage.DELETED);
+    for (int i = 0; i < Math.min(damagedCount, damages.size()); i++) {
+      DataFiles.damageFile(tables.get(i), damages.get(i));
+    }
+    if (damagedCount == 5) {
+      swapFiles(tables.get(3), tables.get(4));
+    }
     NodeStatus status = ObservedJoin.restart(cluster, REPLICA).finish();
 
     assertThat(status.reusedBytes())

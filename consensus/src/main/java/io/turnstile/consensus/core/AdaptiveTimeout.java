@@ -37,12 +37,13 @@ final class AdaptiveTimeout {
     startWindow(tick, maxTimeoutTicks);
   }
 
-  void recordGap(long tick, long gapTicks) {
+  /** The lower bound excludes {@code quorumSilenceTicks}, which can be the start of a failure. */
+  void recordGap(long tick, long gapTicks, long quorumSilenceTicks) {
     if (tick - windowStartTick >= windowTicks) {
       startWindow(tick, maxGapTicks);
     }
     lastGapTicks = gapTicks;
-    maxGapTicks = Math.max(maxGapTicks, gapTicks);
+    maxGapTicks = Math.max(maxGapTicks, gapTicks + quorumSilenceTicks);
   }
 
   /** Returns whether this begins a backoff. */

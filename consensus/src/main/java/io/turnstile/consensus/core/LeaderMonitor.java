@@ -70,7 +70,7 @@ public final class LeaderMonitor {
       lastLeaderChangeTick = node.getTick();
       detectFalseElection();
     } else if (contactTick > lastContactTick) {
-      timeout.recordGap(node.getTick(), node.getTick() - lastContactTick);
+      timeout.recordGap(node.getTick(), contactTick - lastContactTick, quorumSilenceTicks);
     }
     if (isNewLeader || contactTick > lastContactTick) {
       lastContactTick = contactTick;
