@@ -640,7 +640,8 @@ public final class NodeLifecycle {
       isLeaving = true;
       logger.info("nodeId={} is being removed; draining its clients", nodeId);
       CompletableFuture<Void> drained = listener.drainClients();
-      new StepRunner(loop, this::handleFatalFailure)
+      // A rejection means that the cluster still needs this node's vote or data.
+      new StepRunner(loop, _ -> false)
           .runStep(
               "leave the cluster",
               () -> drained.thenCompose(_ -> node.sequencerClient().leaveCluster(nodeId)),
