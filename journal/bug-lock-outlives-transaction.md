@@ -16,4 +16,4 @@ longer expires in the queue of an open session. Refusing later requests alone wo
 **Cost.** None.
 
 **Test.** `InterruptionTest`: one case for each path, and `randomlyAbandonedCallsLeaveNoLock`, which closes transactions during
-their calls and failovers.
+their calls and failovers. The simulator times out waits at random; `SimulatorTest.detectsALockWithoutAHolder` shows that it sees such a lock.

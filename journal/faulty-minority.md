@@ -19,6 +19,8 @@ The check has two exemptions, added after that count:
 - A node whose only broken link leads to a leader that still commits. Either end may be the faulty one, and moving the leader would let a faulty
   node steer elections. That node's clients get no commits until the link or the leader changes.
 - The clients of a node with a slow disk or machine begin no new transaction. The 60 s begin again while one of them blocks another transaction, for up to 20 minutes: a slow client may delay others through its locks.
+  Without this exemption, 8 of 3,000 seeds with only slow disks and machines fail. In each, others wait for the locks of a transaction, in the worst for 351 s.
+  Disk operations of just under 5 s never count as a stall. Adding them up could also take the table locks of large loads on busy nodes, so it was not tried.
 
 ## What stalled, and the fixes
 

@@ -276,13 +276,8 @@ final class MinorityFaults {
             .filter(entry -> entry.getValue().slowsClients())
             .map(entry -> entry.getKey().getLastNodeId())
             .toList();
-    SimulatedNode leader = cluster.findLeader().orElse(null);
-    if (leader == null || slowNodeIds.isEmpty()) {
-      return false;
-    }
-    var locks = leader.runCommand(core -> core.getSequencer().listLocks());
-    return simulation.pollUntil(locks::isDone, LOCK_CHECK_INTERVAL)
-        && locks.resultNow().stream()
+    return !slowNodeIds.isEmpty()
+        && cluster.listLocks().stream()
             .flatMap(use -> use.blocker().stream())
             .anyMatch(blocker -> slowNodeIds.contains(blocker.nodeId()));
   }

@@ -3,6 +3,8 @@ package io.turnstile.simulator;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.sequencer.lock.LockUse;
+import io.turnstile.testing.InvariantViolation;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -12,6 +14,8 @@ import java.util.random.RandomGenerator;
 
 /** One simulation. It is a pure function of its seed, and throws if an invariant does not hold. */
 final class SeedRunner {
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final Operator operator;
@@ -28,6 +32,10 @@ final class SeedRunner {
     var runner = new SeedRunner(simulation, Scenario.draw(simulation));
     Scenario.Focus focus = runner.cluster.getScenario().focus();
     simulation.countEvent("focus." + focus);
+    // A timeout ends a wait that would never end, so half of the seeds have none.
+    if (seed % 2 != 0) {
+      runner.cluster.getSale().setTimeoutProbability(simulation.drawElement(List.of(0.1, 0.4)));
+    }
     if (focus == Scenario.Focus.MINORITY) {
       runner.runMinorityFaultPhase();
     } else {
@@ -100,6 +108,7 @@ final class SeedRunner {
     operator.waitForAll(SimulatedNode::isServing, "serve");
     cluster.getSale().close();
     operator.waitForAll(node -> !node.hasRunningTransactions(), "finish their transactions");
+    checkResourcesAreReleased();
     operator.waitUntil(
         model::hasOnlyLogicalContents,
         () -> "P1: the stored contents differ from the serial execution");
@@ -113,6 +122,26 @@ final class SeedRunner {
         "apply the whole log");
     cluster.getNodes().forEach(SimulatedNode::checkContents);
     simulation.runFor(Duration.ZERO);
+  }
+
+  /** Requires that no lock and no reserved memory outlives the transactions. */
+  private void checkResourcesAreReleased() {
+    long deadlineNanos = simulation.getNowNanos() + RELEASE_TIMEOUT.toNanos();
+    while (true) {
+      List<LockUse> locks = cluster.listLocks();
+      List<SimulatedNode> nodes =
+          cluster.getNodes().stream().filter(node -> node.getTransactionBytes() != 0).toList();
+      if (locks.isEmpty() && nodes.isEmpty()) {
+        return;
+      }
+      if (simulation.getNowNanos() > deadlineNanos) {
+        throw new InvariantViolation(
+            "release: locks=%s and the memory of hosts=%s outlive their transactions by timeout=%s"
+                .formatted(locks, nodes, RELEASE_TIMEOUT),
+            null);
+      }
+      simulation.runFor(Duration.ofMillis(500));
+    }
   }
 
   private Map<String, Long> joinNodes(int joinerCount, Duration secondWaveDelay) {

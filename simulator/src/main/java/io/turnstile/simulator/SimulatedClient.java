@@ -3,6 +3,8 @@ package io.turnstile.simulator;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
+import io.turnstile.simulator.StatementTimeouts.StatementTimeoutException;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.Freshness;
@@ -33,6 +35,7 @@ final class SimulatedClient {
 
     private final Runnable onAcknowledgment;
     private boolean isOpen = true;
+    private double timeoutProbability;
 
     Sale(int eventCount, double maxThinkMillis, Runnable onAcknowledgment) {
       this.onAcknowledgment = onAcknowledgment;
@@ -42,6 +45,11 @@ final class SimulatedClient {
 
     void close() {
       isOpen = false;
+    }
+
+    /** Sets the probability with which a client's wait has a timeout. */
+    void setTimeoutProbability(double probability) {
+      timeoutProbability = probability;
     }
 
     LogPosition getAcknowledgedVersion(long timeNanos) {
@@ -71,6 +79,7 @@ final class SimulatedClient {
   private final EventLoop loop;
   private final Consumer<TransactionException> onRefusal;
   private final WritePrograms programs;
+  private final StatementTimeouts timeouts;
   private final ClientHistory history = createHistory();
   private int runningCount;
   private long lastCommitNanos;
@@ -94,6 +103,7 @@ final class SimulatedClient {
     this.loop = loop;
     this.onRefusal = onRefusal;
     programs = new WritePrograms(simulation, loop, sale.eventCount);
+    timeouts = new StatementTimeouts(simulation, loop, () -> sale.timeoutProbability);
   }
 
   boolean isBusy() {
@@ -168,7 +178,7 @@ final class SimulatedClient {
         sale.getAcknowledgedVersion(simulation.getNowNanos() - stalenessNanos);
     runningCount++;
     loop.onCompletion(
-        transactions.begin(freshness, history),
+        timeouts.limitBegin(transactions.begin(freshness, history)),
         transaction ->
             loop.onCompletion(
                 CompletableFuture.supplyAsync(() -> hashSeatMap(transaction), loop)
@@ -197,27 +207,77 @@ final class SimulatedClient {
 
   private void runAttempt(CompletableFuture<Transaction> begin, WritePrograms.Program program) {
     loop.onCompletion(
-        begin,
+        timeouts.limitBegin(begin),
         transaction -> {
-          var recorded = new RecordedTransaction(transaction);
-          CompletableFuture<Void> relationLocks = transaction.lockRelations(Set.of());
+          var recorded = new RecordedTransaction(timeouts.createProxy(transaction));
+          CompletableFuture<Void> relationLocks = recorded.getDelegate().lockRelations(Set.of());
           if (!relationLocks.isDone()) {
             simulation.countEvent("lockEscalations");
           }
           loop.onCompletion(
               relationLocks.thenComposeAsync(_ -> program.body().run(recorded), loop),
-              _ -> commitWrites(recorded, program),
+              _ -> {
+                if (simulation.drawChance(sale.timeoutProbability)) {
+                  runUnderSavepoint(transaction, recorded, program);
+                } else {
+                  commitWrites(transaction, recorded, program);
+                }
+              },
               failure -> retryOrFail(transaction, program, failure));
         },
         failure -> handleFailure(null, failure));
   }
 
-  private void commitWrites(RecordedTransaction recorded, WritePrograms.Program program) {
-    Transaction transaction = recorded.getDelegate();
+  /** Runs a further statement, which a timeout rolls back, and then commits. */
+  private void runUnderSavepoint(
+      Transaction transaction, RecordedTransaction recorded, WritePrograms.Program program) {
+    loop.onCompletion(
+        recorded
+            .getDelegate()
+            .ensureStrictSnapshot()
+            .thenComposeAsync(
+                _ -> {
+                  RecordedTransaction.Savepoint savepoint = recorded.createSavepoint();
+                  return programs
+                      .drawProgram()
+                      .body()
+                      .run(recorded)
+                      .exceptionallyComposeAsync(
+                          failure ->
+                              Futures.unwrapFailure(failure) instanceof StatementTimeoutException
+                                  ? rollBackStatement(transaction, recorded, savepoint)
+                                  : CompletableFuture.failedFuture(failure),
+                          loop);
+                },
+                loop),
+        _ -> commitWrites(transaction, recorded, program),
+        failure -> retryOrFail(transaction, program, failure));
+  }
+
+  private CompletableFuture<Void> rollBackStatement(
+      Transaction transaction,
+      RecordedTransaction recorded,
+      RecordedTransaction.Savepoint savepoint) {
+    transaction.cancelLockWait();
+    return transaction
+        .getLastCall()
+        .handle((_, _) -> true)
+        .thenRunAsync(
+            () -> {
+              simulation.countEvent("rollbacksAfterTimeout");
+              recorded.rollbackTo(savepoint);
+            },
+            loop);
+  }
+
+  private void commitWrites(
+      Transaction transaction, RecordedTransaction recorded, WritePrograms.Program program) {
     LogKey logKey = transaction.getLogKey();
     model.recordSubmission(logKey, recorded.getAccesses());
+    CompletableFuture<LogPosition> commit = transaction.commit();
+    timeouts.limitCommit(transaction, commit);
     loop.onCompletion(
-        transaction.commit(),
+        commit,
         position -> {
           simulation.countEvent("acknowledgedWrites");
           lastCommitNanos = simulation.getNowNanos();
@@ -250,6 +310,10 @@ final class SimulatedClient {
       simulation.countEvent("failed." + exception.getReason());
       if (!CONTENTION_REASONS.contains(exception.getReason())) {
         onRefusal.accept(exception);
+      }
+    } else if (failure instanceof StatementTimeoutException) {
+      if (transaction != null) {
+        transaction.cancelLockWait();
       }
     } else {
       simulation.reportViolation("a transaction failed unexpectedly", failure);

@@ -1,5 +1,6 @@
 package io.turnstile.simulator;
 
+import io.turnstile.sequencer.lock.LockUse;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
@@ -10,11 +11,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The nodes of one simulation and what connects them. */
 final class SimulatedCluster {
   /** Faults and scenarios with faults add no node beyond this; every node is then a seed. */
   static final int MAX_NODE_COUNT = 10;
+
+  private static final Duration LOCK_LIST_TIMEOUT = Duration.ofSeconds(5);
 
   private final Simulation simulation;
   private final Scenario scenario;
@@ -82,6 +86,15 @@ final class SimulatedCluster {
     return listRunningNodes().stream()
         .filter(node -> node.getCore().getConsensus().getStatus().isLeader())
         .max(Comparator.comparingLong(node -> node.getCore().getConsensus().getStatus().term()));
+  }
+
+  /** Returns the leader's locks, or none if no leader answers within {@link #LOCK_LIST_TIMEOUT}. */
+  List<LockUse> listLocks() {
+    return findLeader()
+        .map(leader -> leader.runCommand(core -> core.getSequencer().listLocks()))
+        .filter(locks -> simulation.pollUntil(locks::isDone, LOCK_LIST_TIMEOUT))
+        .map(CompletableFuture::resultNow)
+        .orElse(List.of());
   }
 
   List<String> describeNodes() {

@@ -3,6 +3,7 @@ package io.turnstile.simulator;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.membership.identity.PeerList;
+import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.server.NodeCore;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedNetwork;
@@ -35,6 +36,7 @@ final class SimulatedNode {
       NodeCore core,
       NodeChecker checker,
       List<SimulatedClient> clients,
+      MemoryBudget transactionMemory,
       List<Address> seedAddresses) {}
 
   private record Image(SimulatedDisk disk, Optional<PeerList> peerList, long savedNanos) {}
@@ -154,6 +156,11 @@ final class SimulatedNode {
 
   boolean hasRunningTransactions() {
     return instance != null && instance.clients().stream().anyMatch(SimulatedClient::isBusy);
+  }
+
+  /** Returns the memory that the transactions of the present process have reserved. */
+  long getTransactionBytes() {
+    return instance == null ? 0 : instance.transactionMemory().getUsedBytes();
   }
 
   /** The clients of the present process begin no further transaction. */
@@ -366,12 +373,14 @@ final class SimulatedNode {
     var network = new SimulatedNetwork(simulation, cluster.getLinks(), host, process);
     network.setBulkBytesPerSecond(scenario.bulkBytesPerSecond());
     List<Address> seedAddresses = hasJoinOption ? cluster.listSeedAddresses() : List.of();
+    NodeCore.Configuration configuration =
+        scenario.configureNode(getAddress(), machine, shouldBootstrap, seedAddresses);
     var core =
         new NodeCore(
             process,
             network,
             new MemoryShardEngine.EngineFactory(simulation, process),
-            scenario.configureNode(getAddress(), machine, shouldBootstrap, seedAddresses),
+            configuration,
             _ -> {});
     List<SimulatedClient> clients =
         Stream.generate(
@@ -387,7 +396,15 @@ final class SimulatedNode {
             .limit(clientCount)
             .toList();
     var checker = new NodeChecker(cluster, this, core);
-    instance = new Instance(process, network, core, checker, clients, seedAddresses);
+    instance =
+        new Instance(
+            process,
+            network,
+            core,
+            checker,
+            clients,
+            configuration.transactionMemory(),
+            seedAddresses);
     process.setAfterEachStep(checker::checkInvariants);
     var _ =
         core.getLifecycle()

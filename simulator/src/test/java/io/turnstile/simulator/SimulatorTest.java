@@ -49,6 +49,16 @@ class SimulatorTest {
             "contendedReadLocks",
             "prefetchedReadIndexes",
             "canceledLockWaits",
+            "timeouts.begin",
+            "timeouts.lock",
+            "timeouts.lockAvailable",
+            "timeouts.lockContendedReads",
+            "timeouts.lockRelations",
+            "timeouts.restartFrom",
+            "timeouts.moveToCurrentSnapshot",
+            "timeouts.stageWritesIfNeeded",
+            "timeouts.commit",
+            "rollbacksAfterTimeout",
             "commitsChangingStages");
     for (String name :
         List.of(
@@ -124,6 +134,12 @@ class SimulatorTest {
   @WithDefect(Defect.ORIGIN_COUNTS_MINORITY)
   void detectsAnOriginThatCountsAMinority() {
     checkThatASeedViolates("P1", "leader completeness", "state machine safety");
+  }
+
+  @Test
+  @WithDefect(Defect.REQUEST_AFTER_RELEASE)
+  void detectsALockWithoutAHolder() {
+    checkThatASeedViolates("release", "progress", "liveness");
   }
 
   @Test

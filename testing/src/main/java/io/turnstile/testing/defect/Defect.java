@@ -34,6 +34,11 @@ public enum Defect {
   /** The read index omits the commits that only their origins know to be committed. */
   READ_INDEX_WITHOUT_EARLY_REPLIES,
 
+  /** A transaction that has ended can still request locks. */
+  REQUEST_AFTER_RELEASE,
+  /** A new session repeats a lock request, but not the release that followed it. */
+  UNREPEATED_RELEASE,
+
   /** A leader counts as reachable although no follower's probe arrives. */
   NO_LEADER_PROBES,
   /** Voters support a candidate that they cannot connect to. */
@@ -178,6 +183,9 @@ public enum Defect {
                   "if (!previousVoters.isEmpty()) { if (canCommit",
                   "if (false) { if (canCommit"),
               replace("Leader", "return committedVoters;", "return requestedVoters;"));
+      case REQUEST_AFTER_RELEASE -> List.of(replace("RemoteTransaction", "isReleased = true;", ""));
+      case UNREPEATED_RELEASE ->
+          List.of(replace("CommitClient", "lastOutcome != null && !lastOutcome.isDone()", "false"));
       case NO_LEADER_PROBES ->
           List.of(replace("Leader", "::getUnprobedSinceTick", "::getUnansweredSinceTick"));
       case VOTE_FOR_UNREACHABLE_CANDIDATE ->
