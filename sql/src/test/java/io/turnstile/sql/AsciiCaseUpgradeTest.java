@@ -6,40 +6,45 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
-import io.turnstile.testing.KnownIssue;
+import io.turnstile.sql.catalog.TableBuilder;
+import io.turnstile.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expressions of catalog format 2 were evaluated with the case and classes of ASCII. */
 final class AsciiCaseUpgradeTest {
   private final TestDatabase database = new TestDatabase();
 
   @Test
-  void indexesAndChecksKeepTheirMeaning() {
+  void indexesKeepTheirEntriesAndRegularExpressionsTheirClasses() {
     try (var session = new TestSession(database)) {
       session.execute(
           """
-          CREATE TABLE fans (id int PRIMARY KEY, name text CHECK (id || name !~ '^\\w+$' AND name NOT ILIKE ALL ('{É}')));
-          CREATE UNIQUE INDEX ON fans (lower(upper(name)));
-          CREATE INDEX ON fans (id) WHERE name ILIKE 'ZOË'""");
-      setFormatVersion("fans", 2);
-      assertThat(
-              session
-                  .execute("INSERT INTO fans VALUES (1, 'Zoë'), (2, 'ZOË'), (3, 'é')")
-                  .sqlState())
-          .isEmpty();
+          CREATE TABLE fans (id int PRIMARY KEY, name text CHECK (id || name !~ '^\\w+$' AND name !~ '^[[:^alpha:]]{2}'));
+          CREATE UNIQUE INDEX ON fans (lower(upper(name COLLATE "C")));
+          CREATE INDEX ON fans (id) WHERE name ILIKE 'ZOË.' COLLATE "C";
+          INSERT INTO fans VALUES (1, 'Zoë.'), (2, 'ZOË.')""");
+      replaceCollations("fans");
+      assertThat(session.execute("INSERT INTO fans VALUES (3, 'é')").sqlState()).isEmpty();
+      assertThat(session.execute("INSERT INTO fans VALUES (4, '..')").sqlState())
+          .isEqualTo("23514");
       session.execute("ALTER TABLE fans RENAME name TO alias");
-      assertThat(session.execute("INSERT INTO fans VALUES (4, 'zoË')").sqlState())
+      assertThat(session.execute("INSERT INTO fans VALUES (4, 'zoË.')").sqlState())
           .isEqualTo("23505");
+      assertThat(session.execute("INSERT INTO fans VALUES (4, 'É')").sqlState()).isEqualTo("23505");
       assertThat(
               session
-                  .execute("SELECT count(*) FROM fans WHERE lower(upper(alias)) = 'zoë'")
+                  .execute("SELECT count(*) FROM fans WHERE lower(upper(alias)) = 'zoë.'")
                   .formatRows())
           .isEqualTo("2");
-      assertThat(session.execute("SELECT count(*) FROM fans WHERE alias ILIKE 'ZOË'").formatRows())
+      assertThat(session.execute("SELECT count(*) FROM fans WHERE alias ILIKE 'ZOË.'").formatRows())
           .isEqualTo("2");
-      assertThat(session.execute("UPDATE fans SET id = id + 10").sqlState()).isEmpty();
+      assertThat(session.execute("UPDATE fans SET id = id + 10").rowCount()).isEqualTo(3);
     }
   }
 
@@ -56,16 +61,121 @@ final class AsciiCaseUpgradeTest {
   }
 
   @Test
-  void upgradedIndexAndCheckDoNotYetEnforceTheUnicodeMeaning() {
-    database.query("CREATE TABLE fans (email text, name text CHECK (name = lower(name)))");
+  void upgradedCheckRefusesNewRowsAndNamesStoredOnes() {
+    database.query(
+        "CREATE TABLE fans (name varchar CONSTRAINT k CHECK (name = lower(name COLLATE \"C\")), city text CONSTRAINT j CHECK (city COLLATE \"C\" NOT ILIKE ALL ('{É}')))");
+    database.query("INSERT INTO fans VALUES ('Émile')");
+    replaceCollations("fans");
+    assertThat(database.tryExecute("INSERT INTO fans VALUES ('Ève')").sqlState())
+        .isEqualTo("23514");
+    assertThat(database.tryExecute("INSERT INTO fans VALUES ('x', 'é')").sqlState())
+        .isEqualTo("23514");
+    database.query("ALTER TABLE fans ADD id serial");
+    database.query("ALTER TABLE fans VALIDATE CONSTRAINT j");
+    assertThat(database.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+        .isEqualTo("k");
+    assertThat(database.tryExecute("ALTER TABLE fans VALIDATE CONSTRAINT k").sqlState())
+        .isEqualTo("23514");
+    assertThat(database.query("UPDATE fans SET name = lower(name) RETURNING name"))
+        .isEqualTo("émile");
+    database.query("ALTER TABLE fans VALIDATE CONSTRAINT k");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(lower(email))",
+        "(upper(email))",
+        "(shop, lower(email)) WHERE id > 5",
+        "(lower(trim(email)), shop)",
+        "(trim(lower(email)))",
+        "(lower(shop || email))",
+        "(initcap(email))",
+        "(md5(lower(email)))",
+        "(shop) WHERE email ILIKE 'é%'"
+      })
+  void upgradedIndexAdmitsTheSameRowsAsANewOne(String definition) {
+    for (String name : List.of("upgraded", "created")) {
+      database.query("CREATE TABLE " + name + " (id int PRIMARY KEY, shop int, email varchar(9))");
+      database.query("CREATE UNIQUE INDEX ON " + name + " " + definition);
+    }
+    setFormatVersion("upgraded", 2);
+    var random = new Random(1);
+    int[] codePoints = "éÉiIİıkK\u212AσςΣ ".codePoints().toArray();
+    for (int id = 0; id < 400; id++) {
+      var email = new StringBuilder();
+      random
+          .ints(1 + random.nextInt(2), 0, codePoints.length)
+          .forEach(i -> email.appendCodePoint(codePoints[i]));
+      String values = "(%d, %d, '%s')".formatted(id, random.nextInt(2), email);
+      String statement =
+          switch (random.nextInt(5)) {
+            case 0 -> "UPDATE %s SET email = '" + email + "' WHERE id = " + random.nextInt(id + 1);
+            case 1 -> "DELETE FROM %s WHERE id = " + random.nextInt(id + 1);
+            case 2 ->
+                "INSERT INTO %s AS t VALUES "
+                    + values
+                    + " ON CONFLICT "
+                    + definition
+                    + " DO UPDATE SET id = excluded.id RETURNING t.email";
+            default -> "INSERT INTO %s VALUES " + values;
+          };
+      assertThat(database.tryExecute(statement.replace("%s", "upgraded")))
+          .as(statement)
+          .isEqualTo(database.tryExecute(statement.replace("%s", "created")));
+      if (id == 200) {
+        // Stores the entry in the current version, as 0.3.0 did.
+        database.query("ALTER TABLE upgraded ALTER email TYPE text");
+        database.query("ALTER TABLE created ALTER email TYPE text");
+      }
+    }
+  }
+
+  @Test
+  void upgradedIndexRefusesConcurrentDuplicatesAndThoseOfOneStatement() {
+    database.query("CREATE TABLE fans (email text)");
     database.query("CREATE UNIQUE INDEX ON fans (lower(email))");
     setFormatVersion("fans", 2);
-    database.query("INSERT INTO fans VALUES ('émile')");
-    assertThat(database.query("SELECT lower('Émile')")).isEqualTo("émile");
-    String duplicateState = database.tryExecute("INSERT INTO fans VALUES ('Émile')").sqlState();
-    String checkState = database.tryExecute("INSERT INTO fans VALUES (NULL, 'Émile')").sqlState();
-    KnownIssue.expectFailure(() -> assertThat(duplicateState).isEqualTo("23505"));
-    KnownIssue.expectFailure(() -> assertThat(checkState).isEqualTo("23514"));
+    assertThat(
+            database
+                .tryExecute(
+                    "INSERT INTO fans SELECT unnest('{Ä,ä}'::text[]) WHERE NOT EXISTS (TABLE fans)")
+                .sqlState())
+        .isEqualTo("23505");
+    try (Transaction duplicate = database.begin()) {
+      database.query(duplicate, "INSERT INTO fans VALUES ('Émile')");
+      database.query("INSERT INTO fans VALUES ('émile')");
+      assertThat(duplicate.commit()).isCompletedExceptionally();
+    }
+  }
+
+  @Test
+  void dumpedDefinitionOfAnUpgradedIndexKeepsItsMeaning() {
+    database.query("CREATE TABLE fans (email varchar)");
+    database.query("CREATE UNIQUE INDEX by_email ON fans (lower(email || '.'))");
+    setFormatVersion("fans", 2);
+    String definition =
+        database.query("SELECT indexdef FROM pg_indexes WHERE indexname = 'by_email'");
+    database.query("DROP INDEX by_email");
+    database.query("INSERT INTO fans VALUES ('É'), ('é'), ('ä')");
+    database.query(definition);
+    assertThat(database.tryExecute("INSERT INTO fans VALUES ('Ä')").sqlState()).isEqualTo("23505");
+  }
+
+  /** Leaves the rows and entries of {@code COLLATE "C"} under a definition of version 2 without. */
+  private void replaceCollations(String tableName) {
+    InternalTransactions.run(
+        database.getTransactionManager(),
+        transaction -> {
+          var catalog = new Catalog(transaction);
+          catalog.putEntry(
+              TableBuilder.modify(
+                  catalog.getTable(tableName),
+                  builder ->
+                      builder.replaceExpressions(text -> text.replace(" COLLATE \"C\"", ""))));
+          return true;
+        });
+    setFormatVersion(tableName, 2);
   }
 
   private void setFormatVersion(String tableName, int version) {

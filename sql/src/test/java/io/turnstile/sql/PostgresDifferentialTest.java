@@ -145,14 +145,23 @@ class PostgresDifferentialTest {
         () -> assertThat(session.execute(statements.getLast())).isEqualTo(expected));
   }
 
-  @Test
-  void upsertStillInfersAnIndexOfAnotherCollation() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lower(email COLLATE \"C\")",
+        "lower((email COLLATE \"C\"))",
+        "lower((email) COLLATE \"C\")",
+        "lower(((email)::text COLLATE \"C\"))",
+        "lower(((email || '') COLLATE \"C\"))"
+      })
+  void writtenCollationOfAnIndexOrCheckKeepsItsMeaning(String key) {
     compareOutcomes(
-        "CREATE TABLE users (email text); CREATE UNIQUE INDEX ON users (lower(email COLLATE \"C\"))");
-    String upsert = "INSERT INTO users VALUES ('a') ON CONFLICT (lower(email)) DO NOTHING";
-    assertThat(postgres.execute(upsert).sqlState()).isEqualTo("42P10");
-    KnownIssue.expectFailure(
-        () -> assertThat(session.execute(upsert).sqlState()).isEqualTo("42P10"));
+        "CREATE TABLE users (email text CHECK (email = %s)); CREATE UNIQUE INDEX ON users (%<s)"
+            .formatted(key));
+    compareOutcomes("INSERT INTO users VALUES ('a') ON CONFLICT (lower(email)) DO NOTHING");
+    compareOutcomes("INSERT INTO users VALUES ('a') ON CONFLICT (lower(email || '')) DO NOTHING");
+    compareOutcomes("INSERT INTO users VALUES ('É'), ('é') ON CONFLICT (" + key + ") DO NOTHING");
+    assertThat(String.join("\n", differences)).isEmpty();
   }
 
   static LongStream getSeeds() {

@@ -13,6 +13,7 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.StoredText;
+import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.type.EnumType;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
@@ -353,14 +354,47 @@ public final class Catalog {
     var input = new BinaryReader(value);
     int version = input.readUnsignedByte();
     if (version == 1 || version == 2) {
-      return keepAsciiCaseMapping(
-          version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodeVersion2(value));
+      return upgradeChecks(
+          keepAsciiCaseMapping(
+              version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodeVersion2(value)));
     }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);
     }
-    return ENTRY_CODEC.read(input);
+    return upgradeChecks(ENTRY_CODEC.read(input));
+  }
+
+  /**
+   * Gives the checks that mapped only the case of ASCII their meaning in a new query. They are not
+   * validated, because stored rows can violate that meaning.
+   */
+  private static CatalogEntry upgradeChecks(CatalogEntry entry) {
+    if (!(entry instanceof TableDefinition table)
+        || table.checks().stream()
+            .noneMatch(check -> UpgradeCollation.restrictsCaseMapping(check.expression()))) {
+      return entry;
+    }
+    return TableBuilder.modify(
+            table,
+            builder -> {
+              for (int i = 0; i < table.checks().size(); i++) {
+                TableDefinition.Check check = table.checks().get(i);
+                if (UpgradeCollation.restrictsCaseMapping(check.expression())) {
+                  builder
+                      .checks()
+                      .set(
+                          i,
+                          check.withExpression(UpgradeCollation.removeClauses(check.expression())));
+                  if (table.isValidated(check.name())) {
+                    builder
+                        .unvalidatedConstraints()
+                        .add(TableDefinition.UnvalidatedConstraint.createUpgraded(check.name(), i));
+                  }
+                }
+              }
+            })
+        .withPendingIndexes(table.pendingIndexes());
   }
 
   /** A table of version 2 lacks its last two lists. An empty list is one zero byte. */
@@ -382,18 +416,19 @@ public final class Catalog {
                   column ->
                       column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
                           ? column.withExpression(
-                              column.expression().map(StoredText::addCCollation))
+                              column.expression().map(UpgradeCollation::addClauses))
                           : column);
           builder
               .indexes()
               .replaceAll(
-                  index -> index.withPredicate(index.predicate().map(StoredText::addCCollation)));
+                  index ->
+                      index.withPredicate(index.predicate().map(UpgradeCollation::addClauses)));
           builder
               .checks()
               .replaceAll(
                   check ->
                       new TableDefinition.Check(
-                          check.name(), StoredText.addCCollation(check.expression())));
+                          check.name(), UpgradeCollation.addClauses(check.expression())));
         });
   }
 }

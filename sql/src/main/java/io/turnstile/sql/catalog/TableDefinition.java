@@ -67,6 +67,16 @@ public record TableDefinition(
    */
   public record UnvalidatedConstraint(String name, long id) {
     private static final long VALIDATING_ID_OFFSET = 1L << 62;
+    private static final long UPGRADED_ID_OFFSET = 1L << 61;
+
+    /** Stands for the check at {@code checkIndex}, whose meaning an upgrade has changed. */
+    static UnvalidatedConstraint createUpgraded(String name, int checkIndex) {
+      return new UnvalidatedConstraint(name, UPGRADED_ID_OFFSET + checkIndex);
+    }
+
+    public boolean isUpgraded() {
+      return id >= UPGRADED_ID_OFFSET && id < VALIDATING_ID_OFFSET;
+    }
 
     /** Returns whether an online change may have checked some of the rows. */
     public boolean isValidating() {

@@ -19,6 +19,7 @@ import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
 import io.turnstile.sql.parser.SchemaStatement.AddUnique;
 import io.turnstile.sql.parser.SchemaStatement.DropConstraint;
 import io.turnstile.sql.parser.StoredText;
+import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
 import java.util.Collections;
@@ -170,7 +171,8 @@ final class ConstraintChanges {
   }
 
   private String addCheck(TableDefinition table, AddCheck add) {
-    String text = editor.getResolver().resolveCheck(table, add.expression());
+    String text =
+        UpgradeCollation.escapeClauses(editor.getResolver().resolveCheck(table, add.expression()));
     List<String> columnNames = StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN);
     String name =
         resolveName(table, add.name(), columnNames.size() == 1 ? columnNames : List.of(), "check");

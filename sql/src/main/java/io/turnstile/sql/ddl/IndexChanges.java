@@ -19,6 +19,7 @@ import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.StoredText;
+import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
@@ -95,6 +96,10 @@ final class IndexChanges {
     return text;
   }
 
+  private ColumnDefinition defineExpression(TableDefinition table, SchemaStatement.IndexKey key) {
+    return defineExpression(table, UpgradeCollation.escapeAmbiguousClauses(key.text()));
+  }
+
   /** Returns the hidden column for an expression of an index. */
   private ColumnDefinition defineExpression(TableDefinition table, String writtenText) {
     String text = editor.getResolver().resolveIndexExpression(table, writtenText);
@@ -140,8 +145,7 @@ final class IndexChanges {
       return table.getColumnIndex(column.columnName());
     }
     ColumnChanges.requireColumnCount(table.columns().size() + 1);
-    editor.modifyTable(
-        tableName, builder -> builder.columns().add(defineExpression(table, key.text())));
+    editor.modifyTable(tableName, builder -> builder.columns().add(defineExpression(table, key)));
     return table.columns().size();
   }
 
@@ -168,7 +172,9 @@ final class IndexChanges {
     TableDefinition table = catalog.getTable(create.tableName());
 
     Optional<String> predicate =
-        Optional.ofNullable(create.predicate()).map(text -> definePredicate(table, text));
+        Optional.ofNullable(create.predicate())
+            .map(UpgradeCollation::escapeAmbiguousClauses)
+            .map(text -> definePredicate(table, text));
     String name =
         create.name() != null
             ? create.name()
@@ -225,7 +231,7 @@ final class IndexChanges {
     }
     ColumnDefinition column = table.columns().get(columnIndex);
     return column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
-        && column.expression().equals(defineExpression(table, key.text()).expression());
+        && column.expression().equals(defineExpression(table, key).expression());
   }
 
   /** Writes all entries of a declared index, and publishes it. */

@@ -34,12 +34,15 @@ public final class TableWriter {
    * @param expressions the values of its hidden columns, by their indexes
    * @param dependsOnIntervalStyle whether an earlier release can have written entries in any style,
    *     and left some without a row. New entries have the default style.
+   * @param unicodeKey what must be unique besides the entries, if an upgrade has kept their ASCII
+   *     case mapping
    */
   public record BoundIndex(
       IndexCodec codec,
       Expression predicate,
       Map<Integer, Expression> expressions,
-      boolean dependsOnIntervalStyle) {}
+      boolean dependsOnIntervalStyle,
+      @Nullable UnicodeUniqueKey unicodeKey) {}
 
   private final TableDefinition table;
   private final RowCodec codec;
@@ -117,6 +120,7 @@ public final class TableWriter {
     putRow(frame, key, row);
     for (BoundIndex index : secondaryIndexes) {
       addIndexEntry(frame, index, row);
+      requireUniqueUnicodeKey(frame, index, key, null, row);
     }
     updatePendingTable(frame, null, row);
     foreignKeys.checkReferences(frame, key, row);
@@ -138,6 +142,7 @@ public final class TableWriter {
         }
         addIndexEntry(frame, index, newRow);
       }
+      requireUniqueUnicodeKey(frame, index, newKey, oldRow, newRow);
     }
     updatePendingTable(frame, oldRow, newRow);
     foreignKeys.handleRemovedKeys(frame, oldRow, newRow);
@@ -189,11 +194,29 @@ public final class TableWriter {
     if (definition.isUnique()
         && (index.dependsOnIntervalStyle
                 ? findRowInAnyStyle(frame, index, row, codec.getPrimaryIndex().encodeKey(row))
-                : findConflictingRow(frame, index, row))
+                : findRowByEntry(frame, index, row))
             != null) {
       throw createUniqueViolation(frame, index, row);
     }
     putIndexEntry(frame, index, row);
+  }
+
+  /** A row that an earlier release admitted as a duplicate can change, if its key does not. */
+  private void requireUniqueUnicodeKey(
+      Frame frame,
+      BoundIndex index,
+      byte[] rowKey,
+      @Nullable Object @Nullable [] oldRow,
+      @Nullable Object[] row) {
+    UnicodeUniqueKey key = index.unicodeKey;
+    if (key != null
+        && (oldRow == null
+            || !Arrays.equals(
+                key.encodeKey(frame, firstConstraintSlot, oldRow),
+                key.encodeKey(frame, firstConstraintSlot, row)))
+        && key.findRow(frame, firstConstraintSlot, codec, row, rowKey) != null) {
+      throw createUniqueViolation(frame, index, row);
+    }
   }
 
   public SqlException createUniqueViolation(Frame frame, BoundIndex index, @Nullable Object[] row) {
@@ -230,6 +253,13 @@ public final class TableWriter {
 
   /** Returns the key of the row that {@code row} would duplicate in a unique index, or null. */
   byte @Nullable [] findConflictingRow(Frame frame, BoundIndex index, @Nullable Object[] row) {
+    byte[] key = findRowByEntry(frame, index, row);
+    return key != null || index.unicodeKey == null
+        ? key
+        : index.unicodeKey.findRow(frame, firstConstraintSlot, codec, row, null);
+  }
+
+  private byte @Nullable [] findRowByEntry(Frame frame, BoundIndex index, @Nullable Object[] row) {
     if (index.dependsOnIntervalStyle) {
       return findRowInAnyStyle(frame, index, row, null);
     }

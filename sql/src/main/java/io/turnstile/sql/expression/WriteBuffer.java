@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,24 @@ public final class WriteBuffer {
   public byte @Nullable [] findKey(byte[] prefix) {
     List<byte[]> keys = listKeys(prefix);
     return keys.isEmpty() ? null : keys.getFirst();
+  }
+
+  /** Returns a key that begins with {@code prefix} and passes {@code filter}, or null. */
+  public byte @Nullable [] findKey(byte[] prefix, Predicate<byte[]> filter) {
+    KeyRange range = KeyRange.ofPrefix(prefix);
+    for (var entry : pending.subMap(range.start(), range.end()).entrySet()) {
+      if (entry.getValue().isPresent() && filter.test(entry.getKey())) {
+        return entry.getKey();
+      }
+    }
+    try (KeyValueIterator iterator = transaction.scan(range, false)) {
+      while (iterator.advance()) {
+        if (!isPending(iterator.getKey()) && filter.test(iterator.getKey())) {
+          return iterator.getKey();
+        }
+      }
+    }
+    return null;
   }
 
   /**

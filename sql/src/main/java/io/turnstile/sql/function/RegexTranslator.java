@@ -103,9 +103,12 @@ final class RegexTranslator {
       if (acceptToken(CLASS_ESCAPE)) {
         members.or(getEscapedClass());
       } else if (acceptToken(NAMED_CLASS)) {
-        String name = token.group(1);
+        // 0.2.0 accepted RE2's [:^name:], so a stored check can contain it.
+        boolean isComplement = token.group(1).startsWith("^");
+        String name = token.group(1).substring(isComplement ? 1 : 0);
         boolean isAnyCase = isCaseInsensitive && (name.equals("upper") || name.equals("lower"));
-        members.or(CharacterClasses.getMembers(isAnyCase ? "alpha" : name, collation));
+        BitSet named = CharacterClasses.getMembers(isAnyCase ? "alpha" : name, collation);
+        members.or(isComplement ? complementSet(named) : named);
       } else {
         readRange(members);
       }

@@ -72,36 +72,6 @@ public final class StoredText {
     };
   }
 
-  /**
-   * Gives the C collation to every call in {@code expression} that maps or classifies characters.
-   */
-  public static String addCCollation(String expression) {
-    var rewriter = new TextRewriter(expression);
-    Parser.parseExpression(rewriter);
-    for (Object node : rewriter.getNodes()) {
-      ExpressionSyntax operand =
-          switch (node) {
-            case ExpressionSyntax.FunctionCall call when dependsOnCollation(call.name()) ->
-                call.arguments().getFirst();
-            case ExpressionSyntax.Operator operator
-                when operator.operands().size() == 2 && dependsOnCollation(operator.name()) ->
-                operator.operands().getFirst();
-            case ExpressionSyntax.Quantified quantified
-                when dependsOnCollation(quantified.operator()) ->
-                quantified.left();
-            default -> null;
-          };
-      if (operand != null) {
-        rewriter.encloseNode(operand, "((", ") COLLATE \"C\")");
-      }
-    }
-    return rewriter.applyEdits();
-  }
-
-  private static boolean dependsOnCollation(String functionName) {
-    return functionName.matches("lower|upper|initcap|regexp_replace|!?~(~?\\*)?");
-  }
-
   /** Returns the default of a serial or identity column. */
   public static String formatNextValue(String sequenceName) {
     return "nextval(" + formatUse(NameUse.Kind.RELATION_LITERAL, sequenceName, "") + ")";

@@ -38,6 +38,10 @@ public final class TextRewriter {
     return spans.keySet();
   }
 
+  Span getSpan(Object node) {
+    return Objects.requireNonNull(spans.get(node));
+  }
+
   /** Returns false for a node of another text, and for one that the syntax implies. */
   public boolean containsNode(Object node) {
     return spans.containsKey(node);

@@ -9,7 +9,6 @@ import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Derives the collations of one statement's expressions by PostgreSQL's rules. They are kept
@@ -27,18 +26,6 @@ final class Collations {
 
   private final IdentityHashMap<Expression, Derivation> derivations = new IdentityHashMap<>();
 
-  private boolean isCCollationForced;
-
-  /** Runs {@code binding} as if every argument had {@code COLLATE "C"}. */
-  <T> T bindWithCCollation(Supplier<T> binding) {
-    isCCollationForced = true;
-    try {
-      return binding.get();
-    } finally {
-      isCCollationForced = false;
-    }
-  }
-
   /** Returns a call of the variant of {@code function} for the collation of {@code arguments}. */
   Expression createCall(ScalarFunction function, List<Expression> arguments) {
     return new Operations.Call(
@@ -48,9 +35,7 @@ final class Collations {
   /** Returns the collation that a function of {@code arguments} uses. */
   Collation findCollation(List<Expression> arguments) {
     Derivation derivation = deriveFromAll(arguments);
-    return isCCollationForced
-            || derivation == Derivation.IMPLICIT_C
-            || derivation == Derivation.EXPLICIT_C
+    return derivation == Derivation.IMPLICIT_C || derivation == Derivation.EXPLICIT_C
         ? Collation.C
         : Collation.DEFAULT;
   }

@@ -26,6 +26,7 @@ import io.turnstile.sql.parser.Statement.SelectItem;
 import io.turnstile.sql.parser.Statement.TableReference;
 import io.turnstile.sql.parser.Statement.Update;
 import io.turnstile.sql.parser.Statement.Values;
+import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.planner.QueryPlanner.Planned;
 import io.turnstile.sql.systemcatalog.SystemRelations;
 import java.util.ArrayList;
@@ -184,9 +185,18 @@ final class ModificationPlanner {
     for (TableWriter.BoundIndex candidate : writer.getIndexes()) {
       IndexDefinition index = candidate.codec().getDefinition();
       boolean isNamed = index.isConstraint() && index.name().equals(constraintName);
+      // An index from before 0.3.0 also matches the expressions that it was declared with.
       boolean isInferred =
-          hasSameKeys(keys, index.columnIndexes().stream().map(target::bindIndexKey).toList())
-              && AccessPath.isPredicateImplied(state, target, index, conjuncts);
+          (hasSameKeys(keys, index.columnIndexes().stream().map(target::bindIndexKey).toList())
+                  || hasSameKeys(
+                      keys,
+                      index.columnIndexes().stream().map(target::bindDeclaredIndexKey).toList()))
+              && (AccessPath.isPredicateImplied(state, target, index, conjuncts)
+                  || AccessPath.isPredicateImplied(
+                      state,
+                      target,
+                      index.withPredicate(index.predicate().map(UpgradeCollation::removeClauses)),
+                      conjuncts));
       // An unfinished index lacks rows, and may never become a constraint.
       if (index.isUnique()
           && index.isPublished()
@@ -198,21 +208,11 @@ final class ModificationPlanner {
     return arbiters;
   }
 
-  /**
-   * An index that differs from the target only by {@code COLLATE "C"}, as those from before 0.3.0
-   * do, is the second choice.
-   */
   private List<TableWriter.BoundIndex> inferArbiters(
       OnConflict onConflict, TableSource target, TableWriter writer, Scope scope) {
     TableDefinition table = target.getTable();
     String constraintName = onConflict.constraintName();
     List<TableWriter.BoundIndex> arbiters = findMatchingIndexes(onConflict, target, writer, scope);
-    if (arbiters.isEmpty()) {
-      arbiters =
-          state
-              .getCollations()
-              .bindWithCCollation(() -> findMatchingIndexes(onConflict, target, writer, scope));
-    }
     if (arbiters.isEmpty() && constraintName != null) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,

@@ -115,6 +115,7 @@ public final class TablePlanner {
 
   /** Creates a writer; {@code canRemoveKeys} is false if it only inserts. */
   public TableWriter createWriter(TableDefinition table, boolean canRemoveKeys) {
+    UpgradedConstraints.logChecks(table);
     var source = new TableSource(state, table, table.name());
     List<BoundCheck> checks =
         table.checks().stream()
@@ -141,7 +142,8 @@ public final class TablePlanner {
                                     table.columns().get(i).kind()
                                         == ColumnDefinition.Kind.INDEX_EXPRESSION)
                             .collect(Collectors.toUnmodifiableMap(i -> i, source::bindIndexKey)),
-                        source.dependsOnIntervalStyle(index)))
+                        source.dependsOnIntervalStyle(index),
+                        UpgradedConstraints.bindUniqueKey(source, index)))
             .toList();
     return new TableWriter(
         table,

@@ -9,6 +9,7 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Statement;
+import io.turnstile.sql.parser.UpgradeCollation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -79,6 +80,18 @@ final class TableSource implements Relation {
         ? new Coercions(state)
             .resolveUnknown(
                 bindStoredExpression(column.expression().orElseThrow(), "index expressions"))
+        : getColumn(columnIndex);
+  }
+
+  /** Like {@link #bindIndexKey}, without the {@link UpgradeCollation}. */
+  Expression bindDeclaredIndexKey(int columnIndex) {
+    ColumnDefinition column = table.columns().get(columnIndex);
+    return column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
+        ? new Coercions(state)
+            .resolveUnknown(
+                bindStoredExpression(
+                    UpgradeCollation.removeClauses(column.expression().orElseThrow()),
+                    "index expressions"))
         : getColumn(columnIndex);
   }
 
