@@ -82,25 +82,24 @@ final class RepairSimulationTest {
   @ValueSource(ints = {1, 2, 3})
   void allNodesServeAgainAfterReadErrorsOnAll(int nodeCount) {
     List<SimulatedNode> nodes = startNodes(nodeCount);
-    nodes.forEach(SimulatedNode::killProcess);
-    for (SimulatedNode node : nodes) {
-      node.getDisk()
-          .injectErrors(
-              (operation, path) ->
-                  operation == SimulatedDisk.Operation.READ && path.toString().endsWith(".table"));
-      node.startProcess();
-    }
-    waitUntil(
-        () ->
-            nodes.stream()
-                .allMatch(
-                    node ->
-                        node.isStarted() && getStatus(node).phase() == JoinStatus.Phase.COPYING));
-    simulation.runFor(Duration.ofSeconds(10));
+    restartWithReadErrors(nodes);
     nodes.forEach(node -> node.getDisk().clearErrors());
 
     waitUntilAllServeAndCommit();
     assertThat(simulation.getCounts()).doesNotContainKey("halts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void allNodesServeAgainIfReadsRecoverBeforeSyncs(int nodeCount) {
+    List<SimulatedNode> nodes = startNodes(nodeCount);
+    restartWithReadErrors(nodes);
+    nodes.forEach(node -> failTableFiles(node, SimulatedDisk.Operation.SYNC));
+    simulation.runFor(Duration.ofSeconds(10));
+    nodes.forEach(node -> node.getDisk().clearErrors());
+
+    waitUntilAllServeAndCommit();
+    assertThat(simulation.getCounts()).containsKey("ioErrors.SYNC").doesNotContainKey("halts");
   }
 
   @Test
@@ -405,6 +404,28 @@ final class RepairSimulationTest {
         .allMatch(
             node ->
                 node.getDisk().exists(SimulatedNode.DATA_DIRECTORY.resolve("shard-verification")));
+  }
+
+  private void restartWithReadErrors(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::killProcess);
+    for (SimulatedNode node : nodes) {
+      failTableFiles(node, SimulatedDisk.Operation.READ);
+      node.startProcess();
+    }
+    waitUntil(
+        () ->
+            nodes.stream()
+                .allMatch(
+                    node ->
+                        node.isStarted() && getStatus(node).phase() == JoinStatus.Phase.COPYING));
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private static void failTableFiles(SimulatedNode node, SimulatedDisk.Operation failedOperation) {
+    node.getDisk()
+        .injectErrors(
+            (operation, path) ->
+                operation == failedOperation && path.toString().endsWith(".table"));
   }
 
   private static void damageOneShardOfEach(List<SimulatedNode> nodes) {

@@ -6,6 +6,7 @@ import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,8 @@ import org.slf4j.LoggerFactory;
 final class FileInventory {
   static final String FILE_NAME = "INVENTORY";
   private static final int FORMAT_VERSION = 1;
+  private static final String REWRITE_FILE_NAME = "REWRITE";
+  private static final int REWRITE_BUFFER_BYTES = 1 << 20;
   private static final Logger logger = LoggerFactory.getLogger(FileInventory.class);
 
   /** The order of the constants is part of the format. */
@@ -159,6 +162,49 @@ final class FileInventory {
         throw e;
       }
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Replaces each file whose sync has failed by a synced copy, if that copy matches the file's
+   * hash. Any other file stays as it is. No engine may have the directory open.
+   */
+  void rewriteFilesAfterFailedSync() {
+    for (Entry entry : listEntries()) {
+      if (entry.state() == State.SYNC_FAILED) {
+        try {
+          rewriteFile(entry);
+        } catch (UncheckedIOException e) {
+          logger.warn("Cannot rewrite path={}: {}", directory.resolve(entry.name()), e.toString());
+        }
+      }
+    }
+  }
+
+  private void rewriteFile(Entry entry) {
+    Disk disk = context.disk();
+    Path path = directory.resolve(entry.name());
+    Path copyPath = directory.resolve(REWRITE_FILE_NAME);
+    disk.deleteRecursively(copyPath);
+    try {
+      try (DiskFile source = disk.openForReading(path);
+          DiskFile copy = disk.openForWriting(copyPath)) {
+        ByteBuffer buffer = ByteBuffer.allocate(REWRITE_BUFFER_BYTES);
+        long sizeBytes = source.getSizeBytes();
+        for (long offset = 0; offset < sizeBytes; offset += REWRITE_BUFFER_BYTES) {
+          int lengthBytes = (int) Math.min(REWRITE_BUFFER_BYTES, sizeBytes - offset);
+          source.readFully(buffer.clear().limit(lengthBytes), offset);
+          copy.writeFully(buffer.clear().limit(lengthBytes), offset);
+        }
+        copy.sync();
+      }
+      if (context.computeUncachedDigest(copyPath).hash().equals(entry.digest().hash())) {
+        disk.rename(copyPath, path);
+        disk.syncDirectory(directory);
+        putEntry(new Entry(entry.name(), disk.getStatus(path), entry.digest(), State.VERIFIED, 0));
+      }
+    } finally {
+      disk.deleteRecursively(copyPath);
     }
   }
 

@@ -40,6 +40,7 @@ final class ShardLoader {
         return Optional.empty();
       }
       var inventory = new FileInventory(context, directory);
+      inventory.rewriteFilesAfterFailedSync();
       try {
         return Optional.of(
             openShard(

@@ -55,6 +55,33 @@ final class DeviceErrorTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewritesFileAfterFailedSyncOnlyIfItIsIntact(boolean isDamaged) {
+    FileInventory inventory = addUnsyncedFile();
+    Path path = DIRECTORY.resolve(NAME);
+    disk.injectErrors(
+        (operation, file) -> operation == SimulatedDisk.Operation.SYNC && file.equals(path));
+    assertDamaged(inventory);
+    disk.clearErrors();
+    if (isDamaged) {
+      disk.corruptByte(path, 1, 0xFF);
+    }
+    byte[] contents = disk.readAllBytes(path);
+
+    inventory.rewriteFilesAfterFailedSync();
+
+    if (isDamaged) {
+      assertDamaged(inventory);
+    } else {
+      disk.syncDirectory(Path.of("/"));
+      disk.syncDirectory(Path.of("/shards"));
+      disk.losePower();
+      assertThat(inventory.verifyFile(NAME).state()).isEqualTo(FileInventory.State.VERIFIED);
+    }
+    assertThat(disk.readAllBytes(path)).isEqualTo(contents);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void countsOnlyRepeatedReadErrorAsDamage(int errorCount) {
     FileInventory inventory = addUnsyncedFile();
