@@ -413,9 +413,7 @@ final class FaultInjector {
     }
     simulation.runFor(simulation.drawDuration(1, 1000));
     // The survivor must keep an intact copy.
-    if (survivor.isServing()
-        && survivor.getDisk().getErrorCount() == 0
-        && !cluster.wasRemovalRequested(survivor.getLastNodeId())) {
+    if (survivor.isServing() && !survivor.getDisk().hasFailedSync()) {
       for (SimulatedNode node : lostNodes) {
         repairs.stopNode(node);
         node.wipeDisk();

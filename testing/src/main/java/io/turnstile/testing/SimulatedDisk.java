@@ -55,6 +55,7 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = UNLIMITED_BYTES;
   private long readBytes;
   private long errorCount;
+  private boolean hasFailedSync;
 
   public SimulatedDisk(Simulation simulation) {
     this(simulation, new DirectoryTree());
@@ -86,6 +87,11 @@ public final class SimulatedDisk implements Disk {
   /** Returns how many operations have failed with {@code EIO} or {@code ENOSPC}. */
   public long getErrorCount() {
     return errorCount;
+  }
+
+  /** Returns whether a sync has failed, which can have lost writes. */
+  public boolean hasFailedSync() {
+    return hasFailedSync;
   }
 
   /** Returns the number of bytes that were read from files. */
@@ -264,6 +270,7 @@ public final class SimulatedDisk implements Disk {
     if (errorCondition.test(operation, path)) {
       logger.info("Injecting EIO into operation={} on path={}", operation, path);
       errorCount++;
+      hasFailedSync |= operation == Operation.SYNC;
       simulation.countEvent("ioErrors." + operation);
       throw new UncheckedIOException(new IOException("Input/output error"));
     }
