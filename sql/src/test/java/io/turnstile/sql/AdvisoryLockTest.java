@@ -158,6 +158,39 @@ final class AdvisoryLockTest {
     assertThat(isAvailable("1")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT pg_advisory_lock(1)",
+        "SELECT pg_try_advisory_lock(1)",
+        "SELECT pg_advisory_lock(1) FROM generate_series(1, 3)",
+        "BEGIN; SELECT pg_advisory_lock(1)"
+      })
+  void callThatIsCanceledDuringItsGrantHoldsTheLockOnlyIfItSucceeds(String query) {
+    var canceledThread = new AtomicReference<>(Thread.currentThread());
+    transactionManager.setCommitListener(
+        () -> {
+          if (canceledThread.compareAndSet(Thread.currentThread(), null)) {
+            holder.cancelStatement();
+          }
+        });
+
+    String state = holder.execute(query).sqlState();
+    holder.execute("ROLLBACK");
+
+    assertThat(canceledThread).hasNullValue();
+    assertThat(state).isEqualTo(isAvailable("1") ? "57014" : "");
+  }
+
+  @Test
+  void cursorThatTakesALockMovesTheSnapshot() {
+    holder.execute("CREATE TABLE versions (version int)");
+    other.execute("BEGIN; SELECT 1");
+    holder.execute("INSERT INTO versions VALUES (1)");
+    other.execute("DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(1); FETCH c");
+    assertThat(other.execute("TABLE versions").formatRows()).isEqualTo("1");
+  }
+
   @Test
   void waitEndsAtTheLockTimeout() {
     holder.execute("SELECT pg_advisory_lock(1)");

@@ -46,6 +46,10 @@ final class TestSession implements ClientConnection, AutoCloseable {
     return cancellationKey;
   }
 
+  void cancelStatement() {
+    session.cancelStatement();
+  }
+
   /** Returns the outcome of the first statement in {@code text}, or the error of any. */
   Outcome execute(String text) {
     List<Outcome> outcomes = new ArrayList<>();

@@ -82,9 +82,7 @@ final class CommandExecutor {
   StatementResult execute(Command command, @Nullable Object[] parameters, boolean isLastStatement) {
     return switch (command) {
       case Command.Engine(SqlStatement statement) ->
-          statement.changesSession()
-              ? executeWithAdvisoryLocks(statement, parameters, isLastStatement)
-              : executeStatement(statement, parameters, isLastStatement);
+          executeWithAdvisoryLocks(statement, parameters, isLastStatement);
       case Command.Empty _ -> new FixedResult("");
       case Command.NoEffect(String tag) -> new FixedResult(tag);
       case Command.DeclareCursor declare ->
@@ -276,7 +274,7 @@ final class CommandExecutor {
 
   private long copyToClient(Command.CopyTo copy) {
     copy.tableName().ifPresent(this::requireCopyableTable);
-    try (StatementResult result = executeStatement(copy.query(), new Object[0], false)) {
+    try (StatementResult result = executeWithAdvisoryLocks(copy.query(), new Object[0], false)) {
       var formatter =
           new CopyFormatter(result.getColumns(), copy.options(), settings.getOutputStyle());
       client.startCopyOut(result.getColumns().size(), copy.options().isBinary());
@@ -307,15 +305,24 @@ final class CommandExecutor {
    */
   private StatementResult executeWithAdvisoryLocks(
       SqlStatement statement, @Nullable Object[] parameters, boolean isLastStatement) {
+    if (!statement.changesSession()) {
+      return executeStatement(statement, parameters, isLastStatement);
+    }
     SessionLocks locks = context.getAdvisoryLocks();
     long grantCount = locks.getGrantCount();
-    // A client repeats a call that has failed with a conflict, and then unlocks only once.
+    // A client repeats a call that has failed with a conflict or timeout, and then unlocks only
+    // once.
     Runnable undoLocks = locks.saveLockCounts();
     StatementResult result;
     try {
       result = executeStatement(statement, parameters, isLastStatement);
     } catch (TransactionException e) {
       undoLocks.run();
+      throw e;
+    } catch (SqlException e) {
+      if (e.getState() == SqlState.QUERY_CANCELED) {
+        undoLocks.run();
+      }
       throw e;
     }
     try {
@@ -329,6 +336,9 @@ final class CommandExecutor {
       undoLocks.run();
       result.close();
       throw e;
+    }
+    if (locks.getGrantCount() > grantCount) {
+      context.suspendCancellationChecks();
     }
     return result;
   }
@@ -362,7 +372,7 @@ final class CommandExecutor {
             declare.name(),
             declare.isHoldable(),
             block.getLastSavepointNumber(),
-            () -> executeStatement(declare.query(), parameters, false));
+            () -> executeWithAdvisoryLocks(declare.query(), parameters, false));
   }
 
   private StatementResult fetchRows(Command.Fetch fetch) {

@@ -150,6 +150,8 @@ public final class Session implements AutoCloseable {
   public Portal startPortal(
       PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
     context.setLastStatement(isLastStatement);
+    // A retry repeats several statements without starting any.
+    context.resumeCancellationChecks();
     try {
       var portal =
           new Portal(

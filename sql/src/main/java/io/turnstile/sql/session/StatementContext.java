@@ -47,6 +47,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private boolean hasDeadline;
   private long deadlineNanos;
   private int checkCount;
+  private boolean areCancellationChecksSuspended;
   private boolean isInBlock;
   private boolean isLastStatement = true;
 
@@ -75,12 +76,25 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   void startStatement() {
     statementTimestamp = DateTimes.fromInstant(Instant.now());
     checkCount = 0;
+    resumeCancellationChecks();
     timeSlices.startFirstSlice();
     hasDeadline = settings.getStatementTimeoutMillis() > 0;
     if (hasDeadline) {
       deadlineNanos =
           System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(settings.getStatementTimeoutMillis());
     }
+  }
+
+  /**
+   * Lets the statement return its buffered rows despite a timeout or cancel request, because it has
+   * already taken effect. Its waits can still be interrupted.
+   */
+  void suspendCancellationChecks() {
+    areCancellationChecksSuspended = true;
+  }
+
+  void resumeCancellationChecks() {
+    areCancellationChecksSuspended = false;
   }
 
   void releaseExecutionPermit() {
@@ -221,6 +235,9 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
 
   @Override
   public void checkCancellation() {
+    if (areCancellationChecksSuspended && !isTerminated) {
+      return;
+    }
     if (++checkCount % CHECKS_PER_CLOCK_READ == 0 || isCancelRequested) {
       throwIfInterrupted();
       long pauseNanos = timeSlices.chargeSliceIfExpired();
