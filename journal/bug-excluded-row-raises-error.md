@@ -4,13 +4,15 @@ Found by an independent tester (a model). `SELECT percent FROM occupancy WHERE e
 for another event. Casts in `WITH` queries and in join keys did the same.
 
 **Cause.** A subquery's outputs, and the hash keys over them, were computed before the enclosing query's conditions, unless
-those compared a plain column with a constant.
+those compared a plain column with a constant. PostgreSQL merges the subquery into the enclosing query.
 
-**Fix.** The conditions on that relation alone now come first, each after only the outputs that it reads, and before the hash
-table is built.
+**Fix.** The conditions on that relation alone come first. If an output still fails with a data exception, its slot holds the error, which
+is thrown when the column is read. A filter throws it only if none of its other conditions excludes the row, and a condition that was
+copied into a subquery passes such a row on.
 
-**Cost.** A streamed `WITH` query with computed outputs evaluates those conditions twice. Conditions of joins and of further
-enclosing queries still follow the outputs, as the manual states.
+**Failed attempts.** Moving conditions alone did not cover joins, `CASE`, `UNION ALL` or a second view.
 
-**Test.** The script `queries.sql` of `PostgresDifferentialTest`.
-`PlanningTest.excludedRowStillRaisesAnErrorThroughTwoViews` shows what remains.
+**Cost.** A class check for each read of a column. A streamed `WITH` query with computed outputs evaluates its conditions twice. An output that
+contains a subquery, or is beside a volatile one, still fails at once.
+
+**Test.** The script `queries.sql` of `PostgresDifferentialTest`, and `PlanningTest.excludedRowRaisesNoErrorThroughTwoViews`.

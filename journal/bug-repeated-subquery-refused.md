@@ -8,6 +8,8 @@ Found by an independent tester (a model). Django repeats a subquery of the selec
 **Fix.** Two subqueries in one scope are equivalent if their syntax is equal; the literals that were compared are pinned in
 the cached plan. Equal calls that are not volatile share a slot.
 
-**Cost.** A repetition with other aliases or qualifiers is still not recognized.
+Two references with different qualifiers are equal if they resolve to the same column.
+
+**Cost.** None. As in PostgreSQL, a repetition with other aliases is not recognized.
 
 **Test.** The script `queries.sql` of `PostgresDifferentialTest`.

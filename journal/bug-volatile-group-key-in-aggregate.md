@@ -7,7 +7,6 @@ each row, and so had other groups and sums than in PostgreSQL.
 
 **Fix.** The arguments, `FILTER` and `ORDER BY` of an aggregate read the key's column too.
 
-**Cost.** None. A related difference stays open: beside a set-returning function, PostgreSQL evaluates a volatile item once more
-for each input row and discards the result, so its `nextval` skips values.
+**Cost.** None.
 
-**Test.** The script `volatility.sql` of `PostgresDifferentialTest`, and `knownIssueStillDiffers` for the open difference.
+**Test.** The script `volatility.sql` of `PostgresDifferentialTest`.

@@ -232,3 +232,50 @@ ALTER TABLE pending_children ADD name text
 ALTER TABLE moved_parent ADD note text
 ROLLBACK
 CREATE TABLE rounded (sold_at timestamptz); CREATE INDEX ON rounded ((sold_at::timestamptz(0)))
+-- A foreign key depends on the primary key if it names no columns, and otherwise on the oldest index.
+CREATE TABLE key_owners (id int)
+ALTER TABLE key_owners ADD CONSTRAINT owner_primary PRIMARY KEY (id)
+CREATE TABLE key_users (a int REFERENCES key_owners (id), b int, c int)
+ALTER TABLE key_owners ADD CONSTRAINT owner_unique UNIQUE (id)
+ALTER TABLE key_owners ADD n serial
+ALTER TABLE key_owners RENAME CONSTRAINT owner_unique TO owner_renamed
+ALTER TABLE key_users ADD FOREIGN KEY (b) REFERENCES key_owners, ADD CONSTRAINT named FOREIGN KEY (c) REFERENCES key_owners (id)
+ALTER TABLE key_users RENAME CONSTRAINT named TO renamed
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_primary
+ROLLBACK
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_primary CASCADE
+SELECT conname FROM pg_constraint WHERE conrelid = 'key_users'::regclass
+ROLLBACK
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_renamed
+ROLLBACK
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_renamed CASCADE
+SELECT conname FROM pg_constraint WHERE conrelid = 'key_users'::regclass
+ROLLBACK
+DROP TABLE key_owners, key_users
+CREATE TABLE key_owners (id int)
+ALTER TABLE key_owners ADD CONSTRAINT owner_unique UNIQUE (id)
+CREATE TABLE key_users (a int REFERENCES key_owners (id), b int, c int)
+ALTER TABLE key_owners ADD CONSTRAINT owner_primary PRIMARY KEY (id)
+ALTER TABLE key_owners ADD n serial
+ALTER TABLE key_owners RENAME CONSTRAINT owner_unique TO owner_renamed
+ALTER TABLE key_users ADD FOREIGN KEY (b) REFERENCES key_owners, ADD CONSTRAINT named FOREIGN KEY (c) REFERENCES key_owners (id)
+ALTER TABLE key_users RENAME CONSTRAINT named TO renamed
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_primary
+ROLLBACK
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_primary CASCADE
+SELECT conname FROM pg_constraint WHERE conrelid = 'key_users'::regclass
+ROLLBACK
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_renamed
+ROLLBACK
+BEGIN
+ALTER TABLE key_owners DROP CONSTRAINT owner_renamed CASCADE
+SELECT conname FROM pg_constraint WHERE conrelid = 'key_users'::regclass
+ROLLBACK
+DROP TABLE key_owners, key_users

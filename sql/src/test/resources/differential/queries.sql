@@ -191,3 +191,27 @@ WITH w AS (SELECT kind, id + 1 AS n FROM notes) SELECT a.n, b.n FROM w a, w b WH
 SELECT n FROM (SELECT kind, target::int AS n FROM notes) s WHERE kind LIKE 'ord%' AND n + 1 > 2
 SELECT o.id, n.id FROM ro o LEFT JOIN all_notes n ON n.target ~ '^[0-9]+$' AND n.target::int = o.id
 WITH w AS (SELECT * FROM notes) SELECT o.id, n.id FROM ro o LEFT JOIN w n ON n.kind = 'order' AND n.target::int = o.id
+-- A computed column fails only on a row whose value is read.
+CREATE TABLE remarks (kind text, target text, divisor int)
+INSERT INTO remarks VALUES ('order', '1', 1), ('user', 'bob', 0), ('order', '2', 2)
+CREATE TABLE remark_kinds (kind text PRIMARY KEY)
+INSERT INTO remark_kinds VALUES ('order')
+CREATE VIEW remark_targets AS SELECT kind, target::int AS id, 10 / divisor AS share FROM remarks
+CREATE VIEW all_remark_targets AS SELECT kind, id, share + 1 AS share FROM remark_targets
+SELECT * FROM all_remark_targets WHERE kind LIKE 'ord%'
+SELECT share FROM (SELECT * FROM all_remark_targets) v WHERE id = 2 AND kind LIKE 'ord%'
+SELECT v.* FROM all_remark_targets v JOIN remark_kinds USING (kind)
+SELECT sum(share) FROM remark_kinds k LEFT JOIN remark_targets v ON v.kind = k.kind
+SELECT id FROM (TABLE remark_targets UNION ALL TABLE all_remark_targets) v WHERE kind LIKE 'ord%'
+SELECT CASE WHEN kind = 'order' THEN id END FROM all_remark_targets
+WITH v AS (TABLE all_remark_targets) SELECT id FROM v WHERE kind IN (TABLE remark_kinds) ORDER BY id
+SELECT id FROM all_remark_targets
+SELECT kind FROM all_remark_targets WHERE share > 0 AND kind LIKE 'u%'
+SELECT count(id) FROM all_remark_targets
+SELECT kind FROM all_remark_targets ORDER BY share
+SELECT count(*) FROM (TABLE remark_targets UNION TABLE all_remark_targets) v
+INSERT INTO remarks SELECT kind, NULL, share FROM all_remark_targets
+-- Qualifiers do not distinguish two subqueries, unless they name other columns.
+SELECT (SELECT max(u.target) FROM remarks u WHERE kind = r.kind) FROM remarks r GROUP BY (SELECT max(target) FROM remarks u WHERE u.kind = r.kind)
+SELECT (SELECT max(target) FROM remarks u WHERE u.kind = r.kind) FROM remarks r GROUP BY (SELECT max(target) FROM remarks u WHERE r.kind = r.kind)
+SELECT (SELECT max(u.target) FROM remarks u, remarks w WHERE u.kind = r.kind) FROM remarks r GROUP BY (SELECT max(w.target) FROM remarks u, remarks w WHERE u.kind = r.kind)

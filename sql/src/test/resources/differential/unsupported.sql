@@ -78,3 +78,7 @@ SELECT ARRAY[ARRAY['A', '1'], ARRAY['B', '2']]::varchar(10)[][]
 SELECT ARRAY['{a}'::text[]]::text[]
 SELECT ARRAY[ARRAY[1], ARRAY[2]]::int[]
 SELECT N'abc'
+SELECT sind(30)
+SELECT int4pl(1, 2)
+SELECT int4range(1, 2)
+SELECT setweight('a', 'A')

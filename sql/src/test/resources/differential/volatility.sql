@@ -142,3 +142,9 @@ SELECT sum(nextval('s') % 2 + id), max(nextval('s') % 2), count(*) FILTER (WHERE
 SELECT nextval('s'), setval('s', 1, false)
 SELECT array_agg(id ORDER BY nextval('s') % 2, id DESC) FROM o GROUP BY nextval('s') % 2
 SELECT nextval('s'), setval('s', 1, false)
+-- A filter ends NOT IN at a null, and a WITH query computes only the rows that are read.
+SELECT id FROM o WHERE nextval('s') NOT IN (n1, k + 100)
+WITH q AS (SELECT nextval('s') n FROM o) SELECT n, (SELECT n FROM q LIMIT 1) FROM q LIMIT 2
+WITH q AS (SELECT nextval('s') n FROM o) SELECT a.n, b.n FROM q a, q b
+SELECT id, nextval('s') * 2, rank() OVER (ORDER BY nextval('s') DESC) FROM o
+SELECT nextval('s')

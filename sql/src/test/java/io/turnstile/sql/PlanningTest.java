@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.sql.type.SqlType;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
@@ -146,13 +145,12 @@ class PlanningTest {
   }
 
   @Test
-  void excludedRowStillRaisesAnErrorThroughTwoViews() {
+  void excludedRowRaisesNoErrorThroughTwoViews() {
     database.query("CREATE TABLE notes (kind text, target text)");
     database.query("INSERT INTO notes VALUES ('order', '1'), ('user', 'bob')");
     database.query("CREATE VIEW targets AS SELECT kind, target::int AS id FROM notes");
     database.query("CREATE VIEW all_targets AS SELECT * FROM targets");
     assertThat(database.query("SELECT id FROM targets WHERE kind LIKE 'ord%'")).isEqualTo("1");
-    Outcome outcome = database.tryExecute("SELECT id FROM all_targets WHERE kind LIKE 'ord%'");
-    KnownIssue.expectFailure(() -> assertThat(outcome.formatRows()).isEqualTo("1"));
+    assertThat(database.query("SELECT id FROM all_targets WHERE kind LIKE 'ord%'")).isEqualTo("1");
   }
 }

@@ -2,12 +2,13 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -23,12 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the same statements here and on PostgreSQL, and compares rows, column names, types, row
- * counts and SQLSTATE. {@code -Dturnstile.seedCount} sets the number of generated workloads.
+ * counts and SQLSTATE. {@code -Dturnstile.seedCount} sets the number of generated workloads, and
+ * {@code -Dturnstile.firstSeed} the first seed.
  */
 class PostgresDifferentialTest {
   private static final int STATEMENTS_PER_SEED = 300;
 
   private static final int TYPE_CHANGES_PER_SEED = 15;
+  private static final int VOLATILE_STATEMENTS_PER_SEED = 60;
+  private static final int SCHEMA_CHANGES_PER_SEED = 8;
   private static PostgresServer postgres;
 
   private final TestDatabase database = new TestDatabase();
@@ -96,8 +100,7 @@ class PostgresDifferentialTest {
     assertThat(String.join("\n", differences)).isEmpty();
   }
 
-  /** The last statement of each scenario shows an open bug. */
-  static Stream<List<String>> listKnownIssues() {
+  static Stream<List<String>> listScenarios() {
     String sequence = "CREATE SEQUENCE s";
     String table =
         "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1), (2, 1)";
@@ -129,20 +132,17 @@ class PostgresDifferentialTest {
             "INSERT INTO child VALUES (9)"),
         List.of(
             "CREATE TYPE e AS ENUM ('a', 'z')",
-            IntStream.range(0, 400)
+            IntStream.range(0, 1000)
                 .mapToObj(index -> "ALTER TYPE e ADD VALUE 'v" + index + "' BEFORE 'z'")
                 .collect(Collectors.joining("; "))));
   }
 
   @ParameterizedTest(name = "{index}")
-  @MethodSource("listKnownIssues")
-  void knownIssueStillDiffers(List<String> statements) {
-    statements.subList(0, statements.size() - 1).forEach(this::compareOutcomes);
-    assertThat(differences).isEmpty();
-    Outcome expected = postgres.execute(statements.getLast());
-    assertThat(expected.sqlState()).isEmpty();
-    KnownIssue.expectFailure(
-        () -> assertThat(session.execute(statements.getLast())).isEqualTo(expected));
+  @MethodSource("listScenarios")
+  void scenarioMatchesPostgres(List<String> statements) {
+    statements.forEach(
+        statement -> assertThat(compareOutcomes(statement).sqlState()).as(statement).isEmpty());
+    assertThat(String.join("\n", differences)).isEmpty();
   }
 
   @ParameterizedTest
@@ -165,7 +165,8 @@ class PostgresDifferentialTest {
   }
 
   static LongStream getSeeds() {
-    return LongStream.range(0, Long.getLong("turnstile.seedCount", 20));
+    return LongStream.range(0, Long.getLong("turnstile.seedCount", 20))
+        .map(index -> index + Long.getLong("turnstile.firstSeed", 0));
   }
 
   /** Adds the seeds that have found a difference. */
@@ -204,6 +205,84 @@ class PostgresDifferentialTest {
       assertThat(String.join("\n", differences)).as("seed=%d %s", seed, statements).isEmpty();
     }
     assertThat(successCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void generatedVolatileCallsMatchPostgres(long seed) {
+    var generator = new VolatileCallGenerator(seed);
+    generator.generateSchema().forEach(this::compareOutcomes);
+    int successCount = 0;
+    for (int i = 0; i < VOLATILE_STATEMENTS_PER_SEED; i++) {
+      String statement = generator.generateStatement();
+      successCount += compareOutcomes(statement).sqlState().isEmpty() ? 1 : 0;
+      compareOutcomes("SELECT nextval('s')");
+      assertThat(String.join("\n", differences)).as("seed=%d %s", seed, statement).isEmpty();
+    }
+    assertThat(successCount).isGreaterThan(VOLATILE_STATEMENTS_PER_SEED * 3 / 4);
+  }
+
+  /**
+   * Runs other statements between the commits of a schema change. Those that succeed must have the
+   * same results in PostgreSQL one after another, with the change last, and leave the same rows and
+   * constraints.
+   */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void generatedConcurrentSchemaChangesMatchPostgres(long seed) {
+    var generator = new SchemaChangeGenerator(seed);
+    var otherNode = new TestDatabase(database.getTransactionManager());
+    int interleavedCount = 0;
+    for (int i = 0; i < SCHEMA_CHANGES_PER_SEED; i++) {
+      generator.generateSchema().forEach(this::compareOutcomes);
+      String change = generator.generateOnlineChange();
+      List<String> committed = new CopyOnWriteArrayList<>();
+      String changeText = generator.resolveNames(change);
+      Thread testThread = Thread.currentThread();
+      List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+      var isInterleaving = new AtomicBoolean();
+      database
+          .getTransactionManager()
+          .setCommitListener(
+              () -> {
+                // Other threads reserve IDs at times that the seed does not determine.
+                Thread thread = Thread.currentThread();
+                if ((thread.equals(testThread) || thread.getName().equals("sql-backfill"))
+                    && isInterleaving.compareAndSet(false, true)) {
+                  for (String statement : generator.generateConcurrentStatements()) {
+                    String text = generator.resolveNames(statement);
+                    Outcome outcome = otherNode.tryExecute(text);
+                    if (outcome.sqlState().isEmpty()) {
+                      generator.recordSuccess(statement);
+                      committed.add(text);
+                      outcomes.add(outcome);
+                    }
+                  }
+                  isInterleaving.set(false);
+                }
+              });
+      String state = session.execute(changeText).sqlState();
+      database.getTransactionManager().setCommitListener(() -> {});
+      String history =
+          "seed=%d %s got '%s' during %s".formatted(seed, changeText, state, committed);
+      assertThat(state).as(history).matches("|23...|40001|42...");
+      for (int k = 0; k < committed.size(); k++) {
+        Outcome expected = postgres.execute(committed.get(k));
+        assertThat(expected.sqlState()).as("%s in %s", committed.get(k), history).isEmpty();
+        assertThat(outcomes.get(k).sortRows().rows())
+            .as(history)
+            .isEqualTo(expected.sortRows().rows());
+      }
+      if (state.isEmpty()) {
+        assertThat(postgres.execute(generator.resolveNames(change)).sqlState())
+            .as(history)
+            .isEmpty();
+      }
+      generator.generateChecks().forEach(this::compareOutcomes);
+      assertThat(String.join("\n", differences)).as(history).isEmpty();
+      interleavedCount += committed.size();
+    }
+    assertThat(interleavedCount).isGreaterThan(SCHEMA_CHANGES_PER_SEED);
   }
 
   private Outcome compareOutcomes(String statement) {

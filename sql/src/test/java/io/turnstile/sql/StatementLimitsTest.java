@@ -228,4 +228,21 @@ class StatementLimitsTest {
                 "SELECT label FROM unnest('{last,after0,after249,other,before249,before0}'::reason[]) label ORDER BY 1"))
         .isEqualTo("before0;before249;other;after249;after0;last");
   }
+
+  @Test
+  void droppedExpressionIndexesDoNotCountTowardTheColumnLimit() {
+    var tables = new TestDatabase();
+    tables.query(
+        IntStream.range(0, 1599)
+            .mapToObj(i -> "c" + i + " int")
+            .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
+    tables.query("INSERT INTO wide VALUES (-1)");
+    for (String key : List.of("abs(c0)", "(c0 + 1)", "(c0::text)", "abs(c0)")) {
+      tables.query("DROP INDEX IF EXISTS by_key");
+      tables.query("CREATE UNIQUE INDEX by_key ON wide (" + key + ")");
+    }
+    assertThat(tables.tryExecute("INSERT INTO wide VALUES (1)").sqlState()).isEqualTo("23505");
+    tables.query("ALTER TABLE wide ADD last int");
+    assertThat(tables.tryExecute("ALTER TABLE wide ADD excess int").sqlState()).isEqualTo("54011");
+  }
 }

@@ -44,7 +44,7 @@ public final class Catalog {
   /** The heap of a decoded entry, and of the codecs that a plan derives from it. */
   private static final long DECODED_BYTES_PER_STORED_BYTE = 8;
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** Takes the place of a counter ID in the keys of {@link #listPossibleReferrers}. */
   private static final long REFERENCES_COMPONENT = -1;
@@ -356,13 +356,16 @@ public final class Catalog {
     if (version == 1 || version == 2) {
       return upgradeChecks(
           keepAsciiCaseMapping(
-              version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodeVersion2(value)));
+              version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodePadded(value, 3)));
+    }
+    if (version == 3) {
+      return upgradeChecks(decodePadded(value, 1));
     }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);
     }
-    return upgradeChecks(ENTRY_CODEC.read(input));
+    return ENTRY_CODEC.read(input);
   }
 
   /**
@@ -397,9 +400,12 @@ public final class Catalog {
         .withPendingIndexes(table.pendingIndexes());
   }
 
-  /** A table of version 2 lacks its last two lists. An empty list is one zero byte. */
-  private static CatalogEntry decodeVersion2(byte[] value) {
-    return ENTRY_CODEC.decode(Arrays.copyOfRange(value, 1, value.length + 2));
+  /**
+   * A table of an earlier version lacks its last {@code listCount} lists. An empty one is a zero
+   * byte.
+   */
+  private static CatalogEntry decodePadded(byte[] value, int listCount) {
+    return ENTRY_CODEC.decode(Arrays.copyOfRange(value, 1, value.length + listCount));
   }
 
   /** Before version 3 only ASCII had a case. Index entries and checked rows depend on that. */

@@ -13,7 +13,8 @@ public record TableBuilder(
     List<TableDefinition.ForeignKey> foreignKeys,
     List<String> referencingTableNames,
     List<Comment> comments,
-    List<TableDefinition.UnvalidatedConstraint> unvalidatedConstraints) {
+    List<TableDefinition.UnvalidatedConstraint> unvalidatedConstraints,
+    List<TableDefinition.KeyUse> keyUses) {
 
   /**
    * Returns {@code table} after {@code change}, without the comments on what that removed, and
@@ -28,7 +29,8 @@ public record TableBuilder(
             new ArrayList<>(table.foreignKeys()),
             new ArrayList<>(table.referencingTableNames()),
             new ArrayList<>(table.comments()),
-            new ArrayList<>(table.unvalidatedConstraints()));
+            new ArrayList<>(table.unvalidatedConstraints()),
+            new ArrayList<>(table.keyUses()));
     change.accept(builder);
     var result =
         new TableDefinition(
@@ -43,7 +45,8 @@ public record TableBuilder(
             builder.unvalidatedConstraints.stream()
                 .filter(constraint -> builder.hasCheckOrForeignKey(constraint.name()))
                 .toList(),
-            List.of());
+            List.of(),
+            builder.keyUses.stream().filter(builder::hasKey).toList());
     return result.withComments(
         builder.comments.stream().filter(comment -> hasTarget(result, comment)).toList());
   }
@@ -51,6 +54,12 @@ public record TableBuilder(
   private boolean hasCheckOrForeignKey(String name) {
     return checks.stream().anyMatch(check -> check.name().equals(name))
         || foreignKeys.stream().anyMatch(key -> key.name().equals(name));
+  }
+
+  private boolean hasKey(TableDefinition.KeyUse use) {
+    return use.isForeignKey()
+        ? foreignKeys.stream().anyMatch(key -> key.name().equals(use.name()))
+        : indexes.stream().anyMatch(index -> index.name().equals(use.name()));
   }
 
   private static boolean hasTarget(TableDefinition table, Comment comment) {
@@ -69,6 +78,22 @@ public record TableBuilder(
     index.columnIndexes().forEach(i -> columns.set(i, columns.get(i).withNotNull(true)));
     indexes.removeIf(IndexDefinition::isPrimary);
     indexes.addFirst(index);
+    keyUses.removeIf(use -> !use.isForeignKey());
+  }
+
+  public void addSecondaryIndex(IndexDefinition index) {
+    indexes.add(index);
+    if (index.isUnique() && indexes.getFirst().kind() == IndexDefinition.Kind.PRIMARY_KEY) {
+      keyUses.add(new TableDefinition.KeyUse(index.name(), false, true));
+    }
+  }
+
+  public void renameKeyUse(String oldName, String newName, boolean isForeignKey) {
+    keyUses.replaceAll(
+        use ->
+            use.name().equals(oldName) && use.isForeignKey() == isForeignKey
+                ? new TableDefinition.KeyUse(newName, isForeignKey, use.usesPrimaryKey())
+                : use);
   }
 
   /** Removes a secondary index, and the hidden columns of its expressions. */

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * @param referencingTableNames the tables with a foreign key to this one
  * @param unvalidatedConstraints the checks and foreign keys that older rows may violate
  * @param pendingIndexes while a primary key is added online, what will replace {@code indexes}
+ * @param keyUses for foreign keys, and for unique indexes that are newer than the primary key,
+ *     since catalog version 4
  */
 public record TableDefinition(
     String name,
@@ -30,7 +32,8 @@ public record TableDefinition(
     List<String> referencingTableNames,
     List<Comment> comments,
     List<UnvalidatedConstraint> unvalidatedConstraints,
-    List<IndexDefinition> pendingIndexes)
+    List<IndexDefinition> pendingIndexes,
+    List<KeyUse> keyUses)
     implements CatalogEntry, SchemaObject {
   /** A {@code CHECK} constraint; {@code expression} is SQL text. */
   public record Check(String name, String expression) {
@@ -38,6 +41,17 @@ public record TableDefinition(
       return new Check(name, newExpression);
     }
   }
+
+  /**
+   * Decides between a primary key and a unique index on the same columns. As in PostgreSQL, a
+   * foreign key uses the primary key if it names no columns, and otherwise the oldest index that
+   * fits.
+   *
+   * @param name of a foreign key or a unique index
+   * @param usesPrimaryKey whether the foreign key does, or whether the primary key is older than
+   *     the index
+   */
+  public record KeyUse(String name, boolean isForeignKey, boolean usesPrimaryKey) {}
 
   /** A foreign key, whose referenced columns are those of a unique index. */
   public record ForeignKey(
@@ -98,7 +112,7 @@ public record TableDefinition(
   public static TableDefinition createEmpty(String name, long id) {
     return new TableDefinition(
         name, id, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-        List.of());
+        List.of(), List.of());
   }
 
   public TableDefinition withName(String newName) {
@@ -112,7 +126,8 @@ public record TableDefinition(
         referencingTableNames,
         comments,
         unvalidatedConstraints,
-        pendingIndexes);
+        pendingIndexes,
+        keyUses);
   }
 
   @Override
@@ -127,7 +142,8 @@ public record TableDefinition(
         referencingTableNames,
         newComments,
         unvalidatedConstraints,
-        pendingIndexes);
+        pendingIndexes,
+        keyUses);
   }
 
   public TableDefinition withPendingIndexes(List<IndexDefinition> newIndexes) {
@@ -141,7 +157,8 @@ public record TableDefinition(
         referencingTableNames,
         comments,
         unvalidatedConstraints,
-        newIndexes);
+        newIndexes,
+        keyUses);
   }
 
   /** Returns the table as it will be with its {@link #pendingIndexes}, which must not be empty. */
@@ -259,5 +276,19 @@ public record TableDefinition(
         .filter(index -> index.isUnique() && index.isPublished() && index.predicate().isEmpty())
         .filter(index -> Set.copyOf(index.columnIndexes()).equals(Set.copyOf(columnIndexes)))
         .findFirst();
+  }
+
+  /** Returns nothing if {@link #keyUses} has no entry for {@code keyName}. */
+  public Optional<Boolean> findPrimaryKeyUse(String keyName, boolean isForeignKey) {
+    return keyUses.stream()
+        .filter(use -> use.name.equals(keyName) && use.isForeignKey == isForeignKey)
+        .map(KeyUse::usesPrimaryKey)
+        .findAny();
+  }
+
+  /** Like {@link #findUniqueIndex}, without the primary key. */
+  public Optional<IndexDefinition> findSecondaryUniqueIndex(List<Integer> columnIndexes) {
+    return TableBuilder.modify(this, builder -> builder.indexes().removeFirst())
+        .findUniqueIndex(columnIndexes);
   }
 }

@@ -33,6 +33,7 @@ public sealed interface Version1Entry
           referencingTableNames,
           List.of(),
           List.of(),
+          List.of(),
           List.of());
     }
   }

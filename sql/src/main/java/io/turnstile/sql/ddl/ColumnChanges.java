@@ -49,6 +49,14 @@ final class ColumnChanges {
     }
   }
 
+  /** As in PostgreSQL, dropped columns count toward the limit. Hidden ones do not. */
+  private static int countDeclaredColumns(TableDefinition table) {
+    return (int)
+        table.columns().stream()
+            .filter(column -> column.isVisible() || column.kind() == Kind.DROPPED)
+            .count();
+  }
+
   static void requireValidName(String name) {
     if (Identifiers.isSystemColumn(name)) {
       throw new SqlException(
@@ -149,7 +157,7 @@ final class ColumnChanges {
           "column \"" + add.name() + "\" of relation \"" + table.name() + "\" already exists");
       return false;
     }
-    requireColumnCount(table.columns().size() + 1);
+    requireColumnCount(countDeclaredColumns(table) + 1);
     ColumnDefinition column = defineColumn(table, add);
     var planner = new TablePlanner(catalog);
     Expression defaultValue = planner.bindDefault(column);
@@ -189,7 +197,7 @@ final class ColumnChanges {
         table.name(), foreignKey -> foreignKey.columnIndexes().contains(columnIndex));
     constraints.dropReferences(
         catalog.getTable(table.name()),
-        foreignKey -> foreignKey.referencedColumnIndexes().contains(columnIndex),
+        (_, foreignKey) -> foreignKey.referencedColumnIndexes().contains(columnIndex),
         drop.isCascade(),
         "column " + drop.name() + " of table " + table.name());
     for (IndexDefinition index : table.indexes().reversed()) {

@@ -19,13 +19,13 @@ import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
 import io.turnstile.sql.parser.SchemaStatement.AddUnique;
 import io.turnstile.sql.parser.SchemaStatement.DropConstraint;
 import io.turnstile.sql.parser.StoredText;
-import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -99,7 +99,7 @@ final class ConstraintChanges {
       new IndexChanges(editor).dropUnfinishedIndex(table, add.name());
     }
     IndexDefinition index = defineKey(catalog.getTable(table.name()), add);
-    editor.modifyTable(table.name(), builder -> builder.indexes().add(index));
+    editor.modifyTable(table.name(), builder -> builder.addSecondaryIndex(index));
     return index;
   }
 
@@ -171,8 +171,7 @@ final class ConstraintChanges {
   }
 
   private String addCheck(TableDefinition table, AddCheck add) {
-    String text =
-        UpgradeCollation.escapeClauses(editor.getResolver().resolveCheck(table, add.expression()));
+    String text = editor.getResolver().resolveCheck(table, add.expression());
     List<String> columnNames = StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN);
     String name =
         resolveName(table, add.name(), columnNames.size() == 1 ? columnNames : List.of(), "check");
@@ -199,7 +198,21 @@ final class ConstraintChanges {
     requireCompatibleTypes(table, foreignKey);
     editor.modifyTable(
         referencedTable.name(), builder -> builder.referencingTableNames().add(table.name()));
-    editor.modifyTable(table.name(), builder -> builder.foreignKeys().add(foreignKey));
+    boolean usesPrimaryKey =
+        add.referencedColumnNames().isEmpty()
+            || (referencedTable.findUniqueIndex(referencedIndexes).orElseThrow().isPrimary()
+                && referencedTable
+                    .findSecondaryUniqueIndex(referencedIndexes)
+                    .map(
+                        index ->
+                            referencedTable.findPrimaryKeyUse(index.name(), false).orElse(false))
+                    .orElse(true));
+    editor.modifyTable(
+        table.name(),
+        builder -> {
+          builder.foreignKeys().add(foreignKey);
+          builder.keyUses().add(new TableDefinition.KeyUse(name, true, usesPrimaryKey));
+        });
     return name;
   }
 
@@ -391,12 +404,14 @@ final class ConstraintChanges {
   /** Drops the selected foreign keys to {@code table}, which requires {@code isCascade}. */
   void dropReferences(
       TableDefinition table,
-      Predicate<ForeignKey> isAffected,
+      BiPredicate<TableDefinition, ForeignKey> isAffected,
       boolean isCascade,
       String droppedObject) {
     for (String referencingName : table.referencingTableNames()) {
-      for (ForeignKey foreignKey : catalog.getTable(referencingName).foreignKeys()) {
-        if (foreignKey.referencedTableName().equals(table.name()) && isAffected.test(foreignKey)) {
+      TableDefinition referencingTable = catalog.getTable(referencingName);
+      for (ForeignKey foreignKey : referencingTable.foreignKeys()) {
+        if (foreignKey.referencedTableName().equals(table.name())
+            && isAffected.test(referencingTable, foreignKey)) {
           editor.requireCascade(
               isCascade,
               droppedObject,

@@ -90,10 +90,11 @@ final class EnumChanges {
           "no more labels fit before enum label \"" + labels.get(index).name() + "\"");
     }
     // Labels are often added next to one that was created with the type. Most of the gap stays
-    // there.
+    // there,
+    // and the steps shrink so that it lasts for MAX_LABEL_COUNT labels.
     long previousRank = labels.get(index - 1).rank();
     long nextRank = labels.get(index).rank();
-    long smallStep = Math.max(1, distance / GAP_DIVISOR);
+    long smallStep = Math.max(1, distance / Math.max(GAP_DIVISOR, labels.size()));
     if ((previousRank % RANK_STEP == 0) == (nextRank % RANK_STEP == 0)) {
       return previousRank + distance / 2;
     }

@@ -144,8 +144,14 @@ final class IndexChanges {
     if (Parser.parseExpression(key.text()) instanceof ExpressionSyntax.ColumnReference column) {
       return table.getColumnIndex(column.columnName());
     }
-    ColumnChanges.requireColumnCount(table.columns().size() + 1);
-    editor.modifyTable(tableName, builder -> builder.columns().add(defineExpression(table, key)));
+    ColumnDefinition hiddenColumn = defineExpression(table, key);
+    // The position of a dropped expression is free. Its type is how old values there are skipped.
+    int freeIndex = table.columns().indexOf(hiddenColumn.toDropped());
+    if (freeIndex >= 0) {
+      editor.modifyTable(tableName, builder -> builder.columns().set(freeIndex, hiddenColumn));
+      return freeIndex;
+    }
+    editor.modifyTable(tableName, builder -> builder.columns().add(hiddenColumn));
     return table.columns().size();
   }
 
@@ -212,7 +218,7 @@ final class IndexChanges {
     IndexDefinition index =
         defineIndex(
             catalog.getTable(table.name()), name, kind, columnIndexes, predicate, columnOptions);
-    editor.modifyTable(table.name(), builder -> builder.indexes().add(index));
+    editor.modifyTable(table.name(), builder -> builder.addSecondaryIndex(index));
     return index;
   }
 
@@ -295,19 +301,10 @@ final class IndexChanges {
     }
     var constraints = new ConstraintChanges(editor);
     TableDefinition oldTable = catalog.getTable(tableName);
-    // A foreign key does not record its index. A primary key is listed first even if it is newer.
-    TableDefinition remainingTable =
-        TableBuilder.modify(oldTable, builder -> builder.indexes().remove(index));
     constraints.dropReferences(
         oldTable,
-        foreignKey ->
-            oldTable
-                    .findUniqueIndex(foreignKey.referencedColumnIndexes())
-                    .equals(Optional.of(index))
-                && (!index.isPrimary()
-                    || remainingTable
-                        .findUniqueIndex(foreignKey.referencedColumnIndexes())
-                        .isEmpty()),
+        (referencingTable, foreignKey) ->
+            isIndexUsed(oldTable, index, referencingTable, foreignKey),
         isCascade,
         "index " + index.name());
     catalog.deleteEntry(index.name());
@@ -318,6 +315,24 @@ final class IndexChanges {
       catalog.deleteIndexEntries(index);
       editor.modifyTable(tableName, builder -> builder.removeIndex(index));
     }
+  }
+
+  private static boolean isIndexUsed(
+      TableDefinition table,
+      IndexDefinition index,
+      TableDefinition referencingTable,
+      TableDefinition.ForeignKey foreignKey) {
+    Optional<IndexDefinition> first = table.findUniqueIndex(foreignKey.referencedColumnIndexes());
+    Optional<IndexDefinition> secondary =
+        table.findSecondaryUniqueIndex(foreignKey.referencedColumnIndexes());
+    if (secondary.isEmpty() || secondary.equals(first)) {
+      return first.equals(Optional.of(index));
+    }
+    // A foreign key from before catalog version 4 can use either, and stays while one remains.
+    return referencingTable
+        .findPrimaryKeyUse(foreignKey.name(), true)
+        .flatMap(usesPrimaryKey -> usesPrimaryKey ? first : secondary)
+        .equals(Optional.of(index));
   }
 
   /** Drops the unfinished indexes of a table, whose builds would not find them after a rename. */

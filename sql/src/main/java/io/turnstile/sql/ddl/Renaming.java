@@ -110,6 +110,7 @@ final class Renaming {
         table.name(),
         builder -> {
           builder.indexes().set(table.indexes().indexOf(index), index.withName(newName));
+          builder.renameKeyUse(index.name(), newName, false);
           builder.renameCommentTarget(Comment.Target.INDEX, index.name(), newName);
           if (index.isConstraint()) {
             builder.renameCommentTarget(Comment.Target.CONSTRAINT, index.name(), newName);
@@ -175,6 +176,7 @@ final class Renaming {
                       constraint.name().equals(name)
                           ? new TableDefinition.UnvalidatedConstraint(newName, constraint.id())
                           : constraint);
+          builder.renameKeyUse(name, newName, true);
           builder.renameCommentTarget(Comment.Target.CONSTRAINT, name, newName);
         });
   }

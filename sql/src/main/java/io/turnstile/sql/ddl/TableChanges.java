@@ -270,7 +270,7 @@ final class TableChanges {
     names.forEach(name -> constraints.dropForeignKeys(name, _ -> true));
     for (String name : names) {
       TableDefinition table = catalog.getTable(name);
-      constraints.dropReferences(table, _ -> true, isCascade, "table " + name);
+      constraints.dropReferences(table, (_, _) -> true, isCascade, "table " + name);
       for (IndexDefinition index : table.indexes()) {
         catalog.deleteIndexEntries(index);
         if (index.kind() != IndexDefinition.Kind.ROW_ID) {

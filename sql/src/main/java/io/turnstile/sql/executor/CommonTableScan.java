@@ -2,6 +2,7 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a {@code WITH} query. It is {@code streamingScan} if {@code isStreamed}, which is known
  * when planning ends; otherwise it runs once however many scans read it.
+ *
+ * @param isLazy whether each row is computed only when the first scan reads it
  */
 public record CommonTableScan(
     String name,
@@ -18,12 +21,62 @@ public record CommonTableScan(
     int[] slots,
     BooleanSupplier isStreamed,
     BooleanSupplier isOnlyScan,
+    boolean isLazy,
     PlanNode streamingScan)
     implements PlanNode {
+  /** The rows that any scan has read so far. */
+  private static final class LazyRows {
+    private final Frame frame;
+    private final QueryPlan query;
+    private final MemoryReservation memory;
+    private final List<@Nullable Object[]> rows = new ArrayList<>();
+    private @Nullable RowCursor cursor;
+
+    LazyRows(Frame frame, QueryPlan query, MemoryReservation memory) {
+      this.frame = frame;
+      this.query = query;
+      this.memory = memory;
+      cursor = query.root().open(frame);
+      frame.addCloseAction(this::closeCursor);
+    }
+
+    /** Returns null after the last row; {@code index} is at most the number of rows read so far. */
+    @Nullable Object @Nullable [] findRow(int index) {
+      if (index == rows.size() && cursor != null) {
+        if (cursor.advance()) {
+          rows.add(frame.evaluateAll(query.outputs()));
+          memory.add(rows.getLast(), Integer.BYTES);
+        } else {
+          closeCursor();
+        }
+      }
+      return index < rows.size() ? rows.get(index) : null;
+    }
+
+    private void closeCursor() {
+      if (cursor != null) {
+        cursor.close();
+        cursor = null;
+      }
+    }
+  }
+
   @Override
   public RowCursor open(Frame frame) {
     if (isStreamed.getAsBoolean()) {
       return streamingScan.open(frame);
+    }
+    if (isLazy) {
+      LazyRows rows = cache.getResult(frame, memory -> new LazyRows(frame, query, memory));
+      int[] rowIndex = {0};
+      return () -> {
+        frame.countRow();
+        @Nullable Object[] row = rows.findRow(rowIndex[0]++);
+        if (row != null) {
+          frame.restoreSlots(slots, row);
+        }
+        return row != null;
+      };
     }
     return RowCursor.ofRows(
         frame, slots, cache.getResult(frame, memory -> query.collectRows(frame, memory)));
@@ -32,7 +85,14 @@ public record CommonTableScan(
   @Override
   public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
     return new CommonTableScan(
-        name, query, cache, slots, isStreamed, isOnlyScan, streamingScan.pruneOutputs(isSlotUsed));
+        name,
+        query,
+        cache,
+        slots,
+        isStreamed,
+        isOnlyScan,
+        isLazy,
+        streamingScan.pruneOutputs(isSlotUsed));
   }
 
   @Override
@@ -42,7 +102,8 @@ public record CommonTableScan(
     return filteredScan == null
         ? null
         : StreamingOperators.Filter.of(
-            new CommonTableScan(name, query, cache, slots, isStreamed, isOnlyScan, filteredScan),
+            new CommonTableScan(
+                name, query, cache, slots, isStreamed, isOnlyScan, isLazy, filteredScan),
             conditions);
   }
 

@@ -6,9 +6,9 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Predicates;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators that pass on each row as it arrives. */
 public final class StreamingOperators {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
   private StreamingOperators() {}
 
   /** Evaluates each list of {@code rows} into {@code slots}. */
@@ -71,11 +73,25 @@ public final class StreamingOperators {
           });
     }
 
+    /** A conjunct that reads a deferred error fails only if no other one excludes the row. */
     static boolean isMatch(List<Expression> conjuncts, Frame frame) {
+      SqlException deferredError = null;
       for (int i = 0; i < conjuncts.size(); i++) {
-        if (!conjuncts.get(i).isTrue(frame)) {
-          return false;
+        try {
+          if (!conjuncts.get(i).isTrue(frame)) {
+            return false;
+          }
+        } catch (SqlException e) {
+          if (Projection.containsSubquery(conjuncts.get(i))
+              || conjuncts.get(i).getSlots().stream()
+                  .noneMatch(slot -> new Leaves.DeferredError(e).equals(frame.getSlots()[slot]))) {
+            throw e;
+          }
+          deferredError = e;
         }
+      }
+      if (deferredError != null) {
+        throw deferredError;
       }
       return true;
     }
@@ -107,7 +123,7 @@ public final class StreamingOperators {
           () -> {
             boolean hasRow = cursor.advance();
             for (int i = 0; hasRow && i < slots.length; i++) {
-              Object value = frame.evaluate(expressions.get(i));
+              Object value = evaluateOrDefer(frame, expressions.get(i));
               frame.getSlots()[slots[i]] = value;
               frame.reserveForValue(
                   slots[i],
@@ -117,6 +133,29 @@ public final class StreamingOperators {
             }
             return hasRow;
           });
+    }
+
+    /**
+     * An enclosing query can still exclude the row, so invalid data fails the statement only when
+     * the value is read.
+     */
+    private @Nullable Object evaluateOrDefer(Frame frame, Expression expression) {
+      try {
+        return frame.evaluate(expression);
+      } catch (SqlException e) {
+        if (!e.getState().getCode().startsWith(DATA_EXCEPTION_CLASS)
+            || containsSubquery(expression)
+            || expressions.stream().anyMatch(Expression::isVolatile)) {
+          throw e;
+        }
+        return new Leaves.DeferredError(e);
+      }
+    }
+
+    /** The operators of a subquery cannot run again after an error. */
+    private static boolean containsSubquery(Expression expression) {
+      return expression instanceof SubqueryExpressions.Subplan
+          || expression.operands().stream().anyMatch(Projection::containsSubquery);
     }
 
     @Override
@@ -144,17 +183,23 @@ public final class StreamingOperators {
       }
       var setSlots = new BitSet();
       PlanNode node = input;
-      for (Expression condition :
+      // The copied columns share one filter, because they can hold deferred errors.
+      List<List<Expression>> stages = new ArrayList<>();
+      stages.add(
           conditions.stream()
-              .sorted(Comparator.comparing(other -> other.getSlots().intersects(computedSlots)))
-              .toList()) {
-        BitSet newSlots = condition.getSlots();
+              .filter(condition -> !condition.getSlots().intersects(computedSlots))
+              .toList());
+      conditions.stream()
+          .filter(condition -> condition.getSlots().intersects(computedSlots))
+          .forEach(condition -> stages.add(List.of(condition)));
+      stages.removeIf(List::isEmpty);
+      for (List<Expression> stage : stages) {
+        var newSlots = new BitSet();
+        stage.forEach(condition -> condition.collectSlots(newSlots));
         newSlots.andNot(setSlots);
         setSlots.or(newSlots);
         node =
-            new Filter(
-                new Projection(node, expressions, slots).pruneOutputs(newSlots::get),
-                List.of(condition));
+            new Filter(new Projection(node, expressions, slots).pruneOutputs(newSlots::get), stage);
       }
       return new Projection(node, expressions, slots).pruneOutputs(slot -> !setSlots.get(slot));
     }
@@ -172,6 +217,33 @@ public final class StreamingOperators {
     @Override
     public List<Expression> getExpressions() {
       return expressions;
+    }
+  }
+
+  /** Evaluates {@code expressions} for their effects after the last row of {@code input}. */
+  public record FinalEvaluation(PlanNode input, List<Expression> expressions) implements PlanNode {
+    @Override
+    public RowCursor open(Frame frame) {
+      RowCursor cursor = input.open(frame);
+      return RowCursor.wrap(
+          cursor,
+          () -> {
+            boolean hasRow = cursor.advance();
+            if (!hasRow) {
+              frame.evaluateAll(expressions);
+            }
+            return hasRow;
+          });
+    }
+
+    @Override
+    public String describe() {
+      return "";
+    }
+
+    @Override
+    public List<PlanNode> getInputs() {
+      return List.of(input);
     }
   }
 

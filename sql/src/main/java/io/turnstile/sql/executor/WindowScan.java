@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,16 @@ public record WindowScan(
       boolean isRange,
       Bound start,
       Bound end,
-      int slot) {}
+      int slot) {
+    /** As in PostgreSQL, such a call evaluates an input each time that its function reads it. */
+    boolean isVolatile() {
+      return filter.isVolatile() || arguments.stream().anyMatch(Expression::isVolatile);
+    }
+
+    @Nullable Object @Nullable [] evaluateArguments(Frame frame) {
+      return filter.isTrue(frame) ? frame.evaluateAll(arguments) : null;
+    }
+  }
 
   /** An end of a frame. */
   public record Bound(FrameBound.Kind kind, Expression offset) {
@@ -58,10 +68,11 @@ public record WindowScan(
   @Override
   public RowCursor open(Frame frame) {
     var memory = new MemoryReservation(frame);
+    List<Boolean> areVolatile = calls.stream().map(Call::isVolatile).toList();
     List<@Nullable Object[]> rows = new ArrayList<>();
     try (RowCursor cursor = input.open(frame)) {
       while (cursor.advance()) {
-        rows.add(readRow(frame));
+        rows.add(readRow(frame, areVolatile));
         memory.add(rows.getLast(), 3 * Integer.BYTES);
       }
     }
@@ -71,6 +82,7 @@ public record WindowScan(
     rows.sort(order);
     List<IntFunction<@Nullable Object>> evaluators = new ArrayList<>();
     return new RowCursor() {
+      private final @Nullable Object[] results = new Object[calls.size()];
       private int rowIndex = -1;
       private int partitionStart;
       private int partitionEnd;
@@ -87,9 +99,13 @@ public record WindowScan(
           evaluators.addAll(startCalls(frame, rows.subList(partitionStart, partitionEnd), order));
         }
         frame.countRow();
+        // A volatile call sets the slots to those of other rows.
+        for (int i = 0; i < results.length; i++) {
+          results[i] = evaluators.get(i).apply(rowIndex - partitionStart);
+        }
         frame.restoreSlots(slots, rows.get(rowIndex));
-        for (int i = 0; i < calls.size(); i++) {
-          frame.getSlots()[calls.get(i).slot] = evaluators.get(i).apply(rowIndex - partitionStart);
+        for (int i = 0; i < results.length; i++) {
+          frame.getSlots()[calls.get(i).slot] = results[i];
         }
         return true;
       }
@@ -102,15 +118,15 @@ public record WindowScan(
   }
 
   /** Returns the values of the slots, then those of the keys, then the arguments of each call. */
-  private @Nullable Object[] readRow(Frame frame) {
+  private @Nullable Object[] readRow(Frame frame, List<Boolean> areVolatile) {
     @Nullable Object[] row =
         Arrays.copyOf(frame.saveSlots(slots), slots.length + keys.size() + calls.size());
     int index = slots.length;
     for (Sort.Key key : keys) {
       row[index++] = key.expression().evaluate(frame);
     }
-    for (Call call : calls) {
-      row[index++] = call.filter.isTrue(frame) ? frame.evaluateAll(call.arguments) : null;
+    for (int i = 0; i < calls.size(); i++) {
+      row[index++] = areVolatile.get(i) ? null : calls.get(i).evaluateArguments(frame);
     }
     return row;
   }
@@ -137,6 +153,10 @@ public record WindowScan(
     for (Call call : calls) {
       var partition =
           new Partition(
+              frame,
+              slots,
+              call,
+              call.isVolatile(),
               rows,
               slots.length + keys.size() + evaluators.size(),
               peerStarts,
@@ -150,8 +170,12 @@ public record WindowScan(
   }
 
   private record Partition(
+      Frame frame,
+      int[] slots,
+      Call call,
+      boolean isVolatile,
       List<@Nullable Object[]> rows,
-      int argumentIndex,
+      int argumentsIndex,
       int[] peerStarts,
       int[] peerEnds,
       boolean isRange,
@@ -165,7 +189,25 @@ public record WindowScan(
 
     @Override
     public @Nullable Object @Nullable [] findArguments(int rowIndex) {
-      return (Object[]) rows.get(rowIndex)[argumentIndex];
+      if (!isVolatile) {
+        return (Object[]) rows.get(rowIndex)[argumentsIndex];
+      }
+      frame.restoreSlots(slots, rows.get(rowIndex));
+      return call.evaluateArguments(frame);
+    }
+
+    @Override
+    public int getArgumentCount() {
+      return call.arguments.size();
+    }
+
+    @Override
+    public @Nullable Object getArgument(int rowIndex, int argumentIndex) {
+      if (!isVolatile) {
+        return Objects.requireNonNull(findArguments(rowIndex))[argumentIndex];
+      }
+      frame.restoreSlots(slots, rows.get(rowIndex));
+      return frame.evaluate(call.arguments.get(argumentIndex));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.transaction.Transaction;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Frame implements AutoCloseable {
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
+  private @Nullable List<Runnable> closeActions;
   private int processedRowCount;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
@@ -155,7 +157,7 @@ public final class Frame implements AutoCloseable {
   /** Like {@link Expression#evaluate}, without an interface call for the most common classes. */
   public @Nullable Object evaluate(Expression expression) {
     if (expression instanceof Leaves.Column column) {
-      return slots[column.slot()];
+      return column.evaluate(this);
     }
     if (expression instanceof Leaves.Parameter parameter) {
       return slots[parameter.slot()];
@@ -237,8 +239,19 @@ public final class Frame implements AutoCloseable {
     memory.release(byteCount);
   }
 
+  /** Runs {@code action} when this frame is closed. */
+  public void addCloseAction(Runnable action) {
+    if (closeActions == null) {
+      closeActions = new ArrayList<>();
+    }
+    closeActions.add(action);
+  }
+
   @Override
   public void close() {
+    while (closeActions != null && !closeActions.isEmpty()) {
+      closeActions.removeLast().run();
+    }
     if (largestValueBytes != null || largestBytesByOwner != null) {
       // A finished portal stays reachable until its transaction ends.
       Arrays.fill(slots, null);

@@ -1,5 +1,6 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.SqlException;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
 import java.util.BitSet;
@@ -9,12 +10,21 @@ import org.jspecify.annotations.Nullable;
 public final class Leaves {
   private Leaves() {}
 
+  /**
+   * Takes the place of a column's value whose computation failed. Reading it throws {@code error}.
+   */
+  public record DeferredError(SqlException error) {}
+
   /** A column of the current row, or a value that an operator computes for it. */
   public record Column(int slot, SqlType type, int typeModifier, String name)
       implements Expression {
     @Override
     public @Nullable Object evaluate(Frame frame) {
-      return frame.getSlots()[slot];
+      Object value = frame.getSlots()[slot];
+      if (value instanceof DeferredError(SqlException error)) {
+        throw error;
+      }
+      return value;
     }
 
     @Override

@@ -72,6 +72,8 @@ public final class MemoryPool {
       }
       case List<?> list -> estimateSizeBytes(list.toArray());
       case BigDecimal number -> 96 + number.precision() / 2;
+      // With its stack trace.
+      case Leaves.DeferredError(SqlException error) -> 4096 + estimateSizeBytes(error.getMessage());
       default -> 32;
     };
   }

@@ -208,4 +208,22 @@ public final class Predicates {
       return List.of(left, right);
     }
   }
+
+  /** Is true if {@code column} holds a {@link Leaves.DeferredError}. */
+  public record DeferredErrorTest(Leaves.Column column) implements BooleanExpression {
+    @Override
+    public Object evaluate(Frame frame) {
+      return frame.getSlots()[column.slot()] instanceof Leaves.DeferredError;
+    }
+
+    @Override
+    public String getLabel() {
+      return "has_error";
+    }
+
+    @Override
+    public List<Expression> operands() {
+      return List.of(column);
+    }
+  }
 }

@@ -6,8 +6,14 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -59,6 +65,22 @@ public final class Functions {
     REGISTRY.addAlias("jsonb_exists", "?");
     REGISTRY.addAlias("jsonb_exists_any", "?|");
     REGISTRY.addAlias("jsonb_exists_all", "?&");
+  }
+
+  /** The other names in {@code pg_proc} of PostgreSQL 15 that have no implementation here. */
+  private static final class UnsupportedFunctions {
+    static final Set<String> NAMES = readNames();
+
+    private static Set<String> readNames() {
+      try (InputStream input = Functions.class.getResourceAsStream("unsupported-functions.txt")) {
+        return Set.of(
+            new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8)
+                .strip()
+                .split("\\s+"));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private Functions() {}
@@ -126,7 +148,9 @@ public final class Functions {
     List<ScalarFunction> candidates =
         OverloadResolver.findBest(
             listOverloads(name, argumentTypes), ScalarFunction::parameterTypes, argumentTypes);
-    if (candidates.isEmpty() && UNSUPPORTED_NAMES.matcher(name).matches()) {
+    if (candidates.isEmpty()
+        && (UNSUPPORTED_NAMES.matcher(name).matches()
+            || UnsupportedFunctions.NAMES.contains(name))) {
       throw SqlException.createUnsupported(
           "function " + OverloadResolver.formatCall(name, argumentTypes));
     }

@@ -14,6 +14,11 @@ public record WindowFunction(List<SqlType> parameterTypes, SqlType resultType, B
     /** Returns the call's arguments in a row, or null if its {@code FILTER} rejects the row. */
     @Nullable Object @Nullable [] findArguments(int rowIndex);
 
+    int getArgumentCount();
+
+    /** Returns one argument in a row. A volatile one is evaluated by each call of this method. */
+    @Nullable Object getArgument(int rowIndex, int argumentIndex);
+
     int getPeerStart(int rowIndex);
 
     int getPeerEnd(int rowIndex);

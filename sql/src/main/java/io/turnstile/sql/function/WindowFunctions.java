@@ -11,7 +11,6 @@ import io.turnstile.sql.function.WindowFunction.Partition;
 import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -98,8 +97,7 @@ public final class WindowFunctions {
       case "cume_dist" ->
           createRanking(FLOAT8, (_, rows) -> i -> (double) rows.getPeerEnd(i) / rows.getRowCount());
       case "ntile" ->
-          List.of(
-              new WindowFunction(List.of(INT4), INT4, (_, rows) -> i -> computeBucket(rows, i)));
+          List.of(new WindowFunction(List.of(INT4), INT4, (_, rows) -> startBuckets(rows)));
       case "first_value" ->
           List.of(
               new WindowFunction(
@@ -133,15 +131,19 @@ public final class WindowFunctions {
     return List.of(new WindowFunction(List.of(), resultType, body));
   }
 
-  private static @Nullable Object[] getArguments(Partition rows, long rowIndex) {
-    return Objects.requireNonNull(rows.findArguments((int) rowIndex));
+  /** Evaluates the bucket count once for the partition, unless it is null. */
+  private static IntFunction<@Nullable Object> startBuckets(Partition rows) {
+    @Nullable Object[] bucketCount = {null};
+    return rowIndex -> {
+      if (bucketCount[0] == null) {
+        bucketCount[0] = rows.getArgument(0, 0);
+      }
+      return bucketCount[0] instanceof Long count ? computeBucket(rows, rowIndex, count) : null;
+    };
   }
 
   /** The first {@code rowCount % bucketCount} buckets have one row more than the others. */
-  private static @Nullable Long computeBucket(Partition rows, int rowIndex) {
-    if (!(getArguments(rows, 0)[0] instanceof Long bucketCount)) {
-      return null;
-    }
+  private static long computeBucket(Partition rows, int rowIndex, long bucketCount) {
     if (bucketCount <= 0) {
       throw new SqlException(
           SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
@@ -156,12 +158,12 @@ public final class WindowFunctions {
 
   private static @Nullable Object getFrameValue(Partition rows, int rowIndex, long valueIndex) {
     return valueIndex >= rows.getFrameStart(rowIndex) && valueIndex < rows.getFrameEnd(rowIndex)
-        ? getArguments(rows, valueIndex)[0]
+        ? rows.getArgument((int) valueIndex, 0)
         : null;
   }
 
   private static @Nullable Object getNthValue(Partition rows, int rowIndex) {
-    if (!(getArguments(rows, rowIndex)[1] instanceof Long number)) {
+    if (!(rows.getArgument(rowIndex, 1) instanceof Long number)) {
       return null;
     }
     if (number <= 0) {
@@ -173,14 +175,14 @@ public final class WindowFunctions {
   }
 
   private static @Nullable Object getNeighborValue(Partition rows, int rowIndex, int direction) {
-    @Nullable Object[] arguments = getArguments(rows, rowIndex);
-    if (!((arguments.length > 1 ? arguments[1] : (Object) 1L) instanceof Long distance)) {
+    if (!((rows.getArgumentCount() > 1 ? rows.getArgument(rowIndex, 1) : (Object) 1L)
+        instanceof Long distance)) {
       return null;
     }
     long index = rowIndex + direction * distance;
     return index >= 0 && index < rows.getRowCount()
-        ? getArguments(rows, index)[0]
-        : arguments.length > 2 ? arguments[2] : null;
+        ? rows.getArgument((int) index, 0)
+        : rows.getArgumentCount() > 2 ? rows.getArgument(rowIndex, 2) : null;
   }
 
   /** Extends one accumulator while the frame's start stays, and starts another when it moves. */

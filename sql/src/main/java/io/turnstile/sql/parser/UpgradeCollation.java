@@ -54,21 +54,13 @@ public final class UpgradeCollation {
     return rewriter.applyEdits();
   }
 
-  /** Respells the clauses of a new check, so that all of them keep their written meaning. */
-  public static String escapeClauses(String expression) {
-    return appendSpaces(expression, listClauses(expression));
-  }
-
   /** Respells the clauses of a new index that need not come from a dump of an upgraded one. */
   public static String escapeAmbiguousClauses(String expression) {
-    return appendSpaces(
-        expression, listClauses(expression).stream().filter(Clause::isAmbiguous).toList());
-  }
-
-  private static String appendSpaces(String expression, List<Clause> clauses) {
     var rewriter = new TextRewriter(expression);
-    clauses.forEach(
-        clause -> rewriter.replaceSpan(new TextRewriter.Span(clause.end, clause.end), " "));
+    listClauses(expression).stream()
+        .filter(Clause::isAmbiguous)
+        .forEach(
+            clause -> rewriter.replaceSpan(new TextRewriter.Span(clause.end, clause.end), " "));
     return rewriter.applyEdits();
   }
 

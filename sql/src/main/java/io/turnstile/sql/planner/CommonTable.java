@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.ResultCache;
+import io.turnstile.sql.expression.Expression;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the name of a {@code WITH} query stands for. */
@@ -22,6 +23,13 @@ sealed interface CommonTable {
     /** Returns whether each execution of the query that defines the table computes other rows. */
     boolean isRecomputed() {
       return query.isVolatile() && !query.outerSlots().isEmpty();
+    }
+
+    /** Returns whether a row that no scan reads must not be computed, because that has effects. */
+    boolean isLazy() {
+      return !isModification
+          && query.outerSlots().isEmpty()
+          && query.outputs().stream().anyMatch(Expression::isVolatile);
     }
 
     /** Returns whether the only scan can run the query itself, as often as it is opened. */

@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.encoding.KeyCodec;
+import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.RowSource;
 import io.turnstile.sql.executor.SubqueryExpressions;
@@ -34,6 +35,10 @@ import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Binds operators, row comparisons, {@code IN}, {@code ANY} and {@code ALL}. */
 final class ComparisonBinder {
@@ -68,7 +73,11 @@ final class ComparisonBinder {
     if (function.isStrict()
         && arguments.stream().anyMatch(ComparisonBinder::isNullConstant)
         && arguments.stream()
-            .allMatch(argument -> isNullConstant(argument) || !argument.getSlots().isEmpty())) {
+            .allMatch(
+                argument ->
+                    isNullConstant(argument)
+                        || !argument.getSlots().isEmpty()
+                        || argument.isVolatile())) {
       return new Operations.NullResult(function.resultType(), arguments);
     }
     ComparisonOperator operator = ComparisonOperator.findBySymbol(name);
@@ -95,8 +104,12 @@ final class ComparisonBinder {
       SqlType type = findComparisonType(left.get(i).type(), right.get(i).type());
       leftFields.add(convertForComparison(left.get(i), type));
       rightFields.add(convertForComparison(right.get(i), type));
+      List<Expression> fields = List.of(leftFields.get(i), rightFields.get(i));
       comparisons.add(
-          new Comparison(operator, List.of(leftFields.get(i)), List.of(rightFields.get(i))));
+          fields.stream().anyMatch(ComparisonBinder::isNullConstant)
+                  && fields.stream().anyMatch(Expression::isVolatile)
+              ? new Operations.NullResult(SqlType.BOOL, fields)
+              : new Comparison(operator, List.of(leftFields.get(i)), List.of(rightFields.get(i))));
     }
     return switch (operator) {
       case EQUAL, NOT_EQUAL -> Junction.of(operator == ComparisonOperator.EQUAL, comparisons);
@@ -145,6 +158,34 @@ final class ComparisonBinder {
       rows.add(new ArrayList<>(binder.bindRow(element)));
       requireEqualLength(left, rows.getLast());
     }
+    if (Stream.concat(left.stream(), rows.stream().flatMap(List::stream))
+        .noneMatch(Expression::isVolatile)) {
+      return compareWithList(left, rows);
+    }
+    // PostgreSQL compares with the single values that read no column of this query at once, and
+    // first. It evaluates the left side again for each other element, until one is equal.
+    BitSet localSlots = binder.scope().namespace().getSlots();
+    List<Aggregation.Aggregate> aggregates = binder.aggregates();
+    if (aggregates != null) {
+      aggregates.forEach(aggregate -> localSlots.set(aggregate.slot()));
+    }
+    Map<Boolean, List<List<Expression>>> rowsByIsLocal =
+        rows.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    row -> row.size() > 1 || row.getFirst().getSlots().intersects(localSlots)));
+    List<List<Expression>> otherRows = Objects.requireNonNull(rowsByIsLocal.get(false));
+    List<List<Expression>> localRows = Objects.requireNonNull(rowsByIsLocal.get(true));
+    if (otherRows.size() < 2) {
+      return compareWithEach(left, rows);
+    }
+    Expression membership = compareWithList(left, otherRows);
+    return localRows.isEmpty()
+        ? membership
+        : Junction.of(false, List.of(membership, compareWithEach(left, localRows)));
+  }
+
+  private Expression compareWithList(List<Expression> left, List<List<Expression>> rows) {
     List<SqlType> elementTypes = new ArrayList<>();
     for (int i = 0; i < left.size(); i++) {
       elementTypes.add(findElementType(left.get(i), rows, i));

@@ -104,6 +104,9 @@ record ExpressionBinder(
     if (aggregates != null || clauseName.equals(AggregateBinder.ARGUMENTS_CLAUSE_NAME)) {
       expression = state.replaceVolatileGroupKey(scope, expression);
     }
+    if (windows != null) {
+      expression = state.replaceVolatileSortKey(scope, expression);
+    }
     TypeAnnotator annotator = state.getTypeAnnotator();
     return annotator == null ? expression : annotator.recordBinding(syntax, expression);
   }
@@ -123,7 +126,7 @@ record ExpressionBinder(
               logical.operands().stream()
                   .map(operand -> bindBoolean(operand, logical.isAnd() ? "AND" : "OR"))
                   .toList());
-      case Not not -> new Negation(bindBoolean(not.operand(), "NOT"));
+      case Not not -> negateCondition(bindBoolean(not.operand(), "NOT"));
       case NullTest test -> bindNullTest(test);
       case BooleanTest test -> new ValueTest(bindBoolean(test.operand(), "IS"), test.expected());
       case DistinctTest test -> new ComparisonBinder(this).bindDistinctTest(test);
@@ -156,9 +159,21 @@ record ExpressionBinder(
     };
   }
 
+  /**
+   * As in PostgreSQL, a volatile {@code NOT IN} is a conjunction, which a filter ends at a null.
+   */
+  private static Expression negateCondition(Expression condition) {
+    return condition instanceof Junction(boolean isAnd, List<Expression> operands)
+            && !isAnd
+            && condition.isVolatile()
+        ? new Junction(true, operands.stream().map(ExpressionBinder::negateCondition).toList())
+        : new Negation(condition);
+  }
+
   private Expression bindColumn(ColumnReference column) {
     Namespace.Field field = scope.resolveColumn(column.tableName(), column.columnName());
     findViewAnalyzer().ifPresent(analyzer -> analyzer.recordColumn(column, field, scope));
+    state.putResolvedColumn(column, field.expression());
     return useField(field.expression());
   }
 

@@ -104,6 +104,7 @@ final class JoinRewriter {
                         ? Stream.of(conjunct, comparison.commute())
                         : Stream.of(conjunct))
             .flatMap(conjunct -> translateCondition(conjunct, projection).stream())
+            .map(this::passDeferredErrors)
             .toList();
     return pushedConditions.isEmpty()
         ? relation
@@ -115,6 +116,15 @@ final class JoinRewriter {
             derived.columns(),
             derived.requiredSlots(),
             derived.isVolatile());
+  }
+
+  /** Leaves a row with a deferred error to the enclosing query, which may yet exclude it. */
+  private Expression passDeferredErrors(Expression condition) {
+    return condition.operands().getFirst().stripRelabeling() instanceof Leaves.Column column
+            && state.isComputed(column)
+        ? new Predicates.Junction(
+            false, List.of(new Predicates.DeferredErrorTest(column), condition))
+        : condition;
   }
 
   private static Optional<Expression> translateCondition(

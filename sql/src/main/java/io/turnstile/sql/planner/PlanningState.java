@@ -14,6 +14,7 @@ import io.turnstile.sql.executor.SubqueryExpressions.Subplan;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.SyntaxComparison;
 import io.turnstile.sql.type.CancellationChecks;
@@ -76,6 +77,7 @@ final class PlanningState {
   private final BitSet pinnedLiteralIndexes = new BitSet();
   private final Collations collations = new Collations();
   private final BitSet usedSlots = new BitSet();
+  private final BitSet computedSlots = new BitSet();
   private final Map<String, CatalogEntry> relations = new HashMap<>();
   private final Set<String> tableNames = new HashSet<>();
   private final Set<String> repeatedTableNames = new HashSet<>();
@@ -86,6 +88,10 @@ final class PlanningState {
   private final SequencedMap<Integer, Expression> foldedConstants = new LinkedHashMap<>();
   private final IdentityHashMap<PlanNode, Relation.JoinTree> joinTrees = new IdentityHashMap<>();
   private final IdentityHashMap<Scope, List<VolatileKey>> volatileGroupKeys =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<Scope, List<VolatileKey>> volatileSortKeys =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<ExpressionSyntax, Expression> resolvedColumns =
       new IdentityHashMap<>();
   private final IdentityHashMap<Expression, SubquerySource> subquerySources =
       new IdentityHashMap<>();
@@ -310,7 +316,20 @@ final class PlanningState {
     return slotCount - count;
   }
 
+  /** Records the {@code value} of a subquery's column at {@code slot}. */
+  void recordColumnValue(int slot, Expression value) {
+    if (!(value.stripRelabeling() instanceof Leaves.Column column) || isComputed(column)) {
+      computedSlots.set(slot);
+    }
+  }
+
+  /** Returns whether {@code column} can hold a {@link Leaves.DeferredError}. */
+  boolean isComputed(Leaves.Column column) {
+    return computedSlots.get(column.slot());
+  }
+
   Leaves.Column allocateColumn(Expression expression, String name) {
+    recordColumnValue(slotCount, expression);
     return collations.setImplicit(
         new Leaves.Column(allocateSlots(1), expression.type(), expression.typeModifier(), name),
         collations.findCollation(List.of(expression)));
@@ -357,7 +376,20 @@ final class PlanningState {
 
   /** Returns the column of the key that {@code expression} repeats, or else {@code expression}. */
   Expression replaceVolatileGroupKey(Scope scope, Expression expression) {
-    for (VolatileKey key : getVolatileGroupKeys(scope)) {
+    return replaceVolatileKey(getVolatileGroupKeys(scope), expression);
+  }
+
+  /** Like {@link #putVolatileGroupKeys}, for the item of a select list that is bound next. */
+  void putVolatileSortKeys(Scope scope, List<VolatileKey> keys) {
+    volatileSortKeys.put(scope, keys);
+  }
+
+  Expression replaceVolatileSortKey(Scope scope, Expression expression) {
+    return replaceVolatileKey(volatileSortKeys.getOrDefault(scope, List.of()), expression);
+  }
+
+  private Expression replaceVolatileKey(List<VolatileKey> keys, Expression expression) {
+    for (VolatileKey key : keys) {
       if (isEquivalent(key.expression, expression)) {
         return key.column;
       }
@@ -510,7 +542,28 @@ final class PlanningState {
         && first.scope == second.scope
         && left.kind() == right.kind()
         && left.query().isVolatile() == left.isVolatile()
-        && SyntaxComparison.isEqual(first.syntax, second.syntax, this::pinLiteral);
+        && SyntaxComparison.isEqual(
+            first.syntax,
+            second.syntax,
+            this::pinLiteral,
+            (firstColumn, secondColumn) ->
+                resolvedColumns.get(firstColumn) instanceof Leaves.Column firstField
+                    && resolvedColumns.get(secondColumn) instanceof Leaves.Column secondField
+                    && getRelativeSlot(left, firstField) == getRelativeSlot(right, secondField));
+  }
+
+  /**
+   * Returns the slot of an outer column, or else its negative distance from the last slot of {@code
+   * subplan}. Subqueries of one structure allocate their slots alike.
+   */
+  private static int getRelativeSlot(Subplan subplan, Leaves.Column column) {
+    return subplan.query().outerSlots().get(column.slot())
+        ? column.slot()
+        : column.slot() - subplan.cache().slot();
+  }
+
+  void putResolvedColumn(ExpressionSyntax.ColumnReference reference, Expression field) {
+    resolvedColumns.put(reference, field);
   }
 
   /** Returns the value of a constant or a literal, which it pins; otherwise null. */

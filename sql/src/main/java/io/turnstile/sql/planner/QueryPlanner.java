@@ -103,7 +103,8 @@ final class QueryPlanner {
                   fromBinder.bindList(select.from()),
                   scope,
                   fromBinder.getSubqueryAliases())
-              .shareVolatileGroupKeys();
+              .shareVolatileGroupKeys()
+              .shareVolatileSortKeys();
     } else if (query.locking() != null) {
       throw SqlException.createUnsupported("FOR UPDATE with VALUES or a set operation");
     } else {
@@ -171,6 +172,7 @@ final class QueryPlanner {
                       Coercions.findCommonModifier(values),
                       name),
                   state.getCollations().findCollation(values)));
+      values.forEach(value -> state.recordColumnValue(columns.getLast().slot(), value));
     }
     return columns;
   }

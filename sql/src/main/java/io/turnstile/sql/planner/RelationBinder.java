@@ -115,6 +115,7 @@ final class RelationBinder {
                 slots,
                 table::isStreamed,
                 () -> table.scanCount().get() == 1,
+                table.isLazy(),
                 new StreamingOperators.Projection(query.root(), query.outputs(), slots));
         yield From.ofDerived(scan, columns, query.outerSlots(), table.isRecomputed(), alias);
       }

@@ -21,6 +21,7 @@ import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The bound items of {@code SELECT} or {@code RETURNING}, with {@code *} expanded. Mutable. */
@@ -29,8 +30,15 @@ record SelectList(List<Expression> expressions, List<String> names) {
   private static final String ANONYMOUS_NAME = "?column?";
 
   static SelectList bind(ExpressionBinder binder, List<Statement.SelectItem> items) {
+    return bind(binder, items, _ -> {});
+  }
+
+  /** {@code itemListener} receives the index of each item's first column before it is bound. */
+  static SelectList bind(
+      ExpressionBinder binder, List<Statement.SelectItem> items, IntConsumer itemListener) {
     var list = new SelectList(new ArrayList<>(), new ArrayList<>());
     for (Statement.SelectItem item : items) {
+      itemListener.accept(list.names.size());
       if (item.expression() instanceof Star star) {
         String tableName = star.tableName();
         Namespace namespace = binder.scope().namespace();

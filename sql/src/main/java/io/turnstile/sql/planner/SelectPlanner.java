@@ -11,6 +11,7 @@ import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Distinct;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
+import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
 import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
@@ -69,6 +70,9 @@ final class SelectPlanner {
   /** The keys that {@link #shareVolatileGroupKeys} has replaced with columns. */
   private final List<PlanningState.VolatileKey> sharedGroupKeys = new ArrayList<>();
 
+  /** The keys whose columns {@link #shareVolatileSortKeys} has put into other items. */
+  private final List<PlanningState.VolatileKey> sharedSortKeys;
+
   SelectPlanner(
       PlanningState state,
       Query query,
@@ -76,7 +80,15 @@ final class SelectPlanner {
       FromBinder.From from,
       Scope outerScope,
       List<String> subqueryAliases) {
-    this(state, query, select, from.tree(), outerScope.enter(from.namespace()), subqueryAliases);
+    this(
+        state,
+        query,
+        select,
+        from.tree(),
+        outerScope.enter(from.namespace()),
+        subqueryAliases,
+        List.of(),
+        new BitSet());
   }
 
   private SelectPlanner(
@@ -85,7 +97,10 @@ final class SelectPlanner {
       Select select,
       JoinTree fromTree,
       Scope scope,
-      List<String> subqueryAliases) {
+      List<String> subqueryAliases,
+      List<PlanningState.VolatileKey> sharedSortKeys,
+      BitSet sharingItemIndexes) {
+    this.sharedSortKeys = sharedSortKeys;
     this.state = state;
     this.fromTree = fromTree;
     this.coercions = new Coercions(state);
@@ -95,7 +110,14 @@ final class SelectPlanner {
     windows = new WindowPlanner(state, select.windows());
     outputBinder =
         new ExpressionBinder(state, scope, "SELECT", false, aggregates, setFunctions, windows);
-    outputs = SelectList.bind(outputBinder, select.items());
+    outputs =
+        SelectList.bind(
+            outputBinder,
+            select.items(),
+            index ->
+                state.putVolatileSortKeys(
+                    scope, sharingItemIndexes.get(index) ? sharedSortKeys : List.of()));
+    state.putVolatileSortKeys(scope, List.of());
     tree =
         fromTree.filter(
             ExpressionBinder.create(state, scope, "WHERE").bindConjuncts(select.where()));
@@ -128,16 +150,56 @@ final class SelectPlanner {
             .noneMatch(expression -> containsAnyKey(expression, volatileKeys))) {
       return this;
     }
+    List<PlanningState.VolatileKey> keys = allocateKeyColumns(volatileKeys);
+    state.putVolatileGroupKeys(scope, keys);
+    return bindAgain(keys, List.of(), new BitSet());
+  }
+
+  /**
+   * Like {@link #shareVolatileGroupKeys}, for a volatile key of a sort or a window that recurs
+   * inside an item which is evaluated after that.
+   */
+  SelectPlanner shareVolatileSortKeys() {
+    List<Expression> keys = new ArrayList<>(windows.listKeys());
+    keys.addAll(sortKeys.isEmpty() ? List.of() : getKeys());
+    keys.removeIf(key -> !key.isVolatile());
+    if (keys.isEmpty() || state.getViewAnalyzer().isPresent()) {
+      return this;
+    }
+    List<Expression> keyItems =
+        listProjectedKeys(Stream.concat(windows.listKeys().stream(), getKeys().stream()).toList());
+    var itemIndexes = new BitSet();
+    for (int i = 0; i < outputs.expressions().size(); i++) {
+      Expression item = outputs.expressions().get(i);
+      itemIndexes.set(
+          i,
+          indexOfInstance(keyItems, item) < 0
+              && item.operands().stream().anyMatch(operand -> containsAnyKey(operand, keys)));
+    }
+    return itemIndexes.isEmpty()
+        ? this
+        : bindAgain(sharedGroupKeys, allocateKeyColumns(keys), itemIndexes);
+  }
+
+  private List<PlanningState.VolatileKey> allocateKeyColumns(List<Expression> volatileKeys) {
     List<PlanningState.VolatileKey> keys = new ArrayList<>();
     for (Expression key : volatileKeys) {
       if (keys.stream().noneMatch(other -> state.isEquivalent(other.expression(), key))) {
         keys.add(new PlanningState.VolatileKey(key, state.allocateColumn(key, key.format())));
       }
     }
-    state.putVolatileGroupKeys(scope, keys);
-    var planner = new SelectPlanner(state, query, select, fromTree, scope, List.of());
+    return keys;
+  }
+
+  private SelectPlanner bindAgain(
+      List<PlanningState.VolatileKey> newGroupKeys,
+      List<PlanningState.VolatileKey> newSortKeys,
+      BitSet sharingItemIndexes) {
+    var planner =
+        new SelectPlanner(
+            state, query, select, fromTree, scope, List.of(), newSortKeys, sharingItemIndexes);
     planner.groupKeys.replaceAll(key -> state.replaceVolatileGroupKey(scope, key));
-    planner.sharedGroupKeys.addAll(keys);
+    planner.sharedGroupKeys.addAll(newGroupKeys);
     return planner;
   }
 
@@ -290,14 +352,22 @@ final class SelectPlanner {
     boolean isDistinctOn = !select.distinctOn().isEmpty();
     // As in PostgreSQL, ORDER BY postpones the set-returning functions that no key uses.
     boolean areSetFunctionsLast =
-        isDistinctOn
+        (isDistinctOn
+                || (!setFunctions.isEmpty()
+                    && listFinalExpressions().stream().anyMatch(Expression::isVolatile)))
             && !sortKeys.isEmpty()
             && setFunctions.keySet().stream().noneMatch(collectSlots(getKeys().stream())::get);
     List<Expression> keys = new ArrayList<>(getKeys());
     if (isDistinctOn && sortKeys.isEmpty()) {
       keys.addAll(outputs.expressions());
     }
-    node = projectVolatileKeys(areSetFunctionsLast ? node : expandSetFunctions(node), keys);
+    node =
+        projectVolatileKeys(
+            areSetFunctionsLast
+                ? node
+                : expandSetFunctions(
+                    node, keys.isEmpty() ? outputs.expressions() : listProjectedKeys(keys)),
+            keys);
     if (select.isDistinct() && !isDistinctOn) {
       node = new Distinct(node, distinctKeys);
     }
@@ -310,7 +380,8 @@ final class SelectPlanner {
     WaitPolicy waitPolicy =
         query.locking() == null ? WaitPolicy.WAIT : query.locking().waitPolicy();
     if (!sortKeys.isEmpty() && !isOrdered) {
-      boolean isFilteredLater = isDistinctOn || waitPolicy == WaitPolicy.SKIP_LOCKED;
+      boolean isFilteredLater =
+          isDistinctOn || areSetFunctionsLast || waitPolicy == WaitPolicy.SKIP_LOCKED;
       node =
           new Sort(
               node, sortKeys, laterSlots.stream().toArray(), isFilteredLater ? -1 : rowBoundSlot);
@@ -319,7 +390,7 @@ final class SelectPlanner {
       node = new Distinct(node, distinctKeys);
     }
     if (areSetFunctionsLast) {
-      node = expandSetFunctions(node);
+      node = expandSetFunctions(node, outputs.expressions());
     }
     if (lockedKeySlots.length > 0) {
       node =
@@ -350,11 +421,26 @@ final class SelectPlanner {
         .toList();
   }
 
-  private PlanNode expandSetFunctions(PlanNode input) {
+  /**
+   * Adds the rows of the set-returning functions. Unless one of those is inside an expression,
+   * PostgreSQL evaluates the {@code adjacentItems} once more before it finds the end of their rows.
+   */
+  private PlanNode expandSetFunctions(PlanNode input, List<Expression> adjacentItems) {
     int[] slots = setFunctions.keySet().stream().mapToInt(Integer::intValue).toArray();
-    return slots.length == 0
-        ? input
-        : new NestedLoop(input, new FunctionScan(List.copyOf(setFunctions.values()), slots, -1));
+    if (slots.length == 0) {
+      return input;
+    }
+    PlanNode scan = new FunctionScan(List.copyOf(setFunctions.values()), slots, -1);
+    List<Expression> volatileItems = adjacentItems.stream().filter(Expression::isVolatile).toList();
+    BitSet nestedSlots =
+        collectSlots(
+            Stream.concat(outputs.expressions().stream(), getKeys().stream())
+                .filter(item -> !(item instanceof Column)));
+    return new NestedLoop(
+        input,
+        volatileItems.isEmpty() || Arrays.stream(slots).anyMatch(nestedSlots::get)
+            ? scan
+            : new FinalEvaluation(scan, volatileItems));
   }
 
   /** Makes calls such as {@code nextval} take effect for the rows that {@code OFFSET} skips too. */
@@ -444,6 +530,42 @@ final class SelectPlanner {
    * values.
    */
   private PlanNode projectVolatileKeys(PlanNode input, List<Expression> keys) {
+    List<Expression> projectedKeys = listProjectedKeys(keys);
+    if (projectedKeys.isEmpty()) {
+      return input;
+    }
+    List<Column> columns = new ArrayList<>();
+    for (Expression key : projectedKeys) {
+      columns.add(
+          sharedSortKeys.stream()
+              .filter(shared -> state.isEquivalent(shared.expression(), key))
+              .map(PlanningState.VolatileKey::column)
+              .filter(column -> !columns.contains(column))
+              .findAny()
+              .orElseGet(() -> state.allocateColumn(key, key.format())));
+    }
+    UnaryOperator<Expression> substitution =
+        expression -> {
+          int index = indexOfInstance(projectedKeys, expression);
+          for (int i = 0; index < 0 && i < projectedKeys.size(); i++) {
+            index = state.isEquivalent(expression, projectedKeys.get(i)) ? i : -1;
+          }
+          return index < 0 ? expression : columns.get(index);
+        };
+    outputs.expressions().replaceAll(substitution);
+    groupKeys.replaceAll(substitution);
+    distinctKeys.replaceAll(substitution);
+    UnaryOperator<Sort.Key> keySubstitution =
+        key ->
+            new Sort.Key(
+                substitution.apply(key.expression()), key.isDescending(), key.isNullsFirst());
+    sortKeys.replaceAll(keySubstitution);
+    windows.replaceKeys(keySubstitution);
+    return new Projection(input, projectedKeys, FromBinder.getSlots(columns));
+  }
+
+  /** Returns the instance that computes each of the volatile {@code keys}. */
+  private List<Expression> listProjectedKeys(List<Expression> keys) {
     List<Expression> projectedKeys = new ArrayList<>();
     List<Expression> volatileKeys = keys.stream().filter(Expression::isVolatile).toList();
     for (Expression output : outputs.expressions()) {
@@ -463,29 +585,7 @@ final class SelectPlanner {
         projectedKeys.add(key);
       }
     }
-    if (projectedKeys.isEmpty()) {
-      return input;
-    }
-    List<Column> columns =
-        projectedKeys.stream().map(key -> state.allocateColumn(key, key.format())).toList();
-    UnaryOperator<Expression> substitution =
-        expression -> {
-          int index = indexOfInstance(projectedKeys, expression);
-          for (int i = 0; index < 0 && i < projectedKeys.size(); i++) {
-            index = state.isEquivalent(expression, projectedKeys.get(i)) ? i : -1;
-          }
-          return index < 0 ? expression : columns.get(index);
-        };
-    outputs.expressions().replaceAll(substitution);
-    groupKeys.replaceAll(substitution);
-    distinctKeys.replaceAll(substitution);
-    UnaryOperator<Sort.Key> keySubstitution =
-        key ->
-            new Sort.Key(
-                substitution.apply(key.expression()), key.isDescending(), key.isNullsFirst());
-    sortKeys.replaceAll(keySubstitution);
-    windows.replaceKeys(keySubstitution);
-    return new Projection(input, projectedKeys, FromBinder.getSlots(columns));
+    return projectedKeys;
   }
 
   /** Unlike {@link List#indexOf}, distinguishes two calls that are written alike. */

@@ -16,6 +16,7 @@ import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +177,11 @@ final class WindowPlanner {
     state.countChainedOperators(groups.size());
     PlanNode node = input;
     for (Group group : groups) {
+      // PostgreSQL evaluates the aggregates of a window after its other functions.
+      group.calls.sort(
+          Comparator.comparing(
+              call ->
+                  Aggregates.isAggregate(Objects.requireNonNull(namesBySlot.get(call.slot())))));
       node =
           new WindowScan(
               node,
