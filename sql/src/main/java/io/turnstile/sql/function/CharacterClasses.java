@@ -1,6 +1,7 @@
 package io.turnstile.sql.function;
 
 import io.turnstile.sql.type.Collation;
+import io.turnstile.sql.type.UnicodeRepertoire;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +28,10 @@ final class CharacterClasses {
     var members = new BitSet();
     // PostgreSQL's control characters do not depend on the collation.
     int maxCodePoint = key.name.equals("cntrl") ? 0xFF : key.collation.getMaxCodePoint();
-    IntStream.rangeClosed(0, maxCodePoint).filter(getPredicate(key.name)).forEach(members::set);
+    IntStream.rangeClosed(0, maxCodePoint)
+        .filter(UnicodeRepertoire::containsCodePoint)
+        .filter(getPredicate(key.name))
+        .forEach(members::set);
     return members;
   }
 

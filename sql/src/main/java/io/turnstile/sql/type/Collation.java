@@ -38,7 +38,7 @@ public enum Collation {
   }
 
   public int toLowerCase(int codePoint) {
-    return codePoint <= maxCodePoint ? Character.toLowerCase(codePoint) : codePoint;
+    return restrictMapping(codePoint, Character.toLowerCase(codePoint));
   }
 
   public String toLowerCase(String text) {
@@ -46,7 +46,7 @@ public enum Collation {
   }
 
   public int toUpperCase(int codePoint) {
-    return codePoint <= maxCodePoint ? Character.toUpperCase(codePoint) : codePoint;
+    return restrictMapping(codePoint, Character.toUpperCase(codePoint));
   }
 
   public String toUpperCase(String text) {
@@ -54,8 +54,17 @@ public enum Collation {
   }
 
   public boolean isAlphanumeric(int codePoint) {
-    return codePoint <= maxCodePoint
+    return containsCodePoint(codePoint)
         && (Character.isAlphabetic(codePoint) || Character.isDigit(codePoint));
+  }
+
+  private boolean containsCodePoint(int codePoint) {
+    return codePoint <= 0x7F
+        || (codePoint <= maxCodePoint && UnicodeRepertoire.containsCodePoint(codePoint));
+  }
+
+  private int restrictMapping(int codePoint, int result) {
+    return containsCodePoint(codePoint) && containsCodePoint(result) ? result : codePoint;
   }
 
   private static String mapCodePoints(String text, IntUnaryOperator mapping) {
