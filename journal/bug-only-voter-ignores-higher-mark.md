@@ -10,8 +10,9 @@ the voter continued without those commits, and deleted its mark.
 **Fix.** An only voter syncs each batch before it commits, so no crash leaves its mark beyond its log. With such a mark it waits for a
 peer that has committed that position, or for `node confirm-move`. The mark is kept until the log reaches it or the start record commits.
 
-**Not changed.** One of two voters waits only until another member runs: it can commit a batch before it writes it, as during its removal.
+**Two voters.** The first fix left them out, because one of two can commit a batch before it writes it. The other voter's log then has that batch, so each
+answer now includes the end of the log. One of two voters waits until that reaches its mark, or until any peer has committed the marked position.
 
-**Cost.** An only voter that is rolled back on purpose, without a reboot, needs `node confirm-move`.
+**Cost.** One or two voters that are all rolled back on purpose, without a reboot, need `node confirm-move`.
 
-**Test.** `OldImageSimulationTest.onlyVoterWaitsAtEachStartIfItsRunningReplicaLacksTheMarkedCommits`.
+**Test.** `OldImageSimulationTest.onlyVoterWaitsAtEachStartIfItsRunningReplicaLacksTheMarkedCommits`, `twoRestoredVotersWait...` and `restoredOneOfTwoVotersContinues...`.

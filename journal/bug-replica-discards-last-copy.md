@@ -7,18 +7,20 @@ a change of voters or an unrelated `recover`, it copied the data again and erase
 
 **Cause.** Only equal cursors showed that two logs agree, and any recovery excused any difference.
 
-**Fix.** Every view has a `TermHistory`: the first position and a random nonce of the last 64 terms that had a sequencer, and the kept position of every recovery.
+**Fix.** Every view has a `TermHistory`: the first position and a random nonce of the last 4,096 terms that had a sequencer, and the kept position of every recovery.
 The nonce is needed because an image elects the same term at the same position as the original did. Before a node resets or skips its log, it compares its history
 with the sequencer's. A recovery excuses only what follows its kept position. A refusal is stored in `DATA/diverged`, and holds until the histories prove it obsolete.
+The first fix kept 64 terms, and discarded an older log unchecked. A log that precedes the history is now refused.
 
 | Rejected | Reason |
 |---|---|
 | Keep the old directory unless continuity is proven | Every stale rejoin would need twice the disk |
+| Drop terms only while all members are live | A restarting only voter passes many terms before it notices a stopped replica |
 | Store the terms in the log's manifest | A node that copies its data does not inherit them |
 
-**Limits.** A node that first returns after more than 64 terms cannot tell, nor can one whose lost commits all precede the upgrade to this release, or lie at positions that the
+**Limits.** A node cannot tell if its lost commits all precede the upgrade to this release, or lie at positions that the
 other history fills with the first entries of terms that never had a sequencer, one position for each.
 
-**Cost.** Views have version 3, and are up to about 1.5 KiB larger.
+**Cost.** Views have version 3, and grow by about 20 bytes with each election, to about 90 KiB. A node that has missed 4,096 elections and their log must be emptied.
 
-**Tests.** `TermHistoryTest`, and the `replica...` tests of `HistorySimulationTest`, of which one shows the limit of 64 terms as a known issue.
+**Tests.** `TermHistoryTest`, and the `replica...` tests of `HistorySimulationTest` with `staleReplicaRejoinsAfterManyElections`.

@@ -44,10 +44,22 @@ final class RecoverCommand implements Runnable {
               RecoveryPlan.class,
               TIMEOUT);
     }
-    PrintWriter output = spec.commandLine().getOut();
-    output.printf(
-        "Kept: every transaction through position %d, from node %d.%n",
-        plan.keptPosition(), plan.sourceNodeId());
+    printPlan(plan, acceptedPosition != null, spec.commandLine().getOut());
+  }
+
+  static void printPlan(RecoveryPlan plan, boolean isExecuted, PrintWriter output) {
+    if (plan.knownCommittedPosition() < plan.keptPosition()) {
+      output.printf(
+          "Kept: the log of node %d through position %d, which is known to be committed only through position %d.%n",
+          plan.sourceNodeId(), plan.keptPosition(), plan.knownCommittedPosition());
+      output.printf(
+          "Possibly lost: transactions that a later leader committed at positions %d to %d, even if acknowledged.%n",
+          plan.knownCommittedPosition() + 1, plan.keptPosition());
+    } else {
+      output.printf(
+          "Kept: every transaction through position %d, from node %d.%n",
+          plan.keptPosition(), plan.sourceNodeId());
+    }
     if (plan.discardsEarlierRecovery()) {
       output.printf(
           "Certainly lost: every transaction since an earlier recovery, at any position. The log of node %d precedes it, and may have transactions that it discarded.%n",
@@ -61,7 +73,7 @@ final class RecoverCommand implements Runnable {
     output.printf(
         "Possibly lost: every later transaction, even if acknowledged. Voters %s may hold some.%n",
         plan.missingVoterNodeIds());
-    if (acceptedPosition == null) {
+    if (!isExecuted) {
       output.printf(
           "Nothing has changed. Starting those voters loses nothing. If that is impossible, make sure that"
               + " nodes %s are stopped, and repeat with --accept-loss-after %d.%n",

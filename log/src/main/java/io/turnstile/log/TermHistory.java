@@ -2,6 +2,7 @@ package io.turnstile.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,13 +31,16 @@ public record TermHistory(List<Entry> entries) {
     REPLACEABLE,
     /** The other log lacks commits whose loss no operator has accepted. */
     DIVERGED,
-    /** The log is older than the other's history. */
+    /** The other history has dropped the terms that would show whether it continues the log. */
+    TRUNCATED,
+    /** A release without term histories wrote the part that would decide. */
     UNKNOWN
   }
 
   public static final TermHistory EMPTY = new TermHistory(List.of());
 
-  private static final int MAX_TERM_COUNT = 64;
+  /** Bounds a view's size. A node that has missed more terms cannot rejoin with its log. */
+  public static final int MAX_TERM_COUNT = 4096;
 
   /** Appends a term, and drops the oldest one beyond the limit. Recoveries are never dropped. */
   public TermHistory withTerm(Entry entry) {
@@ -96,8 +100,9 @@ public record TermHistory(List<Entry> entries) {
     if (!areRecoveriesKnownTo(other)) {
       return Comparison.DIVERGED;
     }
+    Set<Entry> ownEntries = Set.copyOf(entries);
     int commonIndex = other.entries.size() - 1;
-    while (commonIndex >= 0 && !entries.contains(other.entries.get(commonIndex))) {
+    while (commonIndex >= 0 && !ownEntries.contains(other.entries.get(commonIndex))) {
       commonIndex--;
     }
     if (commonIndex == other.entries.size() - 1) {
@@ -118,7 +123,7 @@ public record TermHistory(List<Entry> entries) {
       return Comparison.DIVERGED;
     }
     if (hasGap) {
-      return Comparison.UNKNOWN;
+      return Comparison.TRUNCATED;
     }
     return ownTerms.stream()
             .allMatch(own -> next.isRecovery() && !own.position().isBefore(next.position()))

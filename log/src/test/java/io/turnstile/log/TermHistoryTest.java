@@ -59,14 +59,14 @@ final class TermHistoryTest {
   }
 
   @Test
-  void logBeforeTheOldestTermIsUnknownAndRecoveriesStay() {
+  void logBeforeTheOldestTermIsNotReplaceableAndRecoveriesStay() {
     TermHistory own = addTerm(addRecovery(SHARED, 10, 1), RECOVERY_TERM + 1, 13, 0);
     TermHistory later = own;
-    for (int i = 2; i < 100; i++) {
+    for (int i = 2; i < TermHistory.MAX_TERM_COUNT + 2; i++) {
       later = addTerm(later, RECOVERY_TERM + i, 10L * i, 0);
     }
-    assertThat(later.entries()).hasSize(65);
-    assertThat(compare(own, 15, RECOVERY_TERM + 1, later)).isEqualTo(UNKNOWN);
+    assertThat(later.entries()).hasSize(TermHistory.MAX_TERM_COUNT + 1);
+    assertThat(compare(own, 15, RECOVERY_TERM + 1, later)).isEqualTo(Comparison.TRUNCATED);
   }
 
   @Test

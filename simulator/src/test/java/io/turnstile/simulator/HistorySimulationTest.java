@@ -176,7 +176,7 @@ final class HistorySimulationTest {
   }
 
   @Test
-  void replicaRepeatsItsRefusalAfterTheTermHistoryHasPassedIt() {
+  void replicaRepeatsItsRefusalAfterManyElections() {
     Cursor end = restoreVoterBehindReplica();
     SimulatedNode voter = nodes.getFirst();
     commitBarriers(voter, 50);
@@ -315,17 +315,52 @@ final class HistorySimulationTest {
 
   /** Its connections to itself outlast the move of the address, and it never pauses. */
   @Test
-  void runningOnlyVoterCommitsNothingAfterACopyHasTakenItsAddress() {
+  void copyOfAnOnlyVoterWaitsWhileAMemberHearsTheOriginal() {
+    startNodes(2);
+    SimulatedNode original = nodes.getFirst();
+    SimulatedNode replica = nodes.getLast();
+    replica.killProcess();
+    commitBarriers(original, 1);
+    SimulatedNode replacement = original.startReplacement();
+    replica.startProcess();
+
+    simulation.runFor(TIMEOUT);
+
+    assertThat(replacement.getHeldNodeId()).isZero();
+    assertThat(replacement.describeState()).contains("another process has just called");
+    cluster.getRaftChecker().allowFork();
+    original.killProcess();
+    waitUntilServing(replacement);
+  }
+
+  @Test
+  void onlyVoterEndsOnceItReachesAMemberThatFollowsItsCopy() {
     startNodes(2);
     cluster.getRaftChecker().allowFork();
     SimulatedNode original = nodes.getFirst();
-    original.expectRefusal();
-    nodes.getLast().killProcess();
-    commitBarriers(original, 1);
     SimulatedNode replica = nodes.getLast();
+    original.expectRefusal();
+    replica.killProcess();
     SimulatedNode replacement = original.startReplacement();
     replica.startProcess();
-    waitUntilServing(replacement);
+    simulation.runFor(SETTLING_TIME);
+
+    simulation.await(replacement.runCommand(core -> core.getLifecycle().confirmMove(List.of())));
+    simulation.runFor(TIMEOUT);
+
+    assertThat(original.getCore().getLifecycle().getFailure().getNow(""))
+        .contains("another process");
+    assertThat(replacement.isServing()).isTrue();
+  }
+
+  /** See journal/bug-replaced-machine-keeps-voting.md. */
+  @Test
+  void onlyVoterThatReachesNoMemberCommitsNothingAfterACopyHasTakenItsAddress() {
+    startNodes(1);
+    cluster.getRaftChecker().allowFork();
+    SimulatedNode original = nodes.getFirst();
+    original.expectRefusal();
+    waitUntilServing(original.startReplacement());
     Cursor end = getEnd(original);
 
     var _ = original.runCommand(core -> core.getSequencerClient().appendBarrier(1, false));
@@ -335,7 +370,22 @@ final class HistorySimulationTest {
   }
 
   @Test
-  void replicaThatFirstReturnsAfterTheTermHistoryHasPassedItKeepsItsCommits() {
+  void staleReplicaRejoinsAfterManyElections() {
+    startNodes(2);
+    SimulatedNode voter = nodes.getFirst();
+    SimulatedNode replica = nodes.getLast();
+    LogPosition end = getEnd(replica).position();
+    replica.killProcess();
+    restartRepeatedly(voter, 70);
+    purgeBeyond(voter, end);
+
+    replica.startProcess();
+
+    waitUntilServing(replica);
+  }
+
+  @Test
+  void replicaThatFirstReturnsAfterManyElectionsKeepsItsCommits() {
     Cursor end = restoreVoterBehindReplica();
     SimulatedNode voter = nodes.getFirst();
     SimulatedNode replica = nodes.getLast();
@@ -346,7 +396,9 @@ final class HistorySimulationTest {
     replica.startProcess();
     simulation.runFor(TIMEOUT);
 
-    KnownIssue.expectFailure(() -> assertThat(getEnd(replica)).isEqualTo(end));
+    assertThat(getEnd(replica)).isEqualTo(end);
+    assertThat(replica.getCore().getLifecycle().getFailure().getNow(""))
+        .contains("that the sequencer lacks");
   }
 
   @Test

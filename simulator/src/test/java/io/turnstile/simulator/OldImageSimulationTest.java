@@ -114,6 +114,45 @@ final class OldImageSimulationTest {
   }
 
   @Test
+  void twoRestoredVotersWaitIfTheirRunningReplicaLacksTheMarkedCommits() {
+    addNodes(3, 3);
+    removeLastOfThreeNodes();
+    List<SimulatedNode> voters = List.copyOf(cluster.getNodes());
+    cluster.addNodes(1, 0);
+    SimulatedNode replica = cluster.getNodes().getLast();
+    simulation.runUntil(() -> replica.getHeldNodeId() != 0, OBSERVATION_TIME);
+    replica.killProcess();
+    simulation.runFor(OBSERVATION_TIME);
+    voters.forEach(SimulatedNode::saveImage);
+    commitBarriers(voters.getFirst(), 20);
+    voters.forEach(SimulatedNode::killProcess);
+    voters.forEach(voter -> voter.restoreImage(/* isWholeMachine= */ false));
+
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+    checkNodesWait(voters);
+    assertThat(replica.getHeldNodeId()).isNotZero();
+  }
+
+  @Test
+  void restoredOneOfTwoVotersContinuesWithTheLogOfTheRebootedOther() {
+    addNodes(3, 3);
+    removeLastOfThreeNodes();
+    SimulatedNode restored = cluster.getNodes().getFirst();
+    SimulatedNode rebooted = cluster.getNodes().getLast();
+    restored.saveImage();
+    commitBarriers(restored, 20);
+    rebooted.saveImage();
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    restored.restoreImage(/* isWholeMachine= */ false);
+    rebooted.restoreImage(/* isWholeMachine= */ true);
+
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+  }
+
+  @Test
   void onlyVoterRestartsWithoutItsReplica() {
     addNodes(2, 1);
     cluster.getNodes().forEach(SimulatedNode::killProcess);

@@ -54,6 +54,27 @@ final class PurgedMajorityTest {
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
+  @Test
+  void skipsNoLogWhileTheLeaderLacksAShard() {
+    List<SimulatedNode> nodes = startWithLaggingLastVoter();
+    nodes.get(1).killProcess();
+    nodes.get(1).restoreImage(/* isWholeMachine= */ true);
+    simulation.await(
+        nodes
+            .getFirst()
+            .runCommand(core -> core.getLifecycle().replaceShards(List.of(0), "it is damaged")));
+    nodes.get(1).startProcess();
+    nodes.get(2).getProcess().setPaused(false);
+
+    simulation.runFor(TIMEOUT);
+
+    for (SimulatedNode node : nodes.subList(1, 3)) {
+      List<Integer> storedIndexes =
+          simulation.await(node.runCommand(core -> core.getStore().listStoredShards(1)));
+      assertThat(storedIndexes).as(node::describeState).containsExactly(0);
+    }
+  }
+
   /** The lagging voter could not be demoted, so only the leader would hold the data. */
   @Test
   void keepsTheLaggingVotersLogWhileAnotherIsDown() {

@@ -83,6 +83,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
   private final AtomicLong lockRequestCount = new AtomicLong();
   private volatile long position;
   private final AtomicLong recoveryCount = new AtomicLong();
+  private final AtomicLong failoverCount = new AtomicLong();
   private volatile Runnable lockListener = () -> {};
   private volatile long frozenPosition = Long.MAX_VALUE;
   private volatile Runnable commitListener = () -> {};
@@ -131,6 +132,16 @@ public final class InMemoryTransactionManager implements TransactionManager {
   @Override
   public long getRecoveryCount() {
     return recoveryCount.get();
+  }
+
+  @Override
+  public long getSessionTerm() {
+    return recoveryCount.get() + failoverCount.get();
+  }
+
+  /** Acts like a new sequencer, which discards no commit. */
+  public void simulateFailover() {
+    failoverCount.incrementAndGet();
   }
 
   public long getPosition() {

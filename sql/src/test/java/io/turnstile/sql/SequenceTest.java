@@ -64,6 +64,19 @@ class SequenceTest {
     }
   }
 
+  /** A clone of this process's memory can have used the rest of the block without a commit. */
+  @Test
+  void usesNoBlockThatWasReservedUnderAnEarlierSequencer() {
+    database.query("CREATE SEQUENCE s");
+    takeValues(database, 1);
+    long reservedValue = Long.parseLong(otherNode.query("SELECT last_value FROM s"));
+    assertThat(reservedValue).isGreaterThan(2);
+
+    database.getTransactionManager().simulateFailover();
+
+    assertThat(takeValues(database, 1).getFirst()).isGreaterThan(reservedValue);
+  }
+
   @Test
   void setvalFromNextvalStaysAboveTheValuesOfOtherNodes() {
     database.query("CREATE SEQUENCE s");

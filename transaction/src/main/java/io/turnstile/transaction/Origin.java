@@ -180,6 +180,11 @@ public final class Origin implements TransactionManager {
   }
 
   @Override
+  public long getSessionTerm() {
+    return getServices().client().getSessionTerm();
+  }
+
+  @Override
   public long getRecoveryCount() {
     return getServices().snapshots().getRecoveryCount();
   }

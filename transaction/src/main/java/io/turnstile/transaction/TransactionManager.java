@@ -31,4 +31,10 @@ public interface TransactionManager {
    * transaction that began before the change cannot commit after it. Valid while the node serves.
    */
   long getRecoveryCount();
+
+  /**
+   * Returns a number that grows with each new sequencer, before this node commits through it. Valid
+   * while the node serves.
+   */
+  long getSessionTerm();
 }

@@ -11,7 +11,6 @@ import io.turnstile.consensus.core.EntryId;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -299,7 +298,6 @@ final class CommitPathTest {
     assertThat(original.origin.getStatistics().getSessionCount()).isEqualTo(1);
   }
 
-  /** See journal/bug-memory-clone-commits.md. */
   @Test
   void copyThatReachesANewSequencerFirstIsFenced() {
     TestCluster.Node original = cluster.nodes.get(2);
@@ -313,6 +311,8 @@ final class CommitPathTest {
     copy.origin.setNotServingReason(Optional.empty());
     simulation.runFor(Duration.ofSeconds(10));
 
-    KnownIssue.expectFailure(() -> assertThat(copy.origin.getNotServingReason()).isPresent());
+    assertThat(copy.origin.getNotServingReason()).get().asString().contains("is a copy");
+    cluster.links.unblockAll();
+    cluster.commitPut(2, KEY, 3);
   }
 }

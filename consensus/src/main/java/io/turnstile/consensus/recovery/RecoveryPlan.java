@@ -6,7 +6,8 @@ import java.util.List;
  * What a forced recovery keeps and may lose.
  *
  * @param sourceNodeId the reachable node with the most advanced log, which becomes the only voter
- * @param keptPosition every transaction through this position is kept; later ones are lost
+ * @param keptPosition the end of the kept log. Later transactions are lost, and so are any that a
+ *     later leader has committed after {@code knownCommittedPosition}
  * @param knownCommittedPosition the highest position that a reachable node knows to be committed;
  *     if it exceeds {@code keptPosition}, loss is certain
  * @param missingVoterNodeIds voters that did not answer with a change log, and may hold later

@@ -3,6 +3,7 @@ package io.turnstile.join.lifecycle;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.Membership;
+import io.turnstile.log.TermHistory;
 import io.turnstile.log.TermHistory.Comparison;
 import io.turnstile.membership.identity.RefusalFile;
 import io.turnstile.sequencer.SequencerClient;
@@ -30,6 +31,10 @@ record DiscardCheck(ConsensusLog log, RefusalFile refusalFile) {
               + " that the sequencer lacks. No 'turnstile recover' is known to have discarded all of them, so the voters may run on old disks. The directory is unchanged; empty it to join them and lose those commits";
       refusalFile.write(reason);
       throw new SequencerClient.RejectedException(reason);
+    } else if (comparison == Comparison.TRUNCATED) {
+      throw new SequencerClient.RejectedException(
+          "the data directory has commits through position=%d, and the sequencer's history of termCount=%d elections begins later, so it cannot show that the voters have them. The directory is unchanged; empty it to join them"
+              .formatted(point.cursor().position().value(), TermHistory.MAX_TERM_COUNT));
     }
   }
 }

@@ -466,7 +466,10 @@ public final class NodeLifecycle {
             barrier -> peerShards.checkTrustedCopiesExist(shardIndexes, barrier), loop);
   }
 
-  /** A refusal ends the process, as it does before a reset of the log. */
+  /**
+   * Makes the same checks as a reset of the log: a refusal ends the process, and the skip fails
+   * unless other members have every shard.
+   */
   private CompletableFuture<Void> prepareSkip(CommitPoint point) {
     int expectedCanceledLossCount = canceledLossCount;
     return CompletableFuture.runAsync(
@@ -484,6 +487,11 @@ public final class NodeLifecycle {
               }
             },
             loop)
+        .thenCompose(
+            _ ->
+                peerShards.checkTrustedCopiesExist(
+                    IntStream.range(0, getMembership().shardCount()).boxed().toList(),
+                    point.cursor()))
         .thenCompose(
             _ ->
                 canceledLossCount == expectedCanceledLossCount

@@ -95,6 +95,7 @@ public final class IdentityResolver {
   private Optional<LogPosition> incarnation = Optional.empty();
   private volatile boolean hasMetOtherRecovery;
   private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
+  private CompletableFuture<?> addressRecheck = CompletableFuture.allOf();
   private @Nullable CompletableFuture<Integer> moveConfirmation;
 
   public IdentityResolver(
@@ -175,6 +176,22 @@ public final class IdentityResolver {
   /** From now on, a later incarnation of this node ID ends this process. */
   public void setIncarnation(LogPosition position) {
     incarnation = Optional.of(position);
+    liveness.setIncarnationListener(
+        reported -> {
+          if (reported.isAfter(position)) {
+            loop.execute(this::recheckAddressUnlessPending);
+          }
+        });
+  }
+
+  /**
+   * A member's later incarnation of this node can be that of a running copy, whose views an only
+   * voter never gets. It can also stem from a discarded history, so the address decides.
+   */
+  private void recheckAddressUnlessPending() {
+    if (addressRecheck.isDone()) {
+      addressRecheck = recheckAddress();
+    }
   }
 
   /**
@@ -198,10 +215,7 @@ public final class IdentityResolver {
         survey -> {
           if (AddressCheck.hasOtherProcess(survey, getOwnAddress())) {
             if (!hasConflict.getAndSet(true)) {
-              refuse(
-                  "another process has taken --advertise "
-                      + getOwnAddress()
-                      + " while this one was paused");
+              refuse("another process has taken --advertise " + getOwnAddress());
             }
           } else if (survey.isComplete()) {
             pass.run();
@@ -262,7 +276,10 @@ public final class IdentityResolver {
             .map(
                 stored ->
                     new NodeIdAssignment(
-                        stored.nodeId(), view.orElseThrow(), commitMark.isDirectoryCurrent()));
+                        stored.nodeId(),
+                        view.orElseThrow(),
+                        commitMark.isDirectoryCurrent(),
+                        log.last().position()));
     return new Description(
         discovery.processId(),
         identity.map(Identity::clusterId),
@@ -272,7 +289,9 @@ public final class IdentityResolver {
         formerCluster.filter(_ -> identity.isEmpty()),
         Optional.of(new Candidacy(getOwnAddress(), seedProcessIds))
             .filter(_ -> createPolicy().isCandidate()),
-        assignment);
+        assignment,
+        identity.map(Identity::clusterId).map(liveness::listCallingNodeIds).orElse(List.of()),
+        hasPingTimeoutElapsed);
   }
 
   private StartPolicy createPolicy() {

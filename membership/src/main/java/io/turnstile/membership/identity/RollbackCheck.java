@@ -5,10 +5,13 @@ import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
+import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.transport.Address;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,19 +45,46 @@ record RollbackCheck(
   }
 
   Optional<String> findWaitReason(Survey survey) {
-    return findPossiblyNewerPeers(survey).or(() -> findMissingCommits(survey));
+    return findPossiblyNewerPeers(survey)
+        .or(() -> findMissingCommits(survey))
+        .or(() -> findRunningOriginal(survey));
+  }
+
+  /**
+   * No quorum keeps a copy of an only voter from committing beside its original. A process pings
+   * only once it holds its ID, so pings with this ID are from another process.
+   */
+  private Optional<String> findRunningOriginal(Survey survey) {
+    if (!listVoterNodeIds().equals(List.of(nodeId))) {
+      return Optional.empty();
+    }
+    for (Survey.Peer peer : survey.listPeers()) {
+      if (peer.description().callingNodeIds().contains(nodeId)) {
+        return Optional.of(
+            "another process has just called the node at %s as nodeId=%d. If this data directory is a copy, stop the original, and start on its directory, which can have later commits"
+                .formatted(peer.address(), nodeId));
+      }
+      if (isUnprovenVoter() && !peer.description().hasPingTimeoutElapsed()) {
+        return Optional.of(
+            "checking that no other process calls the node at %s as nodeId=%d"
+                .formatted(peer.address(), nodeId));
+      }
+    }
+    return Optional.empty();
   }
 
   /**
    * An only voter syncs each batch before it commits, so no crash leaves its mark beyond its log.
-   * Any other node can commit a batch before it writes it.
+   * One of two voters can commit a batch before it writes it, but the other voter then has it.
    */
   private Optional<String> findMissingCommits(Survey survey) {
-    boolean isOnlyVoter =
-        listVoterNodeIds().equals(List.of(nodeId))
-            && log.voters().stream().map(Voter::nodeId).toList().equals(List.of(nodeId));
+    boolean hasSameVotersAsLog =
+        Set.copyOf(listVoterNodeIds())
+            .equals(log.voters().stream().map(Voter::nodeId).collect(Collectors.toSet()));
     return unreachedMark
-        .filter(mark -> isOnlyVoter && findRequiredPosition(survey).isBefore(mark))
+        .filter(_ -> isUnprovenVoter() && hasSameVotersAsLog)
+        .filter(mark -> findRequiredPosition(survey).isBefore(mark))
+        .filter(mark -> listOtherVoters(survey).allMatch(voter -> voter.logEnd().isBefore(mark)))
         .map(
             mark ->
                 "this data directory may be an old image: its log ends at position="
@@ -140,12 +170,13 @@ record RollbackCheck(
 
   /** Two voters commit nothing without each other. */
   private boolean hasCurrentVoter(Survey survey) {
+    return listOtherVoters(survey).anyMatch(NodeIdAssignment::isDirectoryCurrent);
+  }
+
+  private Stream<NodeIdAssignment> listOtherVoters(Survey survey) {
     return survey.listPeers().stream()
         .flatMap(peer -> peer.getAssignment().stream())
-        .anyMatch(
-            assignment ->
-                assignment.isDirectoryCurrent()
-                    && listVoterNodeIds().contains(assignment.nodeId()));
+        .filter(assignment -> listVoterNodeIds().contains(assignment.nodeId()));
   }
 
   /** The log's voters count, because a view lists a change of voters only after its commit. */

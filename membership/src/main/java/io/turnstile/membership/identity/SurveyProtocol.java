@@ -1,5 +1,6 @@
 package io.turnstile.membership.identity;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
@@ -25,6 +26,8 @@ final class SurveyProtocol {
    * @param formerCluster why a cluster may have a member at the address of this empty directory
    * @param assignment empty until the process knows that it is not a copy, so that no node enters a
    *     cluster through a copy's stored view
+   * @param callingNodeIds the members whose pings the process receives now
+   * @param hasPingTimeoutElapsed whether it has run long enough for that list to be complete
    */
   record Description(
       long processId,
@@ -32,7 +35,9 @@ final class SurveyProtocol {
       HistoryPosition committed,
       Optional<String> formerCluster,
       Optional<Candidacy> candidacy,
-      Optional<NodeIdAssignment> assignment) {}
+      Optional<NodeIdAssignment> assignment,
+      List<Integer> callingNodeIds,
+      boolean hasPingTimeoutElapsed) {}
 
   /**
    * The process may create a cluster.
@@ -41,8 +46,13 @@ final class SurveyProtocol {
    */
   record Candidacy(Address peerAddress, List<Long> seedProcessIds) {}
 
-  /** The process holds {@code nodeId}. See {@link CommitMarkWriter#isDirectoryCurrent}. */
-  record NodeIdAssignment(int nodeId, Membership view, boolean isDirectoryCurrent) {}
+  /**
+   * The process holds {@code nodeId}. See {@link CommitMarkWriter#isDirectoryCurrent}.
+   *
+   * @param logEnd includes the uncommitted suffix
+   */
+  record NodeIdAssignment(
+      int nodeId, Membership view, boolean isDirectoryCurrent, LogPosition logEnd) {}
 
   /** What a witness found at the callback address. */
   sealed interface CallbackResult {

@@ -14,11 +14,14 @@ import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,10 +39,20 @@ public final class LivenessMonitor {
 
   /** Has the age of the sender's view, and the address at which to fetch it. */
   private record Ping(
-      UUID clusterId, long viewTerm, LogPosition viewPosition, Optional<Address> senderAddress) {}
+      UUID clusterId,
+      long viewTerm,
+      LogPosition viewPosition,
+      Optional<Address> senderAddress,
+      int senderNodeId) {}
 
-  /** {@code nodeId} is zero until the process holds one. */
-  private record Pong(int nodeId, boolean isSequencer, boolean isCommitOverdue) {}
+  /**
+   * The response to a {@link Ping}.
+   *
+   * @param nodeId zero until the process holds one
+   * @param senderIncarnation of the ping's sender in the responder's view, or zero
+   */
+  private record Pong(
+      int nodeId, boolean isSequencer, boolean isCommitOverdue, LogPosition senderIncarnation) {}
 
   private record ReceivedPing(UUID clusterId, long receivedNanos) {}
 
@@ -64,6 +77,8 @@ public final class LivenessMonitor {
   private final Clock clock;
   private final EventLoop loop;
   private final Map<Integer, Target> targets = new HashMap<>();
+  private final Map<Integer, ReceivedPing> lastPingsByNodeId = new ConcurrentHashMap<>();
+  private volatile Consumer<LogPosition> incarnationListener = _ -> {};
   private CompletableFuture<?> viewFetch = CompletableFuture.allOf();
   private volatile int nodeId;
   private volatile int sequencerSilentTickCount;
@@ -87,11 +102,39 @@ public final class LivenessMonitor {
         PING,
         loop,
         ping -> {
-          lastReceivedPing = new ReceivedPing(ping.clusterId(), clock.getMonotonicNanos());
+          var received = new ReceivedPing(ping.clusterId(), clock.getMonotonicNanos());
+          lastReceivedPing = received;
+          lastPingsByNodeId.put(ping.senderNodeId(), received);
           fetchNewerView(ping);
           return CompletableFuture.completedFuture(
-              new Pong(nodeId, isSequencer.getAsBoolean(), isCommitOverdue.getAsBoolean()));
+              new Pong(
+                  nodeId,
+                  isSequencer.getAsBoolean(),
+                  isCommitOverdue.getAsBoolean(),
+                  membershipView
+                      .getMembership()
+                      .flatMap(view -> view.findMember(ping.senderNodeId()))
+                      .map(Member::incarnation)
+                      .orElse(LogPosition.ZERO)));
         });
+  }
+
+  /** {@code listener} gets this node's incarnation in the view of each member that answers. */
+  public void setIncarnationListener(Consumer<LogPosition> listener) {
+    incarnationListener = listener;
+  }
+
+  /**
+   * Lists the members that have pinged this process within {@link #MAX_PING_GAP}, on any thread.
+   */
+  public List<Integer> listCallingNodeIds(UUID clusterId) {
+    long oldestNanos = clock.getMonotonicNanos() - MAX_PING_GAP.toNanos();
+    return lastPingsByNodeId.entrySet().stream()
+        .filter(entry -> entry.getValue().clusterId().equals(clusterId))
+        .filter(entry -> entry.getValue().receivedNanos() - oldestNanos > 0)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   /** Starts pinging, as the holder of {@code ownNodeId}. */
@@ -180,7 +223,8 @@ public final class LivenessMonitor {
                     view.clusterId(),
                     view.term(),
                     view.position(),
-                    view.findMember(nodeId).map(Member::getPeerAddress)),
+                    view.findMember(nodeId).map(Member::getPeerAddress),
+                    nodeId),
                 PING_TIMEOUT),
             pong -> handlePong(view, pong),
             _ -> isPingPending = false);
@@ -190,6 +234,7 @@ public final class LivenessMonitor {
     private void handlePong(Membership view, Pong pong) {
       isPingPending = false;
       if (pong.nodeId() == member.nodeId()) {
+        incarnationListener.accept(pong.senderIncarnation());
         silentTickCount = 0;
         if (pong.isSequencer()) {
           sequencerSilentTickCount = 0;

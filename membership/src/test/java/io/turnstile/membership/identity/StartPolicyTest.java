@@ -105,7 +105,9 @@ class StartPolicyTest {
                 new HistoryPosition(0, new LogPosition(11)),
                 Optional.empty(),
                 Optional.empty(),
-                Optional.empty()),
+                Optional.empty(),
+                List.of(),
+                true),
             new CallbackResult.Answered(1));
     var resume = new Decision.Resume(view, 0, LogPosition.ZERO);
     for (Result third : List.of(NO_ANSWER, laterCopy)) {
@@ -190,7 +192,9 @@ class StartPolicyTest {
                       HistoryPosition.ZERO,
                       Optional.empty(),
                       Optional.of(candidacy),
-                      Optional.empty()),
+                      Optional.empty(),
+                      List.of(),
+                      true),
                   new CallbackResult.Answered(host)));
         }
         var policy =
@@ -251,7 +255,9 @@ class StartPolicyTest {
         HistoryPosition.ZERO,
         Optional.empty(),
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        List.of(),
+        true);
   }
 
   private static Decision decideStart(
@@ -286,7 +292,9 @@ class StartPolicyTest {
             HistoryPosition.of(view),
             Optional.empty(),
             Optional.empty(),
-            Optional.empty());
+            Optional.empty(),
+            List.of(),
+            true);
     survey.setResult(getAddress(host), new Result.Answered(new Response(self, Optional.empty())));
     results.forEach((other, result) -> survey.setResult(getAddress(other), result));
     return policy.decideStart(survey);
@@ -306,7 +314,10 @@ class StartPolicyTest {
     // An old view, so that the stored one decides who votes.
     var assignment =
         new NodeIdAssignment(
-            nodeId, new Membership(CLUSTER_ID, LogPosition.ZERO, 1, 0, 1, 2, List.of()), false);
+            nodeId,
+            new Membership(CLUSTER_ID, LogPosition.ZERO, 1, 0, 1, 2, List.of()),
+            false,
+            LogPosition.ZERO);
     return createAnswer(
         new Description(
             100 + nodeId,
@@ -314,7 +325,9 @@ class StartPolicyTest {
             HistoryPosition.ZERO,
             Optional.empty(),
             Optional.empty(),
-            Optional.of(assignment)),
+            Optional.of(assignment),
+            List.of(),
+            true),
         callback);
   }
 

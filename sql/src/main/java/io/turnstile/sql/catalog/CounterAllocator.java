@@ -53,7 +53,7 @@ public final class CounterAllocator {
   /** The fields are guarded by {@code lock}, which is never held while waiting. */
   private static final class Counter {
     private final ReentrantLock lock = new ReentrantLock();
-    private final long recoveryCount;
+    private final long sessionTerm;
     private long next;
     private long end;
     private long blockSize;
@@ -63,8 +63,8 @@ public final class CounterAllocator {
     /** The numbers that {@link #releaseBlocks} last gave up. */
     private Block releasedBlock = new Block(0, 0);
 
-    Counter(long recoveryCount) {
-      this.recoveryCount = recoveryCount;
+    Counter(long sessionTerm) {
+      this.sessionTerm = sessionTerm;
     }
   }
 
@@ -227,11 +227,15 @@ public final class CounterAllocator {
     }
   }
 
-  /** A forced recovery can discard a reservation, so no block is used across one. */
+  /**
+   * No block is used across a change of the sequencer. A forced recovery can have discarded its
+   * reservation, and a new sequencer cannot know whether a process with the same memory has used
+   * it.
+   */
   private Counter getCounter(long counterId) {
-    long recoveryCount = transactionManager.getRecoveryCount();
+    long sessionTerm = transactionManager.getSessionTerm();
     Counter counter = counters.get(counterId);
-    if (counter != null && counter.recoveryCount >= recoveryCount) {
+    if (counter != null && counter.sessionTerm >= sessionTerm) {
       return counter;
     }
     if (counters.size() >= MAX_CACHED_COUNTER_COUNT) {
@@ -239,8 +243,8 @@ public final class CounterAllocator {
     }
     return counters.merge(
         counterId,
-        new Counter(recoveryCount),
-        (cached, created) -> cached.recoveryCount >= recoveryCount ? cached : created);
+        new Counter(sessionTerm),
+        (cached, created) -> cached.sessionTerm >= sessionTerm ? cached : created);
   }
 
   private static long chooseBlockSize(Counter counter, long cacheSize) {

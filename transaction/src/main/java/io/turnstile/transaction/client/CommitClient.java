@@ -61,6 +61,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final LongConsumer recoveryCountListener;
   private final LockChains lockChains;
   private final CommitResolver resolver;
+  private final CloneDetector cloneDetector;
   private final Queue<PendingOperation> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final QuorumReads quorumReads;
@@ -74,6 +75,7 @@ public final class CommitClient implements SessionClient.Listener {
   private long nextSendNanos;
   private long callIntervalNanos;
   private @Nullable Registration sendTimer;
+  private volatile long sessionTerm;
   private volatile long connectedSinceNanos;
   private volatile long lastResponseNanos;
 
@@ -89,6 +91,8 @@ public final class CommitClient implements SessionClient.Listener {
     this.recoveryCountListener = recoveryCountListener;
     lockChains = new LockChains(context.eventLoop());
     resolver = new CommitResolver(context, this::createLogKey, this::resubmitCommits);
+    cloneDetector = new CloneDetector(context, nodeStart);
+    sessionTerm = context.membershipView().getMembership().orElseThrow().term();
     quorumReads =
         new QuorumReads(context, gate, nodeStart.nodeId(), this::requestSequencerReadIndex);
     quorumCommits = new QuorumCommits(context, nodeStart.nodeId());
@@ -102,12 +106,18 @@ public final class CommitClient implements SessionClient.Listener {
             context.membershipView(),
             context.eventLoop(),
             nodeStart,
+            cloneDetector,
             this);
   }
 
   public void start() {
     context.eventLoop().execute(sessionClient::start);
     context.eventLoop().scheduleRepeatedly(Duration.ofSeconds(1), this::expireOperations);
+  }
+
+  /** Returns the term of the last session that opened, or of the node's start. */
+  public long getSessionTerm() {
+    return sessionTerm;
   }
 
   public LogKey createLogKey(long transactionId) {
@@ -220,6 +230,8 @@ public final class CommitClient implements SessionClient.Listener {
 
   @Override
   public void onSessionOpened(long term, long epochStartPosition) {
+    sessionTerm = term;
+    cloneDetector.startSession(epochStartPosition);
     quorumCommits.startSession(term);
     sessionRecoveryCount = Terms.getRecoveryCount(term);
     recoveryCountListener.accept(sessionRecoveryCount);
@@ -237,6 +249,7 @@ public final class CommitClient implements SessionClient.Listener {
     lastResponseNanos = context.getNowNanos();
     callIntervalNanos = TimeUnit.MICROSECONDS.toNanos(replies.callIntervalMicros());
     sendQueue.setCredit(replies.credit());
+    cloneDetector.recordResponse();
     for (Reply reply : replies.replies()) {
       PendingOperation pending = removeAwaited(reply.requestId());
       if (reply.outcome() instanceof Outcome.Stale stale
@@ -250,7 +263,11 @@ public final class CommitClient implements SessionClient.Listener {
                 .toList();
         lockChains.startChain(pending.getTransactionId(), stale, successors);
       }
+      if (reply.outcome() instanceof Outcome.Success success) {
+        cloneDetector.recordOutcomePosition(success.position());
+      }
       if (reply.outcome() instanceof Outcome.Synced synced) {
+        cloneDetector.recordOutcomePosition(synced.position());
         quorumCommits.addCommit(pending, synced.position());
       } else if (reply.outcome() instanceof Outcome.Resend) {
         sendQueue.addLast(pending);
@@ -274,6 +291,7 @@ public final class CommitClient implements SessionClient.Listener {
     for (PendingOperation pending : undecided.reversed()) {
       pending.waitingSinceNanos = context.getNowNanos();
       if (pending.hasWrites()) {
+        cloneDetector.recordUndecidedCommit(pending.getTransactionId());
         resolver.addFirst(pending);
       } else {
         sendQueue.addFirst(pending);

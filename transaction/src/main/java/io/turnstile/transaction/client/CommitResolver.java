@@ -70,7 +70,8 @@ final class CommitResolver {
                 context.changeLog(),
                 eventLoop,
                 context.workers(),
-                logKeys,
+                (key, _) -> logKeys.contains(key),
+                Integer.MAX_VALUE,
                 start,
                 epochStartPosition)
             .scan();

@@ -10,9 +10,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 
 /** Finds one incarnation's commits in the change log, to resolve submissions without a reply. */
 final class CommitScanner {
@@ -23,25 +23,33 @@ final class CommitScanner {
   private final ChangeLog changeLog;
   private final EventLoop eventLoop;
   private final Executor workers;
-  private final Set<LogKey> logKeys;
+  private final BiPredicate<LogKey, Long> isMatch;
+  private final int maxMatchCount;
   private final long endPosition;
   private final Map<LogKey, Long> commitPositions = new HashMap<>();
   private final CompletableFuture<Map<LogKey, Long>> result = new CompletableFuture<>();
   private final ChangeLog.Pin pin;
   private Cursor cursor;
 
-  /** Prepares a scan for {@code logKeys} after {@code start}, through {@code endPosition}. */
+  /**
+   * Prepares a scan after {@code start}, through {@code endPosition}.
+   *
+   * @param isMatch tests a commit's key and position, on a worker
+   * @param maxMatchCount the scan ends early once it has found that many commits
+   */
   CommitScanner(
       ChangeLog changeLog,
       EventLoop eventLoop,
       Executor workers,
-      Set<LogKey> logKeys,
+      BiPredicate<LogKey, Long> isMatch,
+      int maxMatchCount,
       Cursor start,
       long endPosition) {
     this.changeLog = changeLog;
     this.eventLoop = eventLoop;
     this.workers = workers;
-    this.logKeys = logKeys;
+    this.isMatch = isMatch;
+    this.maxMatchCount = maxMatchCount;
     this.endPosition = endPosition;
     cursor = start;
     pin = changeLog.createPin(start.position());
@@ -66,7 +74,7 @@ final class CommitScanner {
       case ChangeLog.ReadResult.Batches(List<Batch> batches) -> {
         batches.forEach(this::scanBatch);
         pin.moveTo(cursor.position());
-        if (cursor.position().value() >= endPosition) {
+        if (cursor.position().value() >= endPosition || commitPositions.size() >= maxMatchCount) {
           result.complete(commitPositions);
         } else {
           continueAfter(batches.isEmpty() ? END_POLL_INTERVAL : Duration.ZERO);
@@ -84,7 +92,7 @@ final class CommitScanner {
     long position = batch.getPreviousCursor().position().value();
     for (LogRecord record : batch.decodeRecords()) {
       position++;
-      if (record instanceof LogRecord.Commit commit && logKeys.contains(commit.logKey())) {
+      if (record instanceof LogRecord.Commit commit && isMatch.test(commit.logKey(), position)) {
         commitPositions.put(commit.logKey(), position);
       }
     }

@@ -1,5 +1,6 @@
 package io.turnstile.transaction.client;
 
+import io.turnstile.log.LogKey;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.replication.MembershipView;
@@ -18,9 +19,13 @@ import io.turnstile.sequencer.protocol.CommitProtocol.SessionId;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +81,7 @@ final class SessionClient {
   private final MembershipView membershipView;
   private final EventLoop eventLoop;
   private final SequencerClient.NodeStart nodeStart;
+  private final CloneDetector cloneDetector;
   private final Listener listener;
   private @Nullable Session session;
   private long nextEpoch = 1;
@@ -86,6 +92,12 @@ final class SessionClient {
 
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private boolean isFenced;
+
+  /** No session opens in {@link #cloneCheckTerm} until it is done. */
+  private CompletableFuture<Map<LogKey, Long>> cloneCheck =
+      CompletableFuture.completedFuture(Map.of());
+
+  private long cloneCheckTerm = -1;
   private boolean wasCongested;
   private OptionalLong overdueLossNanos = OptionalLong.empty();
 
@@ -95,12 +107,14 @@ final class SessionClient {
       MembershipView membershipView,
       EventLoop eventLoop,
       SequencerClient.NodeStart nodeStart,
+      CloneDetector cloneDetector,
       Listener listener) {
     this.clock = clock;
     this.network = network;
     this.membershipView = membershipView;
     this.eventLoop = eventLoop;
     this.nodeStart = nodeStart;
+    this.cloneDetector = cloneDetector;
     this.listener = listener;
   }
 
@@ -172,6 +186,9 @@ final class SessionClient {
       return;
     }
     Membership view = membershipView.getMembership().orElseThrow();
+    if (!passesCloneCheck(view)) {
+      return;
+    }
     Member sequencer = view.findMember(view.sequencerNodeId()).orElseThrow();
     SessionId id =
         unansweredId != null && unansweredId.term() == view.term()
@@ -191,6 +208,36 @@ final class SessionClient {
         failure -> abandonSession(opening, String.valueOf(failure.getMessage())));
   }
 
+  /** Precedes the request, which would make the sequencer fence the original instead. */
+  private boolean passesCloneCheck(Membership view) {
+    if (view.term() != cloneCheckTerm) {
+      cloneCheck.cancel(false);
+      cloneCheckTerm = view.term();
+      cloneCheck = cloneDetector.findForeignCommits(view);
+      if (!cloneCheck.isDone()) {
+        eventLoop.onCompletion(cloneCheck, _ -> openSession(), _ -> openSession());
+        return false;
+      }
+    }
+    if (!cloneCheck.isDone()) {
+      return false;
+    }
+    if (cloneCheck.state() == Future.State.SUCCESS && !cloneCheck.resultNow().isEmpty()) {
+      fenceProcess(
+          "this process is a copy of nodeId=%d, which has committed at position=%d"
+              .formatted(nodeStart.nodeId(), Collections.min(cloneCheck.resultNow().values())));
+    }
+    // A log with a gap is no evidence: any node that was cut off for long has one.
+    return !isFenced;
+  }
+
+  private void fenceProcess(String reason) {
+    logger.error("This node can no longer commit: {}", reason);
+    session = null;
+    isFenced = true;
+    listener.onFenced(reason);
+  }
+
   private void handleOpenResponse(Session opening, OpenResponse response) {
     if (!opening.equals(session)) {
       return;
@@ -204,12 +251,7 @@ final class SessionClient {
         replenishCalls(opening);
       }
       case OpenResponse.Unavailable _ -> abandonSession(opening, "the node does not lead");
-      case OpenResponse.Fenced fenced -> {
-        logger.error("This node can no longer commit: {}", fenced.reason());
-        session = null;
-        isFenced = true;
-        listener.onFenced(fenced.reason());
-      }
+      case OpenResponse.Fenced fenced -> fenceProcess(fenced.reason());
     }
   }
 
