@@ -9,7 +9,7 @@ Found by an independent tester (a model), in the fix of [the stalled apply](bug-
 **Fix.** The 30 s count from the last fragment of a batch, if the node has applied its whole log. Fragments do not count after the log
 has refused a batch for lack of space. The node still yields its row locks after 5 s.
 
-**Not changed.** A subscriber takes an upstream node for silent if one reply of 128 KiB takes over 3.2 s, and then discards the partial batch.
+**Later.** An interrupted transfer [now resumes](bug-restarted-transfer-never-times-out.md).
 
 **Cost.** Clients of such a node wait for the whole transfer.
 

@@ -12,7 +12,6 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.transport.Network;
 import java.time.Duration;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriber's end of one subscription, confined to the tail's event loop. It keeps a window of
@@ -48,10 +47,14 @@ final class Subscription {
   private final Member upstream;
   private final boolean isForBacklog;
   private final long subscriptionId;
+  private final PartialBatch partialBatch;
+  private final ReplySizeLimit replySizeLimit;
   private final Listener listener;
   private Cursor cursor;
-  private byte @Nullable [] partialBatch;
-  private int partialBatchBytes;
+
+  /** Whether the next batch began in an earlier subscription, possibly in another history. */
+  private boolean isResuming;
+
   private long pollCount;
   private long replyCount;
   private boolean isCoalescing;
@@ -64,6 +67,8 @@ final class Subscription {
       boolean isForBacklog,
       long subscriptionId,
       Cursor cursor,
+      PartialBatch partialBatch,
+      ReplySizeLimit replySizeLimit,
       Listener listener) {
     this.network = network;
     this.eventLoop = eventLoop;
@@ -71,7 +76,11 @@ final class Subscription {
     this.isForBacklog = isForBacklog;
     this.subscriptionId = subscriptionId;
     this.cursor = cursor;
+    this.partialBatch = partialBatch;
+    this.replySizeLimit = replySizeLimit;
     this.listener = listener;
+    partialBatch.discardUnlessAfter(cursor);
+    isResuming = partialBatch.getReceivedBytes() > 0;
   }
 
   Member getUpstream() {
@@ -96,7 +105,11 @@ final class Subscription {
     for (; !isClosed && pollCount - replyCount < outstandingCount; pollCount++) {
       var poll =
           new TailProtocol.Poll(
-              subscriptionId, pollCount, pollCount == 0 ? Optional.of(cursor) : Optional.empty());
+              subscriptionId,
+              pollCount,
+              pollCount == 0 ? Optional.of(cursor) : Optional.empty(),
+              pollCount == 0 ? partialBatch.getReceivedBytes() : 0,
+              replySizeLimit.getBytes());
       eventLoop.onCompletion(
           network.call(
               upstream.getPeerAddress(),
@@ -111,7 +124,6 @@ final class Subscription {
   void close() {
     if (!isClosed) {
       isClosed = true;
-      partialBatch = null;
       var _ =
           network.call(
               upstream.getPeerAddress(), TailProtocol.CANCEL, subscriptionId, POLL_TIMEOUT);
@@ -146,6 +158,7 @@ final class Subscription {
     for (Fragment fragment : data.fragments()) {
       replyBytes += fragment.bytes().length;
     }
+    replySizeLimit.recordReply(replyBytes);
     if (!isCoalescing
         && (replyBytes >= LARGE_REPLY_BYTES
             || pollCount - replyCount <= TailProtocol.WINDOW_POLL_COUNT / 2)) {
@@ -157,7 +170,8 @@ final class Subscription {
         addFragment(data.fragments().get(i));
       }
     } catch (MalformedDataException e) {
-      fail(Refusal.DAMAGED, String.valueOf(e.getMessage()));
+      partialBatch.discard();
+      fail(isResuming ? Refusal.UNAVAILABLE : Refusal.DAMAGED, String.valueOf(e.getMessage()));
     }
     if (isCoalescing) {
       renewCoalescedPolls(data.end());
@@ -175,32 +189,9 @@ final class Subscription {
   }
 
   private void addFragment(Fragment fragment) {
-    if (partialBatch == null && fragment.bytes().length == fragment.batchBytes()) {
-      deliverBatch(fragment.bytes());
-      return;
-    }
-    if (partialBatch == null
-        && fragment.batchBytes() > 0
-        && fragment.batchBytes() <= Batch.MAX_ENCODED_BYTES) {
-      partialBatch = new byte[fragment.batchBytes()];
-      partialBatchBytes = 0;
-    }
-    byte[] buffer = partialBatch;
-    if (buffer == null || fragment.bytes().length > buffer.length - partialBatchBytes) {
-      throw new MalformedDataException(
-          "fragmentBytes="
-              + fragment.bytes().length
-              + " does not fit batchBytes="
-              + fragment.batchBytes());
-    }
-    System.arraycopy(fragment.bytes(), 0, buffer, partialBatchBytes, fragment.bytes().length);
-    partialBatchBytes += fragment.bytes().length;
-    if (partialBatchBytes == buffer.length) {
-      partialBatch = null;
-      deliverBatch(buffer);
-    } else {
-      listener.onPartialBatch();
-    }
+    partialBatch
+        .addFragment(cursor, fragment)
+        .ifPresentOrElse(this::deliverBatch, listener::onPartialBatch);
   }
 
   private void deliverBatch(byte[] bytes) {
@@ -210,6 +201,7 @@ final class Subscription {
           "a batch follows cursor=" + batch.getPreviousCursor() + "; expected " + cursor);
     }
     cursor = batch.getEndCursor();
+    isResuming = false;
     listener.onBatch(batch);
   }
 }

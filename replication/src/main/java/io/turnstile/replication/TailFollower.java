@@ -49,6 +49,8 @@ final class TailFollower implements Subscription.Listener {
   private final UpstreamPenalties penalties;
   private final LagMonitor lagMonitor;
   private final MoveBackoff backoff = new MoveBackoff();
+  private final PartialBatch partialBatch = new PartialBatch();
+  private final ReplySizeLimit replySizeLimit = new ReplySizeLimit();
   private @Nullable Membership membership;
   private RelayTree.Candidates candidates = new RelayTree.Candidates(List.of(), List.of());
   private boolean isVoter;
@@ -97,12 +99,16 @@ final class TailFollower implements Subscription.Listener {
   void runTick() {
     tickCount++;
     silentTickCount++;
+    replySizeLimit.runTick();
     Membership view = context.membershipView().getMembership().orElse(null);
     Optional<ChangeLog.Bounds> bounds = context.changeLog().getBounds();
     if (view == null || bounds.isEmpty()) {
       return;
     }
     lastKnownEnd = bounds.get().end();
+    if (subscription == null) {
+      partialBatch.discardUnlessAfter(lastKnownEnd);
+    }
     updateMembership(view);
     lagMonitor.runTick(view);
     backoff.runTick(!isOverdue() && !backoff.isSilenceTooLong(silentTickCount), isServing);
@@ -148,6 +154,9 @@ final class TailFollower implements Subscription.Listener {
     Member upstream = Objects.requireNonNull(subscription).getUpstream();
     logger.info("The tail from nodeId={} ended: {}", upstream.nodeId(), description);
     penalties.recordRefusal(upstream, refusal);
+    if (refusal == Refusal.UNAVAILABLE) {
+      replySizeLimit.recordInterruption();
+    }
     close();
     search = null;
     superviseSubscription();
@@ -241,6 +250,9 @@ final class TailFollower implements Subscription.Listener {
       failedSearchCount = 0;
       firstRefusalTick = -1;
       if (subscription != null) {
+        if (backoff.isSilenceTooLong(silentTickCount)) {
+          replySizeLimit.recordInterruption();
+        }
         backoff.recordMove();
       }
       if (!getUpstreamNodeId().equals(OptionalInt.of(found.upstream().nodeId()))
@@ -288,6 +300,8 @@ final class TailFollower implements Subscription.Listener {
             hasBacklog(),
             context.environment().getRandom().nextLong(),
             cursor,
+            partialBatch,
+            replySizeLimit,
             this);
     subscription = started;
     subscriptionCount = getSubscriptionCount() + 1;

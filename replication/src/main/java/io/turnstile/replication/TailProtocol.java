@@ -22,13 +22,24 @@ final class TailProtocol {
    */
   static final int MAX_REPLY_BYTES = 128 << 10;
 
+  /** The reply size on the slowest links. */
+  static final int MIN_REPLY_BYTES = 2 << 10;
+
   /** The period of heartbeats, and the unit of all timeouts of the tail. */
   static final Duration TICK = Duration.ofMillis(100);
 
   /**
    * Permits one reply. The poll with {@code sequence} 0 has a cursor and starts the subscription.
+   *
+   * @param receivedBytes how much of the batch after {@code cursor} the subscriber already has
+   * @param maxReplyBytes the batch bytes in each reply from now on, up to {@link #MAX_REPLY_BYTES}
    */
-  record Poll(long subscriptionId, long sequence, Optional<Cursor> cursor) {}
+  record Poll(
+      long subscriptionId,
+      long sequence,
+      Optional<Cursor> cursor,
+      int receivedBytes,
+      int maxReplyBytes) {}
 
   /** The next {@code bytes} of an encoded batch of {@code batchBytes} in all. */
   record Fragment(int batchBytes, byte[] bytes) {}

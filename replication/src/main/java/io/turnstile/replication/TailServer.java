@@ -47,14 +47,16 @@ final class TailServer {
     Cursor cursor;
 
     int firstBatchOffset;
+    int maxReplyBytes;
     long replyCount;
     boolean isReadingDisk;
 
     int idleTickCount;
     @Nullable Refusal refusal;
 
-    Subscriber(Cursor cursor) {
+    Subscriber(Cursor cursor, int receivedBytes) {
       this.cursor = cursor;
+      firstBatchOffset = Math.max(0, receivedBytes);
     }
   }
 
@@ -120,7 +122,8 @@ final class TailServer {
 
   private synchronized CompletableFuture<Reply> handlePoll(Poll poll) {
     if (poll.cursor().isPresent() && subscribers.size() < MAX_SUBSCRIBER_COUNT) {
-      subscribers.putIfAbsent(poll.subscriptionId(), new Subscriber(poll.cursor().get()));
+      subscribers.putIfAbsent(
+          poll.subscriptionId(), new Subscriber(poll.cursor().get(), poll.receivedBytes()));
     }
     Subscriber subscriber = subscribers.get(poll.subscriptionId());
     if (subscriber == null) {
@@ -134,6 +137,9 @@ final class TailServer {
     var reply = new CompletableFuture<Reply>();
     subscriber.polls.add(reply);
     subscriber.idleTickCount = 0;
+    subscriber.maxReplyBytes =
+        Math.clamp(
+            poll.maxReplyBytes(), TailProtocol.MIN_REPLY_BYTES, TailProtocol.MAX_REPLY_BYTES);
     sendBatches(subscriber);
     return reply;
   }
@@ -205,9 +211,13 @@ final class TailServer {
 
   private List<Fragment> takeFragments(Subscriber subscriber) {
     List<Fragment> fragments = new ArrayList<>();
-    int remainingBytes = TailProtocol.MAX_REPLY_BYTES;
+    int remainingBytes = subscriber.maxReplyBytes;
     while (remainingBytes > 0 && !subscriber.unsentBatches.isEmpty()) {
       byte[] bytes = subscriber.unsentBatches.getFirst().getBytes();
+      if (subscriber.firstBatchOffset >= bytes.length) {
+        // The subscriber has part of another history's batch, and detects that from the size.
+        subscriber.firstBatchOffset = 0;
+      }
       int offset = subscriber.firstBatchOffset;
       int length = Math.min(remainingBytes, bytes.length - offset);
       fragments.add(

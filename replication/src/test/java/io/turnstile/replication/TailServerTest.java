@@ -55,7 +55,10 @@ final class TailServerTest {
 
     var _ =
         network.call(
-            ADDRESS, TailProtocol.POLL, new TailProtocol.Poll(1, 0, Optional.of(start)), TIMEOUT);
+            ADDRESS,
+            TailProtocol.POLL,
+            new TailProtocol.Poll(1, 0, Optional.of(start), 0, TailProtocol.MAX_REPLY_BYTES),
+            TIMEOUT);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(probeServer().bounds()).isPresent();
     simulation.runFor(Duration.ofSeconds(6));

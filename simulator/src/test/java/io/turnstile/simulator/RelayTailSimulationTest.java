@@ -41,6 +41,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tail alone, at scale and over slow links. All durations are simulated. */
 class RelayTailSimulationTest {
@@ -285,6 +287,31 @@ class RelayTailSimulationTest {
     commitFor(1, 3_000_000, 1);
     assertThat(replica.log.getBounds().orElseThrow().end()).isEqualTo(INITIAL);
     assertThat(replica.tail.getFragmentCount()).isPositive();
+  }
+
+  @Test
+  void resumesALargeBatchAfterEachConnectionReset() {
+    startNodes(1, 6, 0);
+    Node replica = nodes.getLast();
+    replica.bytesPerSecond = 2e6;
+    commitFor(1, 20_000_000, 1);
+    for (int second = 0; second < 120; second += 2) {
+      replica.network.resetConnections();
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+    assertThat(replica.log.getBounds().orElseThrow().end()).isEqualTo(end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {10e3, 30e3})
+  void receivesALargeBatchOverALinkThatNeedsSecondsForAFullReply(double bytesPerSecond) {
+    startNodes(1, 6, 0);
+    Node replica = nodes.getLast();
+    replica.bytesPerSecond = bytesPerSecond;
+    commitFor(1, 3_000_000, 1);
+    simulation.runUntil(
+        () -> replica.log.getBounds().orElseThrow().end().equals(end),
+        Duration.ofSeconds((long) (4 * 3_000_000 / bytesPerSecond)));
   }
 
   @Test
