@@ -89,9 +89,9 @@ final class LeaderStabilityTest {
         transferSeconds.add(second);
       }
     }
-    assertThat(transferSeconds).hasSizeBetween(4, 7);
+    assertThat(transferSeconds).hasSize(5);
     assertThat(transferSeconds.get(1)).isLessThan(40);
-    List<Integer> minTenureSeconds = List.of(20, 80, 320);
+    List<Integer> minTenureSeconds = List.of(20, 80, 320, 320);
     for (int i = 0; i < minTenureSeconds.size(); i++) {
       assertThat(transferSeconds.get(i + 1) - transferSeconds.get(i))
           .as("transferSeconds=%s", transferSeconds)

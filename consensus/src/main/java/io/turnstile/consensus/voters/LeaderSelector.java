@@ -31,8 +31,10 @@ public final class LeaderSelector {
   /** Applies where the work of a join, or of another node on the same host, can be the cause. */
   private static final long DISTURBED_BASE_MICROS = 20_000;
 
+  /** Covers four terms of the longest backoff, which thus lasts while its cause does. */
   private static final long TERM_MEMORY_WINDOW_COUNT =
-      Duration.ofMinutes(10).dividedBy(LatencyProber.WINDOW);
+      Duration.ofMinutes(25).dividedBy(LatencyProber.WINDOW);
+
   private static final long WARM_UP_WINDOW_COUNT =
       Duration.ofSeconds(5).dividedBy(LatencyProber.WINDOW);
   private static final int BACKOFF_FACTOR = 4;
