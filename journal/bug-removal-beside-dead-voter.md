@@ -8,7 +8,7 @@ and the dead node. Nothing could commit, and nobody could be elected. A few seco
 **Fix.** Before each removal the leader starts a confirmation round, and a majority of the remaining voters must answer it. A repeated removal is refused, and undone, once
 the view shows that no live majority would remain. A voter that dies after its answer still stops two voters, as it would a moment later.
 
-**Cost.** Each removal takes a round trip, and at least 100 ms, longer.
+**Cost.** Such a removal takes a round trip, and at least 100 ms, longer. That [delayed the end of a replacement](bug-replaced-voter-removed-late.md), which is now exempt.
 
 **Tests.** `RepairSimulationTest.removalJustAfterAnotherVotersDeathIsRefused` and `voterRepairsAShardWhileAnotherIsDown`.
 `RecoveryGateTest.waitsForThePreviousVotersOfAnUncommittedRemoval` had an isolated leader start a removal, which it no longer does. It now cuts the leader off

@@ -3,14 +3,20 @@ package io.turnstile.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.log.Cursor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class VoterChangeTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   @Test
   void spreadsFiveVotersOverZonesAndLeavesOtherNodesIdle() {
     var cluster = new TestCluster(1, 5);
@@ -45,6 +51,64 @@ final class VoterChangeTest {
     cluster.isTailEnabled = true;
     cluster.waitForConvergence();
     assertThat(cluster.waitForLeader().leaderTerm).isEqualTo(term);
+  }
+
+  /** An operator who replaces the machines in turn stops the next one at this moment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void toleratesAnotherFailureOnceAReplacementIsListedAsAVoter(boolean isLeaderStopped) {
+    var cluster = new TestCluster(1, 3, Duration.ofSeconds(3), 1L << 30);
+    TestNode leader = cluster.waitForLeader();
+    List<Integer> followerIds = cluster.getFollowerIds();
+    cluster.stopNode(followerIds.getFirst());
+    int spareId = cluster.addNode("a");
+    cluster.simulation.runUntil(() -> cluster.voterNodeIds.contains(spareId), TIMEOUT);
+    // The sequencer's view with the new voter is a record, which precedes this one.
+    Cursor viewEnd = cluster.commitValue(100);
+    cluster.simulation.runUntil(
+        () -> cluster.hasCommitted(cluster.getNode(spareId), viewEnd), TIMEOUT);
+
+    cluster.stopNode(isLeaderStopped ? leader.nodeId : followerIds.getLast());
+
+    assertThat(cluster.tryCommitValue(cluster.waitForLeader(), 100, Duration.ofSeconds(5)))
+        .isPresent();
+    assertThat(cluster.voterNodeIds).hasSize(3).doesNotContain(followerIds.getFirst());
+  }
+
+  /** Each delay from the first changed log to the fault ends at another step of the change. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 2, 0, false",
+    "3, 2, 0, true",
+    "5, 1, 1, false",
+    "5, 1, 1, true",
+    "3, 1, 1, true"
+  })
+  void electsALeaderAfterAFaultAtAnyStepOfAChange(
+      int voterCount, int addedCount, int failedCount, boolean isFullRestart) {
+    for (int delayMillis = 0; delayMillis < 30; delayMillis++) {
+      var cluster = new TestCluster(delayMillis, voterCount, Duration.ofSeconds(3), 1L << 30);
+      TestNode leader = cluster.waitForLeader();
+      List<Integer> failedIds = cluster.getFollowerIds().subList(0, failedCount);
+      failedIds.forEach(cluster::stopNode);
+      IntStream.range(0, addedCount).forEach(_ -> cluster.addNode("a"));
+      cluster.simulation.runUntil(
+          () -> leader.log.getState().voters().size() > voterCount, TIMEOUT);
+      cluster.simulation.runFor(Duration.ofMillis(delayMillis));
+      if (isFullRestart) {
+        List<Integer> runningIds = cluster.getNodeIds();
+        cluster.stopAllNodes();
+        runningIds.forEach(cluster::startNode);
+        if (voterCount == 3) {
+          // The gate needs all of three voters.
+          failedIds.forEach(cluster::startNode);
+        }
+      } else {
+        cluster.stopNode(leader.nodeId);
+      }
+      Cursor end = cluster.commitValue(100);
+      assertThat(cluster.hasCommitted(cluster.waitForLeader(), end)).isTrue();
+    }
   }
 
   @Test

@@ -101,6 +101,7 @@ public final class Leader {
   private List<Voter> requestedVoters;
 
   private List<Voter> committedVoters = List.of();
+  private Runnable changeListener = () -> {};
   private int learnerNodeId;
   private @Nullable FollowerReplicator successor;
   private @Nullable CampaignRequest campaignRequest;
@@ -276,6 +277,14 @@ public final class Leader {
     checkSingleChange(newVoters);
     requestedVoters = newVoters.stream().sorted(Comparator.comparingInt(Voter::nodeId)).toList();
     appendVoterRecord();
+  }
+
+  /**
+   * Sets what runs when a change of voters has committed, before the sequencer is told. A change
+   * that {@code listener} starts thus commits no later than the view with the completed one.
+   */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
   }
 
   /** Returns whether the node is another voter that keeps up with the log. */
@@ -543,6 +552,7 @@ public final class Leader {
       committedVoters = newVoters;
       // A node's commit position can be lost in a crash, but this confirmation cannot.
       appendVoterRecord();
+      changeListener.run();
       listener.onVotersChanged(Quorums.getNodeIds(newVoters));
     }
     while (!fences.isEmpty() && fences.getFirst().threshold() <= position.value()) {

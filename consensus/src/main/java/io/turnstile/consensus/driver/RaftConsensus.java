@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,7 @@ public final class RaftConsensus implements Consensus {
   private final ConsensusTuning tuning;
   private volatile long startNanos;
   private volatile Supplier<CompletableFuture<?>> addressCheck = CompletableFuture::allOf;
+  private volatile BooleanSupplier dataCheck = () -> false;
   private volatile boolean isBootstrapped;
   private volatile boolean isCommitOverdue;
   private volatile LogPosition requiredPosition = LogPosition.ZERO;
@@ -149,6 +151,14 @@ public final class RaftConsensus implements Consensus {
    */
   public void setAddressCheck(Supplier<CompletableFuture<?>> check) {
     addressCheck = check;
+  }
+
+  /**
+   * Sets the check that this node has every shard, so that a voter can copy from it. The view
+   * cannot tell, because a leader that has lost a shard may be unable to commit its withdrawal.
+   */
+  public void setDataCheck(BooleanSupplier check) {
+    dataCheck = check;
   }
 
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */
@@ -455,7 +465,9 @@ public final class RaftConsensus implements Consensus {
             .filter(Leader::isStalled)
             .filter(
                 leader ->
-                    hasReplacement || leader.hasAnsweringMajorityWithout(request.voterNodeId()))
+                    dataCheck.getAsBoolean()
+                        || hasReplacement
+                        || leader.hasAnsweringMajorityWithout(request.voterNodeId()))
             .flatMap(_ -> log.getBounds())
             .filter(bounds -> request.position().isBefore(bounds.start().position()))
             .map(_ -> log.getCommitPoint()));

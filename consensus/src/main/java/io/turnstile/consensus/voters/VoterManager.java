@@ -64,10 +64,12 @@ public final class VoterManager {
 
   private long lastPlanTick;
   private @Nullable RemovalCheck removalCheck;
+  private @Nullable Membership lastMembership;
 
   public VoterManager(RaftNode node, Leader leader) {
     this.node = node;
     this.leader = leader;
+    leader.setChangeListener(this::completeReplacement);
   }
 
   public Leader getLeader() {
@@ -100,6 +102,7 @@ public final class VoterManager {
 
   /** Requires that the leader is accepting. */
   public void onTick(Membership membership) {
+    lastMembership = membership;
     if (!node.hasElapsed(lastPlanTick, PLANNING_INTERVAL)) {
       return;
     }
@@ -155,6 +158,27 @@ public final class VoterManager {
   }
 
   /**
+   * Removes a failed voter as soon as the addition of its replacement has committed, because until
+   * then the larger majority tolerates one failure less. A removal from an even count lowers the
+   * majority by one, so it needs no {@link RemovalCheck}.
+   */
+  private void completeReplacement() {
+    Membership membership = lastMembership;
+    List<Voter> current = leader.getCommittedVoters();
+    if (membership == null || current.size() % 2 != 0 || !leader.canChangeVoters()) {
+      return;
+    }
+    List<Node> voters =
+        current.stream().map(voter -> describeVoter(voter.nodeId(), membership)).toList();
+    Optional<Change> change =
+        VoterPlanner.planChange(node.getNodeId(), voters, createPool(membership, current));
+    if (change.orElse(null) instanceof Change.Remove(int nodeId)
+        && !describeVoter(nodeId, membership).isResponding()) {
+      changeVoters(current.stream().filter(voter -> voter.nodeId() != nodeId).toList());
+    }
+  }
+
+  /**
    * A voter counts as responding for a second after its death, and a change that leaves no live
    * majority stops all elections. So the remaining voters first answer a new request.
    */
@@ -206,6 +230,15 @@ public final class VoterManager {
               .filter(voter -> voter.condition() == Condition.DEMOTED)
               .forEach(voter -> completeDemotion(voter.nodeId()));
         }
+        // A withdrawn voter that every majority needs has a current log, and copies only its
+        // shards.
+        voters.stream()
+            .filter(voter -> voter.condition() == Condition.DEMOTED && isDemoting(voter.nodeId()))
+            .filter(voter -> voter.nodeId() != leaderNodeId && voter.isResponding())
+            .filter(
+                voter ->
+                    membership.findMember(voter.nodeId()).flatMap(Member::servingSince).isEmpty())
+            .forEach(voter -> completeDemotion(voter.nodeId()));
         List.copyOf(optionalDemotionNodeIds).forEach(this::completeDemotion);
       }
     }
