@@ -16,5 +16,8 @@ The rebuild remains for damage to both files, and the gate then names `recover`.
 
 **Tests.** `ConsensusLogTest.copyOfADamagedManifestHasTheVotersOfPurgedBatches`, and `copyOfADamagedManifestBoundsTheSuffixInMemory`.
 
+**Open.** With both files damaged, an only voter whose voter record is purged waits for `recover`. A third copy would only move the limit, and the view is no safe source.
+`VoterDiskSimulationTest.onlyVoterServesWithBothLogManifestsDamaged` marks that as a known issue, and requires that the recovery loses nothing.
+
 **Failed attempt.** The file was first named `manifest.copy`, as an operator may name a copy made by hand. `OperatorFilesTest` has such a
 file, and failed in CI whenever the node renewed its own before the test ended.

@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the documented commands. After the faults it does only what the manual requires: it updates
- * {@code --join} and confirms moves after address changes, and runs {@code recover} if a voter is
- * permanently lost. A cluster that needs anything else violates liveness.
+ * {@code --join} and confirms moves after address changes, and runs {@code recover} if the recovery
+ * gate needs a voter that is permanently lost. A cluster that needs anything else violates
+ * liveness.
  */
 final class Operator {
   private static final Logger logger = LoggerFactory.getLogger(Operator.class);
@@ -108,9 +109,15 @@ final class Operator {
     List<SimulatedNode> nodes = cluster.listRunningNodes();
     List<Integer> heldNodeIds = nodes.stream().map(SimulatedNode::getHeldNodeId).toList();
     return nodes.size() == cluster.getNodes().size()
-        && !(heldNodeIds.containsAll(cluster.getRaftChecker().getCommittedVoterNodeIds())
-            && heldNodeIds.containsAll(cluster.getRaftChecker().getProposedVoterNodeIds())
-            && heldNodeIds.containsAll(cluster.getRaftChecker().getListedVoterNodeIds()));
+        && !(hasPollQuorum(cluster.getRaftChecker().getCommittedVoterNodeIds(), heldNodeIds)
+            && hasPollQuorum(cluster.getRaftChecker().getProposedVoterNodeIds(), heldNodeIds)
+            && hasPollQuorum(cluster.getRaftChecker().getListedVoterNodeIds(), heldNodeIds));
+  }
+
+  /** The recovery gate opens without one of four or five voters, but needs all of fewer. */
+  private static boolean hasPollQuorum(List<Integer> voterNodeIds, List<Integer> heldNodeIds) {
+    long lostCount = voterNodeIds.stream().filter(nodeId -> !heldNodeIds.contains(nodeId)).count();
+    return lostCount <= (voterNodeIds.size() >= 4 ? 1 : 0);
   }
 
   /** A refusal changes nothing, and the next attempt asks another node. */
