@@ -56,6 +56,7 @@ class RelayTailSimulationTest {
     final SegmentedChangeLog log;
     final RelayTail tail;
     double bytesPerSecond = Double.POSITIVE_INFINITY;
+    final List<CompletableFuture<?>> deliveries = new ArrayList<>();
     long linkFreeNanos;
     long maxLagNanos;
 
@@ -83,6 +84,15 @@ class RelayTailSimulationTest {
           loss -> simulation.reportViolation(host + " lost the tail: " + loss, null));
     }
 
+    /** Also fails the responses that are queued on the link. */
+    void resetConnections() {
+      network.resetConnections();
+      linkFreeNanos = 0;
+      for (CompletableFuture<?> delivery : List.copyOf(deliveries)) {
+        delivery.completeExceptionally(new IllegalStateException("the connection was reset"));
+      }
+    }
+
     <T> CompletableFuture<T> transfer(Codec<T> codec, T response) {
       if (Double.isInfinite(bytesPerSecond)) {
         return CompletableFuture.completedFuture(response);
@@ -93,6 +103,8 @@ class RelayTailSimulationTest {
               + 1
               + (long) (1e9 * codec.encode(response).length / bytesPerSecond);
       var delivery = new CompletableFuture<T>();
+      deliveries.removeIf(CompletableFuture::isDone);
+      deliveries.add(delivery);
       simulation.schedule(
           Duration.ofNanos(linkFreeNanos - nowNanos), () -> delivery.complete(response));
       return delivery;
@@ -296,10 +308,29 @@ class RelayTailSimulationTest {
     replica.bytesPerSecond = 2e6;
     commitFor(1, 20_000_000, 1);
     for (int second = 0; second < 120; second += 2) {
-      replica.network.resetConnections();
+      replica.resetConnections();
       simulation.runFor(Duration.ofSeconds(2));
     }
     assertThat(replica.log.getBounds().orElseThrow().end()).isEqualTo(end);
+  }
+
+  /** The voters' logs get another batch at that cursor, as after a forced recovery. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 3_000_000, 4_000_000})
+  void discardsThePartOfAnotherHistorysBatch(int batchBytes) {
+    startNodes(1, 6, 0);
+    Node replica = nodes.getLast();
+    replica.bytesPerSecond = 1e6;
+    commitFor(1, 3_000_000, 1);
+    assertThat(replica.tail.getFragmentCount()).isPositive();
+    replica.resetConnections();
+    for (Node voter : nodes.subList(0, VOTER_COUNT)) {
+      voter.process.runStep(() -> voter.log.reset(INITIAL));
+    }
+    end = INITIAL;
+    commitFor(1, batchBytes, 1);
+    simulation.runUntil(
+        () -> replica.log.getBounds().orElseThrow().end().equals(end), Duration.ofMinutes(1));
   }
 
   @ParameterizedTest
