@@ -42,8 +42,14 @@ public interface ChangeLog {
     void moveTo(LogPosition position);
   }
 
-  /** Returns the bounds, or empty before the first {@link #reset}. */
+  /** Returns the bounds, or empty before the first {@link #reset} and during any. */
   Optional<Bounds> getBounds();
+
+  /**
+   * Like {@link #getBounds}, for a log that has had bounds. While another thread resets the log,
+   * and after a reset has failed, returns the bounds before that reset.
+   */
+  Bounds getLastBounds();
 
   /** Returns the committed watermark that survives power loss. It advances in the background. */
   LogPosition getDurablePosition();

@@ -74,6 +74,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   /** Incremented before and after a reset, so that a concurrent read can discard its result. */
   private final AtomicInteger resetSequence = new AtomicInteger();
 
+  private volatile @Nullable Bounds boundsBeforeReset;
+
   // Guarded by maintenanceLock.
   private long lastMarkNanos;
   private LogManifest manifest = LogManifest.EMPTY;
@@ -149,6 +151,13 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
+  public Bounds getLastBounds() {
+    return getBounds()
+        .or(() -> Optional.ofNullable(boundsBeforeReset))
+        .orElseThrow(() -> new IllegalStateException("directory=" + directory + " has no log"));
+  }
+
+  @Override
   public LogPosition getDurablePosition() {
     return durablePosition;
   }
@@ -191,6 +200,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private void replaceLog(CommitPoint point, LogManifest firstManifest) {
     synchronized (appendLock) {
       synchronized (maintenanceLock) {
+        getBounds().ifPresent(bounds -> boundsBeforeReset = bounds);
         resetSequence.incrementAndGet();
         try {
           cache.reset(LogManifest.EMPTY.getCommitPoint(), List.of());

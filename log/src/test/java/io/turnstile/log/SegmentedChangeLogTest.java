@@ -2,6 +2,7 @@ package io.turnstile.log;
 
 import static io.turnstile.log.TestBatches.INITIAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.ChangeLog.AppendResult;
 import io.turnstile.log.ChangeLog.ReadResult;
@@ -9,8 +10,10 @@ import io.turnstile.runtime.DiskFile;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -88,6 +91,26 @@ class SegmentedChangeLogTest {
       }
     }
     return repairCount;
+  }
+
+  @Test
+  void keepsItsLastBoundsDuringAResetAndAfterAFailedOne() {
+    createLog(1, 10, 100);
+    appendAll(chain.subList(0, 5));
+    ChangeLog.Bounds previous = getBounds();
+    Cursor start = chain.getLast().getEndCursor();
+    List<ChangeLog.Bounds> boundsDuringReset = new ArrayList<>();
+    disk.injectErrors(
+        (_, _) -> log.getBounds().isEmpty() && boundsDuringReset.add(log.getLastBounds()));
+
+    assertThatThrownBy(() -> log.reset(start)).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> log.reset(start)).isInstanceOf(UncheckedIOException.class);
+    assertThat(boundsDuringReset).containsOnly(previous);
+    assertThat(log.getLastBounds()).isEqualTo(previous);
+
+    disk.clearErrors();
+    log.reset(start);
+    assertThat(log.getLastBounds()).isEqualTo(new ChangeLog.Bounds(start, start));
   }
 
   @Test

@@ -116,7 +116,7 @@ final class ShardLoader {
     ShardEngine engine = context.engineFactory().openEngine(directory);
     try {
       ShardState state = ShardState.decode(engine.getDurableState(), directory);
-      UUID clusterId = changeLog.getBounds().orElseThrow().end().clusterId();
+      UUID clusterId = changeLog.getLastBounds().end().clusterId();
       state.checkIdentity(shardIndex, shardCount, clusterId);
       checkFiles.accept(engine);
       engine.setWriteAheadAction(encoded -> syncLog(ShardState.decode(encoded, directory)));

@@ -142,7 +142,7 @@ final class ShardCopy {
       return;
     }
     ChangeLog changeLog = context.changeLog();
-    LogPosition end = changeLog.getBounds().orElseThrow().end().position();
+    LogPosition end = changeLog.getLastBounds().end().position();
     if (changeLog.getSegmentBytesThrough(end)
         > changeLog.getSegmentBytesThrough(download.getManifest().cursor().position())) {
       minimumPosition = end;
@@ -524,6 +524,6 @@ final class ShardCopy {
   }
 
   private Cursor getLogStart() {
-    return context.changeLog().getBounds().orElseThrow().start();
+    return context.changeLog().getLastBounds().start();
   }
 }

@@ -238,7 +238,7 @@ final class SourceSelector {
       return CompletableFuture.failedFuture(createNoSourceFailure());
     }
     return peerShards
-        .findTrustedCopies(List.of(shardIndex), context.changeLog().getBounds().orElseThrow().end())
+        .findTrustedCopies(List.of(shardIndex), context.changeLog().getLastBounds().end())
         .thenApply(
             copies -> {
               List<Member> sources =

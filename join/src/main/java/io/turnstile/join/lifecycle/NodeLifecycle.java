@@ -595,7 +595,7 @@ public final class NodeLifecycle {
   private CompletableFuture<?> waitUntilTailContinues() {
     var continuation = new CompletableFuture<Boolean>();
     Registration registration = node.changeLog().addListener(_ -> continuation.complete(true));
-    LogPosition endPosition = node.changeLog().getBounds().orElseThrow().end().position();
+    LogPosition endPosition = node.changeLog().getLastBounds().end().position();
     // Appends pause only after the tail has continued, and resume only after the copy has begun.
     if (hasStartedLog
         || node.changeLog().findAppendPause().isPresent()

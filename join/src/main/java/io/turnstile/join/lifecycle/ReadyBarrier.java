@@ -65,7 +65,7 @@ final class ReadyBarrier {
    * this node's log contradicts the barrier, because it has commits that a recovery has discarded.
    */
   CompletableFuture<Optional<Duration>> applyThroughNewBarrier(int nodeId) {
-    LogPosition endPosition = node.changeLog().getBounds().orElseThrow().end().position();
+    LogPosition endPosition = node.changeLog().getLastBounds().end().position();
     return node.sequencerClient()
         .appendBarrier(nodeId, false)
         .thenCompose(
