@@ -15,7 +15,6 @@ import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.TransferContext;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -24,6 +23,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies whose source, relays or disk space fail without a node going down. */
 final class CopyFaultSimulationTest {
@@ -53,15 +54,58 @@ final class CopyFaultSimulationTest {
     withholdChunks(source);
     SimulatedNode joiner = addJoiners(1).getFirst();
 
-    KnownIssue.expectFailure(
-        () -> {
-          waitUntil(joiner::isServing, 60);
-          assertThat(getStatus(joiner).lastRestartReason()).contains("sends no intact chunk");
-        });
-    assertThat(getMissingBytes(joiner)).isPositive();
-    source.markFaulted();
-    source.killProcess();
     waitUntil(joiner::isServing, 60);
+    assertThat(getStatus(joiner).lastRestartReason()).contains("sends no intact chunk");
+  }
+
+  @Test
+  void keepsInstalledShardsWhenItReplacesASourceWhoseLinkCarriesNoChunk() {
+    SimulatedNode source = startSources(3, 0).getLast();
+    source.getNetwork().setBulkBytesPerSecond(0.01);
+    SimulatedNode joiner = addJoiners(1).getFirst();
+    waitUntil(() -> getStatus(joiner).installedShardCount() == SHARD_COUNT / 2, 30);
+
+    waitUntil(joiner::isServing, 60);
+    assertThat(getStatus(joiner).lastRestartReason()).contains("sends no intact chunk");
+    assertThat(getStatus(joiner).copyRestartCount()).isEqualTo(SHARD_COUNT / 2);
+    assertThat(getStatus(joiner).snapshotBytesReceived())
+        .isLessThan(getStatus(joiner).totalBytes() + SHARD_BYTES / 2);
+  }
+
+  @Test
+  void replacesASourceWhoseChunkHandlerFails() {
+    startSources(3, 0)
+        .getLast()
+        .getNetwork()
+        .registerBulk(
+            SnapshotProtocol.FETCH_SOURCE_CHUNK,
+            Runnable::run,
+            _ -> CompletableFuture.failedFuture(new IllegalStateException("injected read error")));
+    SimulatedNode joiner = addJoiners(1).getFirst();
+
+    waitUntil(joiner::isServing, 60);
+    assertThat(getStatus(joiner).lastRestartReason()).contains("sends no intact chunk");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {21, 31, 39, 41, 61, 200})
+  void keepsItsSourcesWhileNoNodeCanSendToIt(int faultSeconds) {
+    List<SimulatedNode> sources = startSources(3, 0);
+    SimulatedNode joiner = addJoiners(1).getFirst();
+    limitCopyRate(joiner, 5 * CHUNK_BYTES);
+    waitUntil(() -> getStatus(joiner).snapshotBytesReceived() > 0, 30);
+    var release = new CompletableFuture<SnapshotProtocol.ProbeData>();
+    // The probes return at the end of the fault, before the first chunk.
+    for (SimulatedNode source : sources) {
+      source.getNetwork().register(SnapshotProtocol.PROBE_LINK, Runnable::run, _ -> release);
+      withholdChunks(source);
+    }
+    simulation.runFor(Duration.ofSeconds(faultSeconds));
+    release.complete(new SnapshotProtocol.ProbeData(new byte[CHUNK_BYTES]));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(getMissingBytes(joiner)).isPositive();
+    assertThat(getStatus(joiner).copyRestartCount()).isZero();
   }
 
   @Test

@@ -96,6 +96,10 @@ public final class SnapshotProtocol {
   /** Identifies one chunk. */
   public record ChunkRequest(UUID snapshotId, int chunkIndex) {}
 
+  /** Zeros, whose arrival shows that a link carries chunks. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record ProbeData(byte[] bytes) {}
+
   /** Asks to keep the log after {@code position} until the joiner {@code nodeId} serves. */
   public record RetentionRequest(int nodeId, LogPosition position) {}
 
@@ -131,6 +135,10 @@ public final class SnapshotProtocol {
   public static final RpcMethod<RetentionRequest, RpcMethod.Empty> RETAIN_LOG =
       RpcMethod.of(
           "copy.retainLog", TrafficClass.CONTROL, RetentionRequest.class, RpcMethod.Empty.class);
+
+  /** Returns as many bytes as a chunk has, without reading the disk. */
+  public static final RpcMethod<RpcMethod.Empty, ProbeData> PROBE_LINK =
+      RpcMethod.of("copy.probeLink", TrafficClass.BULK, RpcMethod.Empty.class, ProbeData.class);
 
   public static final BulkMethod<ChunkRequest> FETCH_SOURCE_CHUNK =
       new BulkMethod<>("copy.fetchSourceChunk", Codec.derive(ChunkRequest.class));

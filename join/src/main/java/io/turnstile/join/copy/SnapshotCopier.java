@@ -316,6 +316,15 @@ public final class SnapshotCopier {
     }
 
     @Override
+    public List<Address> listOtherSourceAddresses(int sourceNodeId) {
+      return context
+          .listOtherServingMembers()
+          .filter(member -> member.nodeId() != sourceNodeId)
+          .map(Member::getPeerAddress)
+          .toList();
+    }
+
+    @Override
     public long countJoinersOnSharedDisk() {
       List<Member> localMembers =
           context.getMembership().members().stream()

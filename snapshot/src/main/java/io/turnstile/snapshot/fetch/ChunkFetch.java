@@ -76,8 +76,9 @@ final class ChunkFetch {
                   && failure instanceof RpcException rpcFailure
                   && rpcFailure.getReason() == RpcException.Reason.HANDLER_FAILED) {
                 session.reportSuspectChunk(chunkIndex);
-                // Timeouts and lost connections do not count: a slow link causes them too.
                 link.recordSourceFailure(context.getNowNanos());
+              } else if (!isRelayed) {
+                link.recordLostRequest(context.getNowNanos());
               }
               if (isRelayed) {
                 link.suspendAfterRelayFailure(context.getNowNanos());

@@ -27,6 +27,11 @@ public final class ChunkScheduler {
       return Optional.empty();
     }
 
+    /** Returns the nodes that could replace {@code sourceNodeId}. */
+    default List<Address> listOtherSourceAddresses(int sourceNodeId) {
+      return List.of();
+    }
+
     /** Returns whether a local limit forbids fetching now. Called at every tick. */
     default boolean isBlocked() {
       return false;
@@ -110,7 +115,7 @@ public final class ChunkScheduler {
     sendClaims();
     context.progress().recordLimit(findLimit());
     for (Entry entry : List.copyOf(entries)) {
-      entry.session().checkDelivery();
+      entry.session().checkDelivery(receiver);
       if (entry.session().isStalled() && !entry.session().getDownload().getCompletion().isDone()) {
         entry.onStalled().run();
       }

@@ -15,6 +15,11 @@ final class Link {
 
   private static final long MIN_UNKNOWN_RELAY_SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Longer than two timeouts of a chunk request. */
+  private static final long MAX_PROBE_DURATION_NANOS = TimeUnit.SECONDS.toNanos(45);
+
   private final int[] connectionRequestCounts = new int[MAX_CONNECTION_COUNT];
 
   private int requestCount;
@@ -29,6 +34,12 @@ final class Link {
 
   private long firstSourceFailureNanos;
   private long lastSourceFailureNanos;
+
+  /** Whether a request to it as a source got no answer, since it last sent an intact chunk. */
+  private boolean hasLostRequests;
+
+  private long firstLostRequestNanos;
+  private long lastLostRequestNanos;
 
   Link(long nowNanos) {
     suspendedUntilNanos = nowNanos;
@@ -106,6 +117,29 @@ final class Link {
 
   void clearSourceFailures() {
     hasSourceFailures = false;
+    hasLostRequests = false;
+  }
+
+  /** Records that a request to the node, as a source, has timed out or lost its connection. */
+  void recordLostRequest(long nowNanos) {
+    firstLostRequestNanos = hasLostRequests ? firstLostRequestNanos : nowNanos;
+    lastLostRequestNanos = nowNanos;
+    hasLostRequests = true;
+  }
+
+  /** Returns whether requests keep being lost. After a single reset, a chunk arrives sooner. */
+  boolean needsProbe(long nowNanos) {
+    return hasLostRequests
+        && nowNanos - firstLostRequestNanos >= PROBE_DELAY_NANOS
+        && nowNanos - lastLostRequestNanos < MAX_PROBE_DURATION_NANOS;
+  }
+
+  /**
+   * Returns for how long after {@code sinceNanos} requests were lost while {@code probe} succeeded.
+   */
+  long getLossSpanNanos(long sinceNanos, LinkProbe probe) {
+    long startNanos = firstLostRequestNanos - sinceNanos > 0 ? firstLostRequestNanos : sinceNanos;
+    return hasLostRequests ? probe.getCoveredNanos(startNanos, lastLostRequestNanos) : 0;
   }
 
   /** Returns for how long after {@code sinceNanos} the node has kept failing as a source. */

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 final class Links {
   private final TransferContext context;
   private final Map<Integer, Link> links = new TreeMap<>();
+  private final Map<Integer, LinkProbe> probes = new TreeMap<>();
 
   Links(TransferContext context) {
     this.context = context;
@@ -18,6 +19,11 @@ final class Links {
 
   Link getLink(int nodeId) {
     return links.computeIfAbsent(nodeId, _ -> new Link(context.getNowNanos()));
+  }
+
+  /** Returns the probe of the links to all nodes but {@code sourceNodeId}. */
+  LinkProbe getProbe(int sourceNodeId) {
+    return probes.computeIfAbsent(sourceNodeId, _ -> new LinkProbe(context));
   }
 
   List<LinkLoad> listLoads() {

@@ -172,19 +172,28 @@ final class SourceSession {
 
   /**
    * Gives up a source that answers claims, if its chunks of any snapshot keep failing while this
-   * download does not advance.
+   * download does not advance. Requests without an answer count only while another node can send to
+   * {@code receiver}, whose own link can be the cause.
    */
-  void checkDelivery() {
+  void checkDelivery(ChunkScheduler.Receiver receiver) {
     long spanNanos =
         Math.clamp(
             download.getLastProgressNanos() - download.getStartNanos(),
             MIN_FAILURE_SPAN_NANOS,
             MAX_FAILURE_SPAN_NANOS);
-    Link link = links.getLink(download.getManifest().sourceNodeId());
+    int sourceNodeId = download.getManifest().sourceNodeId();
+    Link link = links.getLink(sourceNodeId);
+    LinkProbe probe = links.getProbe(sourceNodeId);
+    if (!isSourceFailing && link.needsProbe(context.getNowNanos()) && probe.isDue()) {
+      probe.sendProbe(receiver.listOtherSourceAddresses(sourceNodeId));
+    }
+    long sinceNanos = download.getLastProgressNanos();
     download.setUndeliverable(
         !isSourceFailing
             && download.getMissingBytes() > 0
-            && link.getFailureSpanNanos(download.getLastProgressNanos()) >= spanNanos);
+            && Math.max(
+                    link.getFailureSpanNanos(sinceNanos), link.getLossSpanNanos(sinceNanos, probe))
+                >= spanNanos);
   }
 
   private void sendClaim(SnapshotProtocol.Demand demand) {

@@ -87,6 +87,9 @@ public final class SnapshotSource {
     registerHandler(SnapshotProtocol.CLAIM_CHUNKS, this::grantChunks);
     registerHandler(SnapshotProtocol.RENEW_LEASE, this::renewLease);
     registerHandler(
+        SnapshotProtocol.PROBE_LINK,
+        _ -> new SnapshotProtocol.ProbeData(new byte[transfer.limits().chunkSizeBytes()]));
+    registerHandler(
         SnapshotProtocol.REPORT_REJECTION,
         snapshotId -> {
           SnapshotLease lease = getLease(snapshotId);
