@@ -172,11 +172,7 @@ final class NodeCommand {
     archivePositions.forEach(
         (archiveId, position) -> {
           if (remainingLogs.stream()
-              .noneMatch(
-                  log ->
-                      log.logStartPosition() <= position
-                          || log.archivePositions().getOrDefault(archiveId, 0L)
-                              > log.logStartPosition())) {
+              .noneMatch(log -> log.canContinueArchive(archiveId, position))) {
             throw new CommandException(
                 ExitCode.FAILURE,
                 "no remaining node has the log after position=%d, which archiveId=%s has not read; no node was removed. Run 'turnstile log archive', or 'turnstile log release'"

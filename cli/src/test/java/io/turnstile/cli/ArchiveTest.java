@@ -3,10 +3,12 @@ package io.turnstile.cli;
 import static io.turnstile.cli.TestCluster.runCommand;
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
+import io.turnstile.server.http.NodeRoutes.RemoveRequest;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -154,6 +156,18 @@ final class ArchiveTest {
     TestCluster.CommandResult refusal = testCluster.runClientCommand("node", "remove", "1");
     assertThat(refusal.output()).contains("has not read; no node was removed");
     assertThat(refusal.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getClient()
+                    .post(
+                        cluster.getNode(1).getHttpAddress(),
+                        "/remove",
+                        new RemoveRequest(1),
+                        RemoveRequest.class,
+                        TestCluster.TIMEOUT))
+        .hasMessageContaining("answered 409")
+        .hasMessageContaining("has not read; the node was not removed");
     archiveOnce("archive").assertSuccess();
     testCluster.runClientCommand("node", "remove", "1").assertSuccess();
   }

@@ -15,6 +15,7 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.backup.ArchiveRegistry;
 import io.turnstile.server.backup.BackupSource;
+import io.turnstile.server.backup.RemovalGuard;
 import io.turnstile.server.http.HttpServer;
 import io.turnstile.server.http.NodeRoutes;
 import io.turnstile.server.security.NodeSecrets;
@@ -65,6 +66,7 @@ public final class Node {
   private final NettyNetwork network;
   private final NodeCore core;
   private final ArchiveRegistry archives;
+  private final RemovalGuard removalGuard;
   private volatile @Nullable PgServer sqlServer;
   private volatile boolean isShuttingDown;
 
@@ -87,6 +89,7 @@ public final class Node {
             createCoreConfiguration(configuration, memory, budgets.transactions()),
             writeStatistics::record);
     archives = BackupSource.registerHandlers(environment, network, core, directory);
+    removalGuard = new RemovalGuard(environment, network, archives::getRetainedLog);
   }
 
   /**
@@ -208,6 +211,7 @@ public final class Node {
             verifyService,
             writeStatistics,
             archives,
+            removalGuard,
             security,
             server::getConnectionCount);
     var loadWeight =

@@ -62,11 +62,11 @@ final class ArchiveWriter implements AutoCloseable {
   private final LogArchive archive;
   private final ArchiveSources sources;
   private final TableNames tableNames;
-  private final UUID archiveId;
 
   /** How often each member has refused to continue the archive's present end. */
   private final Map<Address, Long> refusalCountByAddress = new HashMap<>();
 
+  private UUID archiveId;
   private long firstRefusalNanos;
   private SegmentedChangeLog part;
   private boolean hasReadCatalog;
@@ -209,6 +209,9 @@ final class ArchiveWriter implements AutoCloseable {
   private CompletableFuture<Void> reportProgress() {
     nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     part.sync();
+    if (sources.isSharedWithClone(archiveId)) {
+      archiveId = ArchiveIdentity.replaceId(environment, archive.directory());
+    }
     dueEnd =
         sources.listSources().stream()
             .map(Source::getEnd)
@@ -272,7 +275,9 @@ final class ArchiveWriter implements AutoCloseable {
   private boolean copyBatches(Source source, boolean shouldWait) {
     try {
       var log = new LogCopier(part);
-      ChangeLog.ReadResult result = log.fetchNext(network, source.address());
+      ChangeLog.ReadResult result =
+          sources.waitForResponse(
+              source, LogCopier.startFetch(network, source.address(), log.getEnd()));
       if (source.getRecoveryCount() > getRecoveryCount()
           && (result instanceof ChangeLog.ReadResult.Diverged
               || source.getEnd().isBefore(getEnd().position()))) {
@@ -341,13 +346,14 @@ final class ArchiveWriter implements AutoCloseable {
   /** Finds the names of the tables that are older than the archive. */
   private void readCatalogOnce(Source source) {
     if (!hasReadCatalog) {
-      network
-          .call(
-              source.address(),
-              BackupProtocol.READ_CATALOG,
-              new RpcMethod.Empty(),
-              ClusterConnection.CALL_TIMEOUT)
-          .join()
+      sources
+          .waitForResponse(
+              source,
+              network.call(
+                  source.address(),
+                  BackupProtocol.READ_CATALOG,
+                  new RpcMethod.Empty(),
+                  ClusterConnection.CALL_TIMEOUT))
           .values()
           .forEach(tableNames::addCatalogValue);
       hasReadCatalog = true;

@@ -8,6 +8,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.replication.LogReader;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
+import java.util.concurrent.CompletableFuture;
 
 /** Extends a change log outside a node. Methods block. */
 record LogCopier(ChangeLog changeLog) {
@@ -21,13 +22,16 @@ record LogCopier(ChangeLog changeLog) {
   }
 
   static ChangeLog.ReadResult fetchAfter(Network network, Address address, Cursor cursor) {
-    return network
-        .call(
-            address,
-            LogReader.READ,
-            new LogReader.Request(cursor, LogReader.MAX_READ_BYTES),
-            ClusterConnection.CALL_TIMEOUT)
-        .join();
+    return startFetch(network, address, cursor).join();
+  }
+
+  static CompletableFuture<ChangeLog.ReadResult> startFetch(
+      Network network, Address address, Cursor cursor) {
+    return network.call(
+        address,
+        LogReader.READ,
+        new LogReader.Request(cursor, LogReader.MAX_READ_BYTES),
+        ClusterConnection.CALL_TIMEOUT);
   }
 
   void appendBatch(Batch batch) {

@@ -60,7 +60,15 @@ public final class ArchiveRegistry {
    * @param logStartPosition the position after which the node's log begins
    * @param archivePositions by archive ID, if the log after that position is on the node
    */
-  public record RetainedLog(long logStartPosition, Map<UUID, Long> archivePositions) {}
+  public record RetainedLog(long logStartPosition, Map<UUID, Long> archivePositions) {
+    /**
+     * Returns whether the archive can continue here, if another node knows it at {@code position}.
+     */
+    public boolean canContinueArchive(UUID archiveId, long position) {
+      return logStartPosition <= position
+          || archivePositions.getOrDefault(archiveId, 0L) > logStartPosition;
+    }
+  }
 
   private record Report(ArchiveProgress progress, long receivedNanos) {}
 
@@ -109,6 +117,10 @@ public final class ArchiveRegistry {
   /** Thread-safe. */
   public RetainedLog getRetainedLog() {
     return retainedLog;
+  }
+
+  Optional<ArchiveProgress> findProgress(UUID archiveId) {
+    return Optional.ofNullable(reports.get(archiveId)).map(Report::progress);
   }
 
   void recordProgress(ArchiveProgress progress) {

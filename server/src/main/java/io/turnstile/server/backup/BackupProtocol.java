@@ -8,6 +8,7 @@ import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** What backups and log archives need from a node besides snapshots and the log. */
@@ -29,7 +30,7 @@ public final class BackupProtocol {
       return recoveryCount == UNKNOWN_RECOVERY_COUNT;
     }
 
-    boolean isAfter(ArchiveProgress other) {
+    public boolean isAfter(ArchiveProgress other) {
       return recoveryCount == other.recoveryCount
           ? position.isAfter(other.position)
           : recoveryCount > other.recoveryCount;
@@ -47,9 +48,14 @@ public final class BackupProtocol {
    * A node's change log.
    *
    * @param term that of its last batch
+   * @param previousProgress what the node knew of the reporting archive before this report
    */
   public record LogDescription(
-      ChangeLog.Bounds bounds, long term, boolean isSequencer, List<Address> memberAddresses) {}
+      ChangeLog.Bounds bounds,
+      long term,
+      boolean isSequencer,
+      List<Address> memberAddresses,
+      Optional<ArchiveProgress> previousProgress) {}
 
   /** The encoded entries of the catalog. */
   public record CatalogValues(List<byte[]> values) {}

@@ -4,6 +4,7 @@ import io.turnstile.log.Member;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.server.NodeCore;
+import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link BackupProtocol}. */
@@ -84,8 +86,9 @@ public final class BackupSource {
         BackupProtocol.REPORT_ARCHIVE,
         eventLoop,
         progress -> {
+          Optional<ArchiveProgress> previous = archives.findProgress(progress.archiveId());
           archives.recordProgress(progress);
-          return CompletableFuture.completedFuture(describeLog(core));
+          return CompletableFuture.completedFuture(describeLog(core, previous));
         });
     network.register(
         BackupProtocol.RELEASE_ARCHIVES,
@@ -94,7 +97,8 @@ public final class BackupSource {
     return archives;
   }
 
-  private static BackupProtocol.LogDescription describeLog(NodeCore core) {
+  private static BackupProtocol.LogDescription describeLog(
+      NodeCore core, Optional<ArchiveProgress> previousProgress) {
     long term = core.getChangeLog().getCommitPoint().term();
     return new BackupProtocol.LogDescription(
         core.getChangeLog()
@@ -102,7 +106,8 @@ public final class BackupSource {
             .orElseThrow(() -> new IllegalStateException("the node has no log")),
         term,
         core.getSequencer().isLeading(),
-        listMemberAddresses(core));
+        listMemberAddresses(core),
+        previousProgress);
   }
 
   /** Usually only the voters, so that the nodes do not all connect to each other. */

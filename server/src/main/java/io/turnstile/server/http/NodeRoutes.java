@@ -2,10 +2,12 @@ package io.turnstile.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
 import io.turnstile.server.WriteStatistics;
 import io.turnstile.server.backup.ArchiveRegistry;
+import io.turnstile.server.backup.RemovalGuard;
 import io.turnstile.server.http.Route.Access;
 import io.turnstile.server.security.NodeSecrets;
 import io.turnstile.server.verify.VerifyService;
@@ -35,6 +37,7 @@ public record NodeRoutes(
     VerifyService verifyService,
     WriteStatistics writeStatistics,
     ArchiveRegistry archives,
+    RemovalGuard removalGuard,
     Optional<NodeSecrets> secrets,
     IntSupplier sqlConnectionCount) {
   private static final Duration REMOVE_TIMEOUT = Duration.ofSeconds(60);
@@ -147,15 +150,23 @@ public record NodeRoutes(
 
   private CompletableFuture<?> removeNode(RemoveRequest request) {
     checkServing();
-    if (core.getMembershipView()
-        .getMembership()
-        .flatMap(view -> view.findMember(request.nodeId()))
-        .isEmpty()) {
-      throw new IllegalArgumentException("nodeId=" + request.nodeId() + " is not a member");
-    }
-    return core.getSequencerClient()
-        .removeNode(request.nodeId())
-        .orTimeout(REMOVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+    List<Member> members =
+        core.getMembershipView().getMembership().map(Membership::members).orElse(List.of());
+    Member member =
+        members.stream()
+            .filter(candidate -> candidate.nodeId() == request.nodeId())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "nodeId=" + request.nodeId() + " is not a member"));
+    return removalGuard
+        .checkRemoval(member, members)
+        .thenCompose(
+            _ ->
+                core.getSequencerClient()
+                    .removeNode(request.nodeId())
+                    .orTimeout(REMOVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
         .thenApply(_ -> request);
   }
 

@@ -1,0 +1,85 @@
+package io.turnstile.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.server.backup.ArchiveRegistry.RetainedLog;
+import io.turnstile.testing.NetworkLinks;
+import io.turnstile.testing.SimulatedDisk;
+import io.turnstile.testing.SimulatedNetwork;
+import io.turnstile.testing.SimulatedProcess;
+import io.turnstile.testing.Simulation;
+import io.turnstile.transport.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class RemovalGuardTest {
+  private static final UUID ARCHIVE_ID = new UUID(5, 6);
+  private static final RetainedLog UNREAD_LOG = new RetainedLog(0, Map.of(ARCHIVE_ID, 10L));
+  private static final RetainedLog JOINER_LOG = new RetainedLog(20, Map.of());
+
+  private final Simulation simulation = new Simulation(1);
+  private final NetworkLinks links = new NetworkLinks(simulation);
+  private final List<RemovalGuard> guards = new ArrayList<>();
+
+  @Test
+  void keepsTheLastNodeWithUnreadLog() {
+    addNodes(UNREAD_LOG, UNREAD_LOG, JOINER_LOG);
+    assertThat(simulation.await(canRemove(2, 0))).isTrue();
+    assertThat(simulation.await(canRemove(2, 1))).isFalse();
+  }
+
+  @Test
+  void concurrentRemovalsThroughTwoNodesKeepOneCopy() {
+    addNodes(UNREAD_LOG, UNREAD_LOG, JOINER_LOG, JOINER_LOG);
+    CompletableFuture<Boolean> first = canRemove(2, 0);
+    CompletableFuture<Boolean> second = canRemove(3, 1);
+    assertThat(List.of(simulation.await(first), simulation.await(second))).contains(false);
+  }
+
+  @Test
+  void aNodeWhoseRemovalWasRefusedCountsAsRemaining() {
+    addNodes(UNREAD_LOG, UNREAD_LOG, JOINER_LOG);
+    links.isolateHost(getAddress(1).host());
+    assertThat(simulation.await(canRemove(2, 0))).isFalse();
+    links.unblockAll();
+    assertThat(simulation.await(canRemove(2, 1))).isTrue();
+  }
+
+  @Test
+  void removesANodeThatDoesNotAnswer() {
+    addNodes(UNREAD_LOG, JOINER_LOG);
+    links.isolateHost(getAddress(0).host());
+    assertThat(simulation.await(canRemove(1, 0))).isTrue();
+  }
+
+  private void addNodes(RetainedLog... logs) {
+    for (RetainedLog log : logs) {
+      String host = getAddress(guards.size()).host();
+      var process = new SimulatedProcess(simulation, host, new SimulatedDisk(simulation));
+      guards.add(
+          new RemovalGuard(
+              process, new SimulatedNetwork(simulation, links, host, process), () -> log));
+    }
+  }
+
+  private CompletableFuture<Boolean> canRemove(int endpointIndex, int nodeIndex) {
+    List<Address> otherAddresses =
+        IntStream.range(0, guards.size())
+            .filter(index -> index != nodeIndex)
+            .mapToObj(RemovalGuardTest::getAddress)
+            .toList();
+    return guards
+        .get(endpointIndex)
+        .checkRemoval(getAddress(nodeIndex), otherAddresses)
+        .handle((_, failure) -> failure == null);
+  }
+
+  private static Address getAddress(int nodeIndex) {
+    return new Address("node-" + nodeIndex, 7432);
+  }
+}
