@@ -279,3 +279,19 @@ ALTER TABLE key_owners DROP CONSTRAINT owner_renamed CASCADE
 SELECT conname FROM pg_constraint WHERE conrelid = 'key_users'::regclass
 ROLLBACK
 DROP TABLE key_owners, key_users
+-- A renamed constraint keeps its mode.
+CREATE TABLE mode_nodes (id int PRIMARY KEY, parent_id int CONSTRAINT mode_old REFERENCES mode_nodes DEFERRABLE)
+BEGIN
+SET CONSTRAINTS mode_old DEFERRED
+ALTER TABLE mode_nodes RENAME CONSTRAINT mode_old TO mode_new
+INSERT INTO mode_nodes VALUES (1, 2)
+INSERT INTO mode_nodes VALUES (2, 1)
+COMMIT
+-- PostgreSQL too reads a prepared label by its name, whenever it plans the statement again.
+CREATE TYPE prepared_state AS ENUM ('open')
+CREATE TABLE prepared_states (state prepared_state)
+PREPARE by_label AS SELECT count(*) FROM prepared_states WHERE state = 'open'
+ALTER TYPE prepared_state RENAME VALUE 'open' TO 'active'
+CREATE INDEX ON prepared_states (state)
+EXECUTE by_label
+DEALLOCATE by_label

@@ -148,3 +148,5 @@ WITH q AS (SELECT nextval('s') n FROM o) SELECT n, (SELECT n FROM q LIMIT 1) FRO
 WITH q AS (SELECT nextval('s') n FROM o) SELECT a.n, b.n FROM q a, q b
 SELECT id, nextval('s') * 2, rank() OVER (ORDER BY nextval('s') DESC) FROM o
 SELECT nextval('s')
+WITH q AS (SELECT nextval('s') n FROM o), w AS (INSERT INTO d (a) SELECT n FROM q) SELECT n FROM q LIMIT 1
+SELECT nextval('s'), count(*) FROM d

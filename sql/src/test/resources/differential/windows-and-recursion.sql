@@ -47,3 +47,5 @@ SELECT lag(NULL, 1, NULL) OVER (), lead(NULL, 1, 5) OVER (), lag('x', 1, 'y') OV
 WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT g FROM generate_series(1, 2) g LEFT JOIN r ON n = g) TABLE r
 WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT g FROM (SELECT n FROM r) q RIGHT JOIN generate_series(1, 2) g ON n = g) TABLE r
 WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT g FROM r LEFT JOIN generate_series(1, 2) g ON n < g) TABLE r
+-- The buckets of ntile begin at the first count that is not null.
+SELECT id, ntile(n) OVER (ORDER BY id) FROM (VALUES (1, NULL), (2, NULL), (3, 3), (4, 1), (5, NULL), (6, 2), (7, 2)) v (id, n)

@@ -180,6 +180,7 @@ final class DataStatement implements SqlStatement {
         for (CommonTableScan modification : plan.modifications().reversed()) {
           modification.open(frame).close();
         }
+        frame.closeSharedCursors();
         frame.getWrites().flush();
         frame.runDeferredActions();
         if (properties.effects().contains(Parser.Effect.SEQUENCE)

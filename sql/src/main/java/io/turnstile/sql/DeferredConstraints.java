@@ -60,6 +60,14 @@ public final class DeferredConstraints {
     areAllDeferred = names.isEmpty() ? Boolean.valueOf(isDeferred) : areAllDeferred;
   }
 
+  /** Gives a renamed constraint its mode. {@code oldName} stays, because names are not unique. */
+  public void copyMode(String oldName, String newName) {
+    Boolean isDeferred = isDeferredByName.get(oldName);
+    if (isDeferred != null) {
+      setMode(List.of(newName), isDeferred);
+    }
+  }
+
   public void addViolation(Violation violation) {
     memory.reserve(VIOLATION_BYTES + MemoryPool.estimateSizeBytes(violation.values));
     lastViolation = new Node(violation, lastViolation);

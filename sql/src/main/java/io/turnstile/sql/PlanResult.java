@@ -119,6 +119,10 @@ final class PlanResult implements StatementResult {
       cursor.close();
       cursor = null;
     }
+    // A data-modifying WITH query runs after the rows, and can still read another WITH query.
+    if (plan.modifications().isEmpty()) {
+      frame.closeSharedCursors();
+    }
   }
 
   @Override

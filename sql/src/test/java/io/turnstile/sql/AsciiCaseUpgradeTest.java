@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -162,20 +163,43 @@ final class AsciiCaseUpgradeTest {
     assertThat(database.tryExecute("INSERT INTO fans VALUES ('Ä')").sqlState()).isEqualTo("23505");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fans_pkey", "fans_id_key"})
+  void foreignKeyOutlivesEitherOfTwoUpgradedKeys(String keyName) {
+    database.query("CREATE TABLE fans (id int PRIMARY KEY)");
+    database.query("ALTER TABLE fans ADD UNIQUE (id)");
+    changeTable("fans", builder -> builder.keyUses().clear());
+    setFormatVersion("fans", 3);
+    database.query("CREATE TABLE orders (fan_id int REFERENCES fans (id))");
+    database.query("ALTER TABLE fans DROP CONSTRAINT " + keyName + " CASCADE");
+    assertThat(database.tryExecute("INSERT INTO orders VALUES (1)").sqlState()).isEqualTo("23503");
+  }
+
+  @Test
+  void checkThatWasStoredWithTheAddedCollationIsUpgraded() {
+    database.query("CREATE TABLE fans (name varchar CHECK (name = lower(((name) COLLATE \"C\"))))");
+    database.query("INSERT INTO fans VALUES ('Émile')");
+    setFormatVersion("fans", 3);
+    assertThat(database.tryExecute("INSERT INTO fans VALUES ('Ève')").sqlState())
+        .isEqualTo("23514");
+  }
+
   /** Leaves the rows and entries of {@code COLLATE "C"} under a definition of version 2 without. */
   private void replaceCollations(String tableName) {
+    changeTable(
+        tableName,
+        builder -> builder.replaceExpressions(text -> text.replace(" COLLATE \"C\"", "")));
+    setFormatVersion(tableName, 2);
+  }
+
+  private void changeTable(String tableName, Consumer<TableBuilder> change) {
     InternalTransactions.run(
         database.getTransactionManager(),
         transaction -> {
           var catalog = new Catalog(transaction);
-          catalog.putEntry(
-              TableBuilder.modify(
-                  catalog.getTable(tableName),
-                  builder ->
-                      builder.replaceExpressions(text -> text.replace(" COLLATE \"C\"", ""))));
+          catalog.putEntry(TableBuilder.modify(catalog.getTable(tableName), change));
           return true;
         });
-    setFormatVersion(tableName, 2);
   }
 
   private void setFormatVersion(String tableName, int version) {

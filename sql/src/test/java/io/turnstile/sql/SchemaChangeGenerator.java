@@ -52,7 +52,7 @@ final class SchemaChangeGenerator {
 
   /** Returns the statements before one commit of the online change. */
   List<String> generateConcurrentStatements() {
-    int count = Math.min(random.nextInt(3), MAX_CONCURRENT_STATEMENT_COUNT - statementCount);
+    int count = Math.min(1 + random.nextInt(2), MAX_CONCURRENT_STATEMENT_COUNT - statementCount);
     statementCount += count;
     return Stream.generate(() -> random.nextInt(3) == 0 ? generateOtherChange() : generateWrite())
         .limit(count)

@@ -79,6 +79,10 @@ public record TableBuilder(
     indexes.removeIf(IndexDefinition::isPrimary);
     indexes.addFirst(index);
     keyUses.removeIf(use -> !use.isForeignKey());
+    indexes.stream()
+        .skip(1)
+        .filter(IndexDefinition::isUnique)
+        .forEach(older -> keyUses.add(new TableDefinition.KeyUse(older.name(), false, false)));
   }
 
   public void addSecondaryIndex(IndexDefinition index) {

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
  * @param referencingTableNames the tables with a foreign key to this one
  * @param unvalidatedConstraints the checks and foreign keys that older rows may violate
  * @param pendingIndexes while a primary key is added online, what will replace {@code indexes}
- * @param keyUses for foreign keys, and for unique indexes that are newer than the primary key,
- *     since catalog version 4
+ * @param keyUses for foreign keys, and for unique indexes beside a primary key, since catalog
+ *     version 4
  */
 public record TableDefinition(
     String name,

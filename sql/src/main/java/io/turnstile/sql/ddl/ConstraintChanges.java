@@ -198,22 +198,28 @@ final class ConstraintChanges {
     requireCompatibleTypes(table, foreignKey);
     editor.modifyTable(
         referencedTable.name(), builder -> builder.referencingTableNames().add(table.name()));
-    boolean usesPrimaryKey =
+    Optional<Boolean> usesPrimaryKey =
         add.referencedColumnNames().isEmpty()
-            || (referencedTable.findUniqueIndex(referencedIndexes).orElseThrow().isPrimary()
-                && referencedTable
-                    .findSecondaryUniqueIndex(referencedIndexes)
-                    .map(
-                        index ->
-                            referencedTable.findPrimaryKeyUse(index.name(), false).orElse(false))
-                    .orElse(true));
+            ? Optional.of(true)
+            : isPrimaryKeyOldest(referencedTable, referencedIndexes);
     editor.modifyTable(
         table.name(),
         builder -> {
           builder.foreignKeys().add(foreignKey);
-          builder.keyUses().add(new TableDefinition.KeyUse(name, true, usesPrimaryKey));
+          usesPrimaryKey.ifPresent(
+              isUsed -> builder.keyUses().add(new TableDefinition.KeyUse(name, true, isUsed)));
         });
     return name;
+  }
+
+  /** Returns nothing if two keys on {@code columnIndexes} are from before catalog version 4. */
+  private static Optional<Boolean> isPrimaryKeyOldest(
+      TableDefinition table, List<Integer> columnIndexes) {
+    boolean isPrimary = table.findUniqueIndex(columnIndexes).orElseThrow().isPrimary();
+    Optional<IndexDefinition> secondary = table.findSecondaryUniqueIndex(columnIndexes);
+    return isPrimary && secondary.isPresent()
+        ? table.findPrimaryKeyUse(secondary.get().name(), false)
+        : Optional.of(isPrimary);
   }
 
   /** Checks the rows of the tables that refer to columns whose values were converted. */

@@ -152,6 +152,7 @@ final class Renaming {
       return;
     }
     ConstraintChanges.requireFreeName(table, newName);
+    editor.copyConstraintMode(name, newName);
     editor.modifyTable(
         table.name(),
         builder -> {

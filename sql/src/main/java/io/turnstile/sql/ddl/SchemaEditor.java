@@ -85,6 +85,10 @@ public final class SchemaEditor {
     return new ExpressionResolver(catalog, getLiteralContext());
   }
 
+  void copyConstraintMode(String oldName, String newName) {
+    context.getDeferredConstraints().copyMode(oldName, newName);
+  }
+
   void sendNotice(String message) {
     context.sendNotice(message);
   }

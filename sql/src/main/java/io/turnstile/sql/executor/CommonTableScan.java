@@ -37,7 +37,7 @@ public record CommonTableScan(
       this.query = query;
       this.memory = memory;
       cursor = query.root().open(frame);
-      frame.addCloseAction(this::closeCursor);
+      frame.addCursorCloser(this::closeCursor);
     }
 
     /** Returns null after the last row; {@code index} is at most the number of rows read so far. */

@@ -43,7 +43,7 @@ public final class Frame implements AutoCloseable {
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
-  private @Nullable List<Runnable> closeActions;
+  private @Nullable List<Runnable> cursorClosers;
   private int processedRowCount;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
@@ -239,19 +239,24 @@ public final class Frame implements AutoCloseable {
     memory.release(byteCount);
   }
 
-  /** Runs {@code action} when this frame is closed. */
-  public void addCloseAction(Runnable action) {
-    if (closeActions == null) {
-      closeActions = new ArrayList<>();
+  /** Registers the closing of a cursor that outlives the operator which opened it. */
+  public void addCursorCloser(Runnable action) {
+    if (cursorClosers == null) {
+      cursorClosers = new ArrayList<>();
     }
-    closeActions.add(action);
+    cursorClosers.add(action);
+  }
+
+  /** Follows the statement's last read, so that no scan is open when the transaction commits. */
+  public void closeSharedCursors() {
+    while (cursorClosers != null && !cursorClosers.isEmpty()) {
+      cursorClosers.removeLast().run();
+    }
   }
 
   @Override
   public void close() {
-    while (closeActions != null && !closeActions.isEmpty()) {
-      closeActions.removeLast().run();
-    }
+    closeSharedCursors();
     if (largestValueBytes != null || largestBytesByOwner != null) {
       // A finished portal stays reachable until its transaction ends.
       Arrays.fill(slots, null);

@@ -131,14 +131,18 @@ public final class WindowFunctions {
     return List.of(new WindowFunction(List.of(), resultType, body));
   }
 
-  /** Evaluates the bucket count once for the partition, unless it is null. */
+  /** As in PostgreSQL, the buckets begin at the first row whose bucket count is not null. */
   private static IntFunction<@Nullable Object> startBuckets(Partition rows) {
     @Nullable Object[] bucketCount = {null};
+    int[] firstRowIndex = {0};
     return rowIndex -> {
       if (bucketCount[0] == null) {
-        bucketCount[0] = rows.getArgument(0, 0);
+        bucketCount[0] = rows.getArgument(rowIndex, 0);
+        firstRowIndex[0] = rowIndex;
       }
-      return bucketCount[0] instanceof Long count ? computeBucket(rows, rowIndex, count) : null;
+      return bucketCount[0] instanceof Long count
+          ? computeBucket(rows, rowIndex - firstRowIndex[0], count)
+          : null;
     };
   }
 
