@@ -6,9 +6,12 @@ session had created since the block's first query of `pg_tables`.
 **Cause.** The statement moves to a current snapshot to read the counter. Reads of the system catalogs are not validated, so the
 move does not notice that they have changed.
 
-**Fix.** Partial: the snapshot moves only if the counter has changed since it was taken. That case stays open. Validating the
-catalog reads would fail migrations beside any other schema change, and a commit cannot validate a read from a later snapshot.
+**Fix.** The snapshot stays. If the counter has changed since, an internal transaction reads it and sets a watch key. The next
+reservation then writes a marker key for that count. The block reads the absent marker, so its commit conflicts with exactly that reservation.
+A starving transaction still moves, because it must protect a read of the counter itself.
 
-**Cost.** One more round trip if the counter has changed.
+**Rejected.** Validating the catalog reads would fail migrations beside any other schema change.
 
-**Test.** `SequenceTest.alterKeepsTheSnapshotOfTheSystemCatalogs`, whose second case is an expected failure.
+**Cost.** One more commit and one small key if the counter has changed, and one more read in each reservation.
+
+**Test.** `SequenceTest.alterKeepsTheSnapshotOfTheSystemCatalogs` and `alterOnAnOlderSnapshotConflictsWithALaterReservation`.

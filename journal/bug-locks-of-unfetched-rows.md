@@ -6,13 +6,16 @@ Found by an independent tester (a model). A buyer took one seat with `FOR UPDATE
 **Cause.** `LockRows` locks all rows up to the `LIMIT` of its own query before it returns one, because each request for locks is a
 round trip.
 
-**Fix, in part.** `LockBound` passes down the bound of an enclosing `LIMIT` or `EXISTS`, if only projections lie between. Through
-a `WITH` query it does so only if that has one scan and the bound is constant, because its rows are cached.
+**Fix, in part.** `LockBound` passes down the bound of an enclosing `LIMIT` or `EXISTS`, if only projections lie between. Through a
+condition, a join or another `LIMIT` it makes `LockRows` lock as rows are read, at most 1/16 ahead, and a `WITH` query fill its cache on demand.
+Under a cursor or a row limit, `LockOnFetchResult` computes the rows of a `SKIP LOCKED` query at once and locks each when it is fetched. It skips a
+row whose stored value has changed. Before the first row it runs the query again instead, so a free row is not missed.
 
-**Open.** A cursor, a row limit of a portal, and an enclosing query with a condition or a join still lock every row. If a row has
-changed since the snapshot, the statement is repeated, which is impossible once the client has some of its rows. Locking on fetch
-would turn that into `40001`, so it was not built. A `LIMIT` in the locking query avoids the problem.
+**Open.** A cursor without `SKIP LOCKED` locks every row. Its rows are in the read set, so a change to an unlocked one would fail the commit with `40001`,
+which is worse than a wait. A cursor over a join or `WITH` around the locking query, or with side effects or a `LIMIT`, also locks at once: its
+rows cannot be computed before it is known which are locked.
 
-**Cost.** None.
+**Cost.** One round trip for each fetch. Under an enclosing condition, one for each of the first 32 rows, and about 40 for each tenfold after that.
 
-**Tests.** `RowLockingTest.locksOnlyTheRowsThatAnEnclosingQueryReads`; `leavesUnfetchedRowsUnlocked` is expected to fail.
+**Tests.** `RowLockingTest.locksOnlyTheRowsThatAnEnclosingQueryReads` and `leavesUnfetchedRowsUnlocked`, `PortalTest.skipLockedPortalLocksEachRowWhenItIsFetched`
+and `firstFetchReturnsAFreeRowThatChangedAfterDeclare`. `cursorStillLocksUnfetchedRows` is expected to fail.

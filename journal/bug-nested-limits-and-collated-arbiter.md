@@ -1,4 +1,4 @@
-# Three small differences remain beside their fixes
+# Three small differences beside their fixes
 
 **Found by.** An independent tester (a model).
 
@@ -8,9 +8,9 @@ with `COLLATE "C"`. A bound query with `lastval()` saw a later write.
 **Cause.** `LockBound.of` stops at an inner bound. A converted index cannot be told from a new one with that collation. A query that reads sequence
 values begins at its Execute.
 
-**Fix.** None yet. The second stays because the alternative fails every such upsert after an upgrade from 0.2.0.
+**Fix.** [The first](bug-locks-of-unfetched-rows.md) and [the third](bug-portal-sees-later-write.md) are fixed. The second stays because the alternative fails every such upsert after an upgrade from 0.2.0.
 
 **Cost.** None.
 
-**Test.** The expected failures `RowLockingTest.leavesUnfetchedRowsUnlocked`, `PostgresDifferentialTest.upsertStillInfersAnIndexOfAnotherCollation`
-and `KnownProtocolIssuesTest.boundQueryWithLastvalSeesNoLaterWrite`
+**Test.** `RowLockingTest.leavesUnfetchedRowsUnlocked`, `KnownProtocolIssuesTest.boundQueryWithLastvalSeesNoLaterWrite`, and the expected failure
+`PostgresDifferentialTest.upsertStillInfersAnIndexOfAnotherCollation`

@@ -1,15 +1,20 @@
 # A portal saw a write that followed its Bind
 
-**Found by.** Reading; an independent tester (a model) reproduced it.
+**Found by.** Reading; an independent tester (a model) reproduced it, and found the faults of the first fix.
 
 **How it showed.** Bind of a query, an `INSERT`, and then the portal's first Execute returned the new row.
 
 **Cause.** A portal began to run at its first Execute, and only running portals were detached before a write.
 
-**Fix.** A write first starts every bound query that has no effects, and detaches it with the others.
+**Fix.** A write first starts every bound query that has no effects, without computing a row. Each open portal and cursor then takes a savepoint, and reads
+through `Transaction.hideWritesAfter`, which ignores the later writes.
 
-**Rejected or failed.** The first version also started queries with `currval`, which then returned the value from before the write. A tester found that. They now begin at their Execute.
+**Failed attempt.** The write first buffered those rows. A large result failed it with `53200`, its timeout broke the cursor, which repeated the `57014`, and
+`currval` ran too early. Leaving out queries with `currval` let them see the write.
 
-**Cost.** Such a result is buffered, as a cursor's is, so a large one fails the write with `53200`. A bound statement that locks or writes still begins at its Execute.
+**Cost.** The savepoint keeps the earlier buffered writes in memory. If a later statement moves the snapshot, the remaining rows come from the new one, at which the
+whole transaction is serialized. A bound statement that locks or writes still begins at its Execute.
 
-**Test.** `PortalTest.boundQuerySeesNoLaterWrite`
+**Test.** `PortalTest.boundQuerySeesNoLaterWrite`, `writeDoesNotBufferABoundQuery` and `cursorSeesEarlierWritesAndNoLaterOnesAcrossARollback`;
+`KnownProtocolIssuesTest.boundQueryWithLastvalSeesNoLaterWrite` and `cursorSurvivesTheTimeoutOfAnotherStatement`;
+`StagingTest.readsCanIgnoreTheStagedAndBufferedWritesAfterASavepoint`

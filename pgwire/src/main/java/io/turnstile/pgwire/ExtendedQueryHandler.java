@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Handles Parse, Bind, Describe, Execute and Close. Each method is a step that can be repeated. */
@@ -181,7 +182,7 @@ final class ExtendedQueryHandler {
     for (String name : portals.getNames()) {
       BoundStatement bound = portals.get(name, SqlState.INVALID_CURSOR_NAME);
       if (bound.portal == null && bound.command.isPlainQuery()) {
-        bound.portal = session.startPortal(bound.command, bound.parameters, false);
+        bound.portal = session.startWithoutRows(bound.command, bound.parameters);
       }
     }
   }
@@ -193,8 +194,11 @@ final class ExtendedQueryHandler {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" returns no rows");
     }
     if (bound.portal == null) {
-      bound.portal = session.startPortal(bound.command, bound.parameters, false);
+      bound.portal =
+          session.startForFetching(
+              () -> session.startPortal(bound.command, bound.parameters, false));
     }
+    bound.portal.prepareFetch(maxRowCount);
     long rowCount = 0;
     while (!bound.isComplete && rowCount < maxRowCount && bound.portal.nextRow() != null) {
       rowCount++;
@@ -215,7 +219,8 @@ final class ExtendedQueryHandler {
     Portal portal = bound.portal;
     boolean isResumed = portal != null;
     if (portal == null) {
-      portal = session.execute(bound.command, bound.parameters, isSyncNext);
+      Supplier<Portal> start = () -> session.execute(bound.command, bound.parameters, isSyncNext);
+      portal = maxRowCount > 0 ? session.startForFetching(start) : start.get();
       bound.portal = portal;
     } else {
       session.enterTransaction(bound.command);

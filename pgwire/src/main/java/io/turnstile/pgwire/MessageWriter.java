@@ -167,10 +167,9 @@ final class MessageWriter {
     for (int index = 0; index < columns.size(); index++) {
       ResultColumn column = columns.get(index);
       writeString(column.name());
-      // The table OID and the column number are 0: not a column of a table.
       buffer
-          .writeInt(0)
-          .writeShort(0)
+          .writeInt((int) column.tableOid())
+          .writeShort(column.attributeNumber())
           .writeInt(column.type().getOid())
           .writeShort(column.type().getSizeBytes());
       buffer.writeInt(column.typeModifier()).writeShort(formats.isBinary(index) ? 1 : 0);

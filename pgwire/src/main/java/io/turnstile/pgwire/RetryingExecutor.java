@@ -51,8 +51,12 @@ final class RetryingExecutor {
           this.canWriteFollow = canWriteFollow;
           action.run();
         };
-    if (session.getTransactionStatus() == TransactionStatus.IDLE) {
+    Runnable chainedBegin = session.pollChainedBegin();
+    if (session.getTransactionStatus() == TransactionStatus.IDLE || chainedBegin != null) {
       stopRecording();
+      if (chainedBegin != null) {
+        steps.add(chainedBegin);
+      }
       isRetryable = true;
       initialOutputBytes = writer.getSizeBytes();
     }
@@ -148,6 +152,12 @@ final class RetryingExecutor {
       if (exception.getState() != SqlState.QUERY_CANCELED) {
         session.validateReads();
       }
+      throw exception;
+    } catch (TransactionException exception) {
+      throw exception;
+    } catch (RuntimeException exception) {
+      // A provisional snapshot can break an invariant, such as that each index entry has a row.
+      session.validateReads();
       throw exception;
     }
   }

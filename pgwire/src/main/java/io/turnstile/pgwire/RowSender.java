@@ -22,6 +22,7 @@ final class RowSender {
   long sendRows(Portal portal, FormatCodes formats, long maxRowCount) {
     List<ResultColumn> columns = portal.getColumns();
     long rowCount = 0;
+    portal.prepareFetch(maxRowCount);
     try {
       for (; rowCount < maxRowCount; rowCount++) {
         @Nullable Object[] row = portal.nextRow();

@@ -1,6 +1,5 @@
 package io.turnstile.pgwire;
 
-import static io.turnstile.testing.KnownIssue.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.transaction.TransactionException;
@@ -9,13 +8,17 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs, each with the reply that it should give. */
+/** Replies that once differed from those of PostgreSQL. */
 final class KnownProtocolIssuesTest extends ServerTestBase {
   /** pgjdbc's {@code ResultSet.updateRow} needs it to find the column. */
   @Test
   void rowDescriptionNamesTheTable() throws IOException {
     assertThat(client.query("SELECT total FROM items")).isEqualTo("T D:10 C:SELECT 1 Z:I");
-    expectFailure(() -> assertThat(client.getLastTableOid()).isNotZero());
+    long tableOid = client.getLastTableOid();
+    assertThat(client.query("SELECT 'items'::regclass::oid"))
+        .isEqualTo("T D:" + tableOid + " C:SELECT 1 Z:I");
+    client.query("SELECT total + 1 FROM items");
+    assertThat(client.getLastTableOid()).isZero();
   }
 
   @Test
@@ -25,7 +28,7 @@ final class KnownProtocolIssuesTest extends ServerTestBase {
     client.query("SAVEPOINT s; SET LOCAL statement_timeout = 500; INSERT INTO items VALUES (2, 0)");
     assertThat(client.query("ROLLBACK TO s")).isEqualTo("C:ROLLBACK Z:T");
     String reply = client.query("COMMIT");
-    expectFailure(() -> assertThat(reply).isEqualTo("C:COMMIT Z:I"));
+    assertThat(reply).isEqualTo("C:COMMIT Z:I");
   }
 
   @Test
@@ -35,7 +38,7 @@ final class KnownProtocolIssuesTest extends ServerTestBase {
     assertThat(client.query("INSERT INTO items VALUES (2, 0)")).isEqualTo("C:INSERT 0 1 Z:T");
     String reply = client.addMessage('E', "p", 0).sync();
     assertThat(reply).endsWith("C:SELECT 1 Z:T");
-    expectFailure(() -> assertThat(reply).startsWith("D:1,1 "));
+    assertThat(reply).startsWith("D:1,1 ");
   }
 
   @Test
@@ -46,6 +49,6 @@ final class KnownProtocolIssuesTest extends ServerTestBase {
         client.query(
             "BEGIN; UPDATE items SET total = 1; COMMIT AND CHAIN; UPDATE items SET total = 2; COMMIT");
     assertThat(replica.commitFailures).isEmpty();
-    expectFailure(() -> assertThat(reply).endsWith("C:COMMIT Z:I"));
+    assertThat(reply).endsWith("C:COMMIT Z:I");
   }
 }

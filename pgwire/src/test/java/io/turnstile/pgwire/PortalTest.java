@@ -10,6 +10,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Portals of the protocol beside SQL commands. The expected replies are PostgreSQL's. */
 final class PortalTest extends ServerTestBase {
+  private static final String FREE_ITEMS =
+      "SELECT id FROM items WHERE total >= 0 ORDER BY id FOR UPDATE SKIP LOCKED";
+
   @BeforeEach
   void beginTransaction() throws IOException {
     client.query("BEGIN");
@@ -51,6 +54,51 @@ final class PortalTest extends ServerTestBase {
     client.addMessage('C', 'P', "p").sync();
     client.query("ROLLBACK TO a");
     assertThat(replica.lockReleaseRequestCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeDoesNotBufferABoundQuery(boolean isClientStarving) throws IOException {
+    replica.isClientStarving = isClientStarving;
+    bindPortal("SELECT id FROM items, generate_series(1, 100000000)");
+    assertThat(client.query("DELETE FROM items")).isEqualTo("C:DELETE 1 Z:T");
+    assertThat(executePortal(2)).isEqualTo("D:1 D:1 s Z:T");
+  }
+
+  @Test
+  void cursorSeesEarlierWritesAndNoLaterOnesAcrossARollback() throws IOException {
+    client.query("INSERT INTO items VALUES (2, 20), (3, 30)");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT (SELECT total FROM items WHERE id = g) FROM generate_series(1, 4) g");
+    client.query("SAVEPOINT a; UPDATE items SET total = 0");
+    assertThat(client.query("FETCH 2 c")).isEqualTo("T D:10 D:20 C:FETCH 2 Z:T");
+    client.query("ROLLBACK TO a; DELETE FROM items");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:30 C:FETCH 1 Z:T");
+    assertThat(client.query("SELECT count(*) FROM items")).isEqualTo("T D:0 C:SELECT 1 Z:T");
+  }
+
+  @Test
+  void skipLockedPortalLocksEachRowWhenItIsFetched() throws IOException {
+    WireClient other = connect();
+    other.query("INSERT INTO items SELECT g, 0 FROM generate_series(2, 6) g");
+    bindPortal(FREE_ITEMS);
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    assertThat(other.query("BEGIN; " + FREE_ITEMS + " LIMIT 1")).contains("D:2 ");
+    connect().query("UPDATE items SET total = -1 WHERE id = 3");
+    // The snapshot then includes the change of row 3.
+    client.query("SELECT FROM items WHERE id = 1 FOR UPDATE SKIP LOCKED");
+    client.query("DELETE FROM items WHERE id IN (1, 4)");
+    assertThat(executePortal(1)).isEqualTo("D:5 s Z:T");
+    assertThat(other.query(FREE_ITEMS)).isEqualTo("T D:2 D:6 C:SELECT 2 Z:T");
+    assertThat(executePortal(0)).isEqualTo("C:SELECT 0 Z:T");
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+  }
+
+  @Test
+  void firstFetchReturnsAFreeRowThatChangedAfterDeclare() throws IOException {
+    client.query("DECLARE c CURSOR FOR SELECT total FROM items FOR UPDATE SKIP LOCKED");
+    connect().query("UPDATE items SET total = 11");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:11 C:FETCH 1 Z:T");
   }
 
   @Test

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that a stale snapshot produced reaches a client, and unseen conflicts are retried. */
 final class RetryTest extends ServerTestBase {
@@ -37,6 +39,19 @@ final class RetryTest extends ServerTestBase {
   void staleAbsenceIsNotRevealed() throws IOException {
     commitAfterFreezing("INSERT INTO items VALUES (2, 0)");
     assertThat(client.query("DELETE FROM items WHERE id = 2")).isEqualTo("C:DELETE 1 Z:I");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleIndexEntryWithoutItsRowIsNotRevealed(boolean isInBlock) throws IOException {
+    client.query("CREATE INDEX ON items (total); ALTER TABLE items ADD note text");
+    commitAfterFreezing("DELETE FROM items");
+    replica.arePointReadsForwarded = true;
+    if (isInBlock) {
+      client.query("BEGIN");
+    }
+    assertThat(client.query("UPDATE items SET note = 'a' WHERE total = 10"))
+        .startsWith("C:UPDATE 0 ");
   }
 
   @Test

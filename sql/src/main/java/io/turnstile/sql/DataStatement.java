@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.executor.CommonTableScan;
+import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class DataStatement implements SqlStatement {
   /** Shorter statements are the usual ones, whose cached plans many connections share. */
   private static final int SHARED_TOKEN_COUNT = 256;
+
+  private static final Set<Parser.Effect> SKIP_LOCKED_QUERY_EFFECTS =
+      Set.of(Parser.Effect.LOCK, Parser.Effect.SKIP_LOCKED);
 
   private final String text;
   private final int tokenCount;
@@ -71,15 +75,6 @@ final class DataStatement implements SqlStatement {
   @Override
   public boolean changesSession() {
     return properties.effects().contains(Parser.Effect.SESSION);
-  }
-
-  @Override
-  public boolean readsSequenceValues() {
-    return Lexer.tokenize(text).stream()
-        .anyMatch(
-            token ->
-                token.literalIndex() < 0
-                    && (token.text().equals("currval") || token.text().equals("lastval")));
   }
 
   @Override
@@ -162,6 +157,23 @@ final class DataStatement implements SqlStatement {
       ExecutionContext context,
       Optional<SkipLockedQueue.Ticket> ticket) {
     StatementPlan plan = entry.getPlan(text, literals, transaction, services.memoryPool());
+    LockRows locks =
+        context.isFetchedInParts() && properties.effects().equals(SKIP_LOCKED_QUERY_EFFECTS)
+            ? LockRows.findDeferrable(plan.query().root())
+            : null;
+    if (locks != null) {
+      var deferred =
+          new LockOnFetchResult(
+              plan,
+              locks,
+              transaction,
+              context,
+              () ->
+                  createFrame(
+                      plan, transaction, parameters, context, DeferredActions.create(false)));
+      deferred.readCandidates();
+      return deferred;
+    }
     Frame frame =
         createFrame(
             plan,

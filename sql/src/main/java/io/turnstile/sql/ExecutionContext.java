@@ -30,4 +30,14 @@ public interface ExecutionContext extends FunctionContext {
   default boolean canLaterStatementWrite() {
     return false;
   }
+
+  /** Returns false while a bound query is started on behalf of another statement. */
+  default boolean canComputeRows() {
+    return true;
+  }
+
+  /** Returns whether the statement runs under a cursor or a portal's row limit. */
+  default boolean isFetchedInParts() {
+    return false;
+  }
 }

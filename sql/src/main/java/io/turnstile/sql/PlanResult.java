@@ -5,6 +5,7 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.transaction.Transaction;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -25,6 +26,9 @@ final class PlanResult implements StatementResult {
 
   /** What ended the rows early. It is thrown again after the buffered rows. */
   private @Nullable RuntimeException failure;
+
+  /** Set by {@link #hideLaterWrites}. */
+  private Transaction.@Nullable Savepoint visibleEnd;
 
   private boolean isExhausted;
   private long rowCount;
@@ -56,6 +60,18 @@ final class PlanResult implements StatementResult {
     if (isExhausted) {
       return null;
     }
+    if (visibleEnd == null) {
+      return advanceCursor();
+    }
+    frame.getTransaction().hideWritesAfter(visibleEnd);
+    try {
+      return advanceCursor();
+    } finally {
+      frame.getTransaction().hideWritesAfter(null);
+    }
+  }
+
+  private @Nullable Object @Nullable [] advanceCursor() {
     if (cursor == null) {
       cursor = plan.query().root().open(frame);
     }
@@ -102,6 +118,13 @@ final class PlanResult implements StatementResult {
     }
   }
 
+  @Override
+  public void hideLaterWrites() {
+    if (!isExhausted && visibleEnd == null) {
+      visibleEnd = frame.getTransaction().createSavepoint();
+    }
+  }
+
   private RuntimeException recordFailure(RuntimeException exception) {
     failure = exception;
     closeCursor();
@@ -115,6 +138,10 @@ final class PlanResult implements StatementResult {
 
   private void closeCursor() {
     isExhausted = true;
+    if (visibleEnd != null) {
+      frame.getTransaction().releaseSavepoint(visibleEnd);
+      visibleEnd = null;
+    }
     if (cursor != null) {
       cursor.close();
       cursor = null;

@@ -3,8 +3,19 @@ package io.turnstile.sql;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 
-/** A column of a result; {@code typeModifier} is in PostgreSQL's encoding, or -1. */
-public record ResultColumn(String name, SqlType type, int typeModifier) {
+/**
+ * A column of a result.
+ *
+ * @param typeModifier in PostgreSQL's encoding, or -1
+ * @param tableOid the table whose column it shows unchanged, or 0
+ * @param attributeNumber the {@code attnum} of that column, or 0
+ */
+public record ResultColumn(
+    String name, SqlType type, int typeModifier, long tableOid, int attributeNumber) {
+  public ResultColumn(String name, SqlType type, int typeModifier) {
+    this(name, type, typeModifier, 0, 0);
+  }
+
   /** Returns whether a client sees no difference; a new label of an enum makes none. */
   public static boolean haveSameDescription(List<ResultColumn> left, List<ResultColumn> right) {
     if (left.size() != right.size()) {

@@ -28,11 +28,6 @@ public interface SqlStatement {
     return false;
   }
 
-  /** Returns whether the statement names {@code currval} or {@code lastval}. */
-  default boolean readsSequenceValues() {
-    return false;
-  }
-
   boolean returnsRows();
 
   int getParameterCount();

@@ -4,6 +4,7 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.RetiredCounterException;
 import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -30,6 +31,7 @@ public final class StatementRepeater {
         !isReadOnly || (transaction.isStarving() && context.canLaterStatementWrite());
     boolean shouldLock =
         (context.isInWritableBlock() || (mayWrite && transaction.isSnapshotStrict()))
+            && context.canComputeRows()
             && transaction.shouldLockReads();
     StatementResult result =
         repeatUntilCurrent(
@@ -80,6 +82,14 @@ public final class StatementRepeater {
           throw error;
         }
         wasErrorRepeated = true;
+      } catch (TransactionException failure) {
+        throw failure;
+      } catch (RuntimeException error) {
+        // A provisional snapshot can break an invariant, such as that each index entry has a row.
+        if (transaction.isSnapshotStrict()
+            || context.await(transaction.awaitPrefetchedReadIndex())) {
+          throw error;
+        }
       }
       restoreSessionState.run();
       context.await(transaction.restartFrom(start));

@@ -24,6 +24,17 @@ public interface StatementResult extends AutoCloseable {
     materialize();
   }
 
+  /** Makes the remaining rows available after the transaction has committed. */
+  default void prepareHold() {
+    materialize();
+  }
+
+  /** Keeps the transaction's later writes out of the remaining rows, without computing them. */
+  default void hideLaterWrites() {}
+
+  /** Declares that {@code rowCount} calls of {@link #nextRow} follow, unless the rows end first. */
+  default void prepareFetch(long rowCount) {}
+
   /** Charges what the result retains to the node's query memory, or fails with {@code 53200}. */
   default void endMemoryAllowance() {}
 

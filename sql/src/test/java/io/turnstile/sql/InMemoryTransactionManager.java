@@ -62,6 +62,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
   /** Makes each commit with writes wait, as if another transaction had protected its keys. */
   volatile boolean areAllReadsProtected;
 
+  /** Makes a snapshot that is not strict show current values, except in scans. */
+  public volatile boolean arePointReadsForwarded;
+
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
 
   /** The rollbacks to a savepoint that would release locks. This manager keeps them. */
@@ -207,6 +210,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
     private final List<AtomicReference<KeyRange>> reads = new ArrayList<>();
     private final Freshness freshness;
     private long snapshot;
+    private Mark visibleEnd;
     private int openIteratorCount;
     private boolean isClosed;
     private boolean shouldIgnoreReadProtections;
@@ -235,9 +239,27 @@ public final class InMemoryTransactionManager implements TransactionManager {
     @Override
     public byte[] getUntracked(byte[] key) {
       entryReadCount.incrementAndGet();
-      return writes.containsKey(key)
-          ? writes.get(key).orElse(null)
-          : getVisibleValue(versions.get(key));
+      Optional<byte[]> written = getVisibleWrites().get(key);
+      if (written == null && !isStrict && arePointReadsForwarded && versions.containsKey(key)) {
+        return versions.get(key).value;
+      }
+      return written != null ? written.orElse(null) : getVisibleValue(versions.get(key));
+    }
+
+    @Override
+    public void hideWritesAfter(Savepoint savepoint) {
+      visibleEnd = (Mark) savepoint;
+    }
+
+    private NavigableMap<byte[], Optional<byte[]>> getVisibleWrites() {
+      if (visibleEnd == null) {
+        return writes;
+      }
+      NavigableMap<byte[], Optional<byte[]>> visibleWrites = new TreeMap<>(writes);
+      for (Write write : undoLog.subList(visibleEnd.writeCount, undoLog.size()).reversed()) {
+        visibleWrites.compute(write.key, (_, _) -> write.previousValue);
+      }
+      return visibleWrites;
     }
 
     private byte[] getVisibleValue(Version newest) {
@@ -264,7 +286,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
       versions
           .subMap(range.start(), range.end())
           .forEach((key, version) -> entries.put(key, getVisibleValue(version)));
-      writes
+      getVisibleWrites()
           .subMap(range.start(), range.end())
           .forEach((key, value) -> entries.put(key, value.orElse(null)));
       entries.values().removeIf(Objects::isNull);

@@ -60,12 +60,16 @@ class RowLockingTest {
 WITH free AS (%s) SELECT id FROM free LIMIT 1                                  | 1    | 2
 SELECT id + 1 FROM (%s) free OFFSET 2 LIMIT 2                                  | 4;5  | 5
 SELECT id FROM (%s LIMIT 9) free LIMIT 1                                       | 1    | 2
-SELECT id FROM (%s LIMIT 2 OFFSET 3) free LIMIT 1                              | 4    | 6
+SELECT id FROM (%s LIMIT 2 OFFSET 3) free LIMIT 1                              | 4    | 5
 SELECT EXISTS (%s)                                                             | t    | 2
 WITH free AS (%s) SELECT (TABLE free LIMIT 1), (SELECT count(*) FROM free)     | 1,1000 | ''
-WITH free AS (%s) SELECT (SELECT max(id) FROM (TABLE free LIMIT g) f) FROM generate_series(1, 2) g | 1;2 | ''
+WITH free AS (%s) SELECT (SELECT max(id) FROM (TABLE free LIMIT g) f) FROM generate_series(1, 2) g | 1;2 | 3
 SELECT id FROM (%s) free ORDER BY -id LIMIT 1                                  | 1000 | ''
 SELECT id FROM (%s) free WHERE id = 1000 LIMIT 1                               | 1000 | ''
+SELECT id FROM (%s) free WHERE id > 2 LIMIT 1                                  | 3    | 4
+SELECT id FROM (SELECT id FROM (%s) free LIMIT 100) first_free LIMIT 1         | 1    | 2
+WITH free AS (%s) SELECT id FROM free WHERE id > 2 LIMIT 2                     | 3;4  | 5
+WITH free AS (%s) SELECT f.id FROM free f JOIN seats s ON s.id = f.id + 1 LIMIT 2 | 1;2 | 3
 SELECT count(*) FROM (%s) free LIMIT 1                                         | 1000 | ''
 """)
   void locksOnlyTheRowsThatAnEnclosingQueryReads(
@@ -81,16 +85,40 @@ SELECT count(*) FROM (%s) free LIMIT 1                                         |
   @ValueSource(
       strings = {
         "DECLARE free CURSOR FOR %s; FETCH 1 FROM free",
+        "DECLARE free CURSOR FOR %s; FETCH 1 FROM free; UPDATE seats SET is_held = true WHERE id = 1",
         "SELECT id FROM (%s) free WHERE id > 0 LIMIT 1",
+        "SELECT id FROM (SELECT id FROM seats ORDER BY id FOR UPDATE) free WHERE id > 0 LIMIT 1",
         "SELECT id FROM (SELECT id FROM (%s) free LIMIT 100) first_free LIMIT 1"
       })
   void leavesUnfetchedRowsUnlocked(String template) {
+    assertThat(findFreeIdBeside(template)).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM seats ORDER BY id FOR UPDATE",
+        "SELECT f.id FROM (%s) f JOIN seats s ON s.id = f.id + 1"
+      })
+  void cursorStillLocksUnfetchedRows(String query) {
+    String freeId = findFreeIdBeside("DECLARE free CURSOR FOR " + query + "; FETCH 1 FROM free");
+    KnownIssue.expectFailure(() -> assertThat(freeId).isEqualTo("2"));
+  }
+
+  private String findFreeIdBeside(String template) {
     try (var holder = new TestSession(database)) {
       assertThat(holder.execute("BEGIN; " + template.replace("%s", FREE_SEATS)).sqlState())
           .isEmpty();
-      String freeId = database.query(FREE_SEATS + " LIMIT 1");
-      KnownIssue.expectFailure(() -> assertThat(freeId).isEqualTo("2"));
+      return database.query(FREE_SEATS + " LIMIT 1");
     }
+  }
+
+  @Test
+  void incrementalLockingKeepsTheRowsOfAJoin() {
+    String query =
+        "SELECT id, g FROM (SELECT id, g FROM seats, LATERAL generate_series(id, id + 2) g WHERE id <= 40%s) free WHERE g > 0 LIMIT 500";
+    assertThat(database.query(query.replace("%s", " FOR UPDATE OF seats SKIP LOCKED")))
+        .isEqualTo(database.query(query.replace("%s", "")));
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.sql.session.SqlErrors;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -16,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SequenceTest {
@@ -88,15 +88,29 @@ class SequenceTest {
         .isGreaterThan(otherValue + 99);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, currval('s') + 99", "1, 102", "1, currval('s')", "-1, currval('s') - 99"})
+  void setvalFromAnEarlierNextvalRepeatsNoValueOfOtherNodes(int increment, String argument) {
+    database.query("CREATE SEQUENCE s INCREMENT " + increment);
+    List<Long> values = new ArrayList<>(takeValues(database, 2));
+    values.addAll(takeValues(otherNode, 500));
+    values.addAll(takeValues(database, 1));
+    database.query("SELECT setval('s', " + argument + ")");
+    values.addAll(takeValues(database, 500));
+    values.addAll(takeValues(otherNode, 500));
+    assertThat(values).doesNotHaveDuplicates();
+  }
+
   @Test
-  void setvalFromAnEarlierNextvalStillMovesBelowTheValuesOfOtherNodes() {
+  void setvalMovesBackOverTheLaterValuesOfItsOwnNode() {
     database.query("CREATE SEQUENCE s");
-    takeValues(database, 2);
-    long otherValue = takeValues(otherNode, 500).getLast();
-    long newValue =
-        Long.parseLong(
-            database.query("SELECT setval('s', 99 + " + takeValues(database, 1).getFirst() + ")"));
-    KnownIssue.expectFailure(() -> assertThat(newValue).isGreaterThan(otherValue));
+    try (var first = new TestSession(database);
+        var second = new TestSession(database)) {
+      first.execute("SELECT nextval('s')");
+      second.execute("SELECT nextval('s') FROM generate_series(1, 500)");
+      first.execute("SELECT setval('s', 100)");
+    }
+    assertThat(takeValues(database, 1)).containsExactly(101L);
   }
 
   @ParameterizedTest
@@ -170,12 +184,22 @@ class SequenceTest {
         takeValues(otherNode, 1);
       }
       database.query(transaction, "ALTER SEQUENCE s INCREMENT 2");
-      String tableCount = database.query(transaction, query);
-      if (hasLaterReservation) {
-        KnownIssue.expectFailure(() -> assertThat(tableCount).isEqualTo("0"));
-      } else {
-        assertThat(tableCount).isEqualTo("0");
-      }
+      assertThat(database.query(transaction, query)).isEqualTo("0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CACHE 1", "ORDER"})
+  void alterOnAnOlderSnapshotConflictsWithALaterReservation(String option) {
+    database.query("CREATE SEQUENCE s " + option);
+    try (Transaction transaction = database.begin()) {
+      long otherValue = takeValues(otherNode, 100).getLast();
+      database.query(transaction, "ALTER SEQUENCE s INCREMENT 2");
+      assertThat(Long.parseLong(database.query(transaction, "SELECT nextval('s')")))
+          .isGreaterThan(otherValue);
+      takeValues(database, 1);
+      assertThatThrownBy(() -> transaction.commit().join())
+          .hasCauseInstanceOf(TransactionException.class);
     }
   }
 

@@ -74,6 +74,12 @@ public interface Transaction extends AutoCloseable {
    */
   void rollbackTo(Savepoint savepoint);
 
+  /**
+   * Makes reads ignore the writes after {@code savepoint}, or none if it is null. The savepoint is
+   * not released, and no write before it was rolled back. A scan keeps the value at its start.
+   */
+  void hideWritesAfter(@Nullable Savepoint savepoint);
+
   /** Like {@link #rollbackTo}, but keeps all locks. */
   void rollbackWritesTo(Savepoint savepoint);
 

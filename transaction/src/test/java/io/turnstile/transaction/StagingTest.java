@@ -65,6 +65,27 @@ final class StagingTest {
             record -> record instanceof LogRecord.Commit commit && commit.mutations().size() > 50);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, ROW_COUNT})
+  void readsCanIgnoreTheStagedAndBufferedWritesAfterASavepoint(int earlierCount) {
+    Transaction load = loadRows(1, 0, earlierCount);
+    load.put(createKey(1, -1), encodeValue(1));
+    Transaction.Savepoint savepoint = load.createSavepoint();
+    for (int i = -1; i < 4 * ROW_COUNT; i++) {
+      load.put(createKey(1, i), encodeValue(2));
+      simulation.await(load.stageWritesIfNeeded());
+    }
+    load.hideWritesAfter(savepoint);
+    assertThat(TestKeys.countRows(load, 1)).isEqualTo(earlierCount + 1);
+    assertThat(decodeValue(load.get(createKey(1, -1)))).isEqualTo(1);
+    assertThat(decodeValue(load.get(createKey(1, 0)))).isEqualTo(1);
+    assertThat(load.containsKey(createKey(1, 4 * ROW_COUNT - 1))).isFalse();
+    load.hideWritesAfter(null);
+    assertThat(decodeValue(load.get(createKey(1, 0)))).isEqualTo(2);
+    simulation.await(load.commit());
+    assertThat(TestKeys.countRows(cluster.beginStrict(2), 1)).isEqualTo(4 * ROW_COUNT + 1);
+  }
+
   @Test
   void concurrentInsertOfAStagedKeyWins() {
     Transaction load = loadRows(1, 0, ROW_COUNT);

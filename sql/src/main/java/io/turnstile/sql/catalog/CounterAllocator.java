@@ -40,6 +40,12 @@ public final class CounterAllocator {
   /** The last component of the key that marks a counter as retired. */
   private static final long RETIREMENT_COMPONENT = 0;
 
+  /** The last component of the key that asks the next reservation to write its marker. */
+  private static final long WATCH_COMPONENT = 1;
+
+  /** Precedes the first number of a watched reservation, in the key of its marker. */
+  private static final long MARKER_COMPONENT = 2;
+
   /** Unused blocks are lost, so one takes at most this fraction of the remaining numbers. */
   private static final long REMAINDER_DIVISOR = 256;
 
@@ -58,6 +64,7 @@ public final class CounterAllocator {
     private long end;
     private long blockSize;
     private long lastRequestNanos;
+    private long allocationCount;
     private @Nullable CompletableFuture<Block> nextBlock;
 
     /** The numbers that {@link #releaseBlocks} last gave up. */
@@ -117,6 +124,7 @@ public final class CounterAllocator {
                   start -> Math.clamp((usableCount - start) / REMAINDER_DIVISOR, minSize, size));
         }
         if (counter.next < counter.end) {
+          counter.allocationCount++;
           return counter.next++;
         }
         awaitedBlock = Objects.requireNonNull(counter.nextBlock);
@@ -138,9 +146,43 @@ public final class CounterAllocator {
     if (!transaction.isSnapshotStrict()
         || readReservedCount(counterId, transaction::getUntracked)
             != fetchReservedCount(counterId, context)) {
+      // A move would change what the system catalogs show. Only a starving transaction needs one,
+      // to protect a read of the counter itself.
+      if (transaction.isSnapshotStrict() && !transaction.isStarving()) {
+        long reservedCount = watchCounter(counterId, context);
+        if (transaction.get(encodeKey(counterId, MARKER_COMPONENT, reservedCount)) == null) {
+          return releaseBlocks(counterId, reservedCount);
+        }
+      }
       context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
     }
     return releaseBlocks(counterId, readReservedCount(counterId, transaction::get));
+  }
+
+  /** Returns how many numbers this node has handed out from blocks since it cached the counter. */
+  public long getAllocationCount(long counterId) {
+    Counter counter = getCounter(counterId);
+    counter.lock.lock();
+    try {
+      return counter.allocationCount;
+    } finally {
+      counter.lock.unlock();
+    }
+  }
+
+  /**
+   * Returns the present count of reserved numbers, and makes the next reservation write the marker
+   * of that count. Any older snapshot lacks the marker, so its read conflicts with that
+   * reservation.
+   */
+  private long watchCounter(long counterId, FunctionContext context) {
+    return context.await(
+        runAsync(
+            transaction -> {
+              transaction.ignoreReadProtections();
+              transaction.put(encodeKey(counterId, WATCH_COMPONENT), new byte[0]);
+              return readReservedCount(counterId, transaction::get);
+            }));
   }
 
   /** Waits until this node's pending reservation for the counter, if any, has ended. */
@@ -266,6 +308,10 @@ public final class CounterAllocator {
           }
           long start = readReservedCount(counterId, transaction::get);
           long end = start + sizeByStart.applyAsLong(start);
+          if (transaction.get(encodeKey(counterId, WATCH_COMPONENT)) != null) {
+            transaction.delete(encodeKey(counterId, WATCH_COMPONENT));
+            transaction.put(encodeKey(counterId, MARKER_COMPONENT, start), new byte[0]);
+          }
           transaction.put(
               encodeKey(counterId), ByteBuffer.allocate(Long.BYTES).putLong(end).array());
           return Optional.of(new Block(start, end));
@@ -317,9 +363,12 @@ public final class CounterAllocator {
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
-  private static byte[] encodeKey(long counterId) {
+  private static byte[] encodeKey(long counterId, long... components) {
     BinaryWriter key = KeyLayout.startKey(RELATION_ID);
     KeyLayout.writeInteger(key, counterId);
+    for (long component : components) {
+      KeyLayout.writeInteger(key, component);
+    }
     return key.toByteArray();
   }
 

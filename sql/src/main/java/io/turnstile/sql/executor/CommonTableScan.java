@@ -24,6 +24,11 @@ public record CommonTableScan(
     boolean isLazy,
     PlanNode streamingScan)
     implements PlanNode {
+  private interface CachedRows {
+    /** Returns null after the last row. */
+    @Nullable Object @Nullable [] findRow(int index);
+  }
+
   /** The rows that any scan has read so far. */
   private static final class LazyRows {
     private final Frame frame;
@@ -66,20 +71,28 @@ public record CommonTableScan(
     if (isStreamed.getAsBoolean()) {
       return streamingScan.open(frame);
     }
-    if (isLazy) {
-      LazyRows rows = cache.getResult(frame, memory -> new LazyRows(frame, query, memory));
-      int[] rowIndex = {0};
-      return () -> {
+    boolean shouldComputeLazily =
+        isLazy || (frame.isIncremental(cache.slot()) && cache.dependencySlots().length == 0);
+    // Another scan can have filled the cache in the other form.
+    CachedRows rows =
+        cache.<CachedRows>getResult(
+            frame,
+            memory -> {
+              if (shouldComputeLazily) {
+                return new LazyRows(frame, query, memory)::findRow;
+              }
+              List<@Nullable Object[]> allRows = query.collectRows(frame, memory);
+              return index -> index < allRows.size() ? allRows.get(index) : null;
+            });
+    int[] rowIndex = {0};
+    return () -> {
+      @Nullable Object[] row = rows.findRow(rowIndex[0]++);
+      if (row != null) {
         frame.countRow();
-        @Nullable Object[] row = rows.findRow(rowIndex[0]++);
-        if (row != null) {
-          frame.restoreSlots(slots, row);
-        }
-        return row != null;
-      };
-    }
-    return RowCursor.ofRows(
-        frame, slots, cache.getResult(frame, memory -> query.collectRows(frame, memory)));
+        frame.restoreSlots(slots, row);
+      }
+      return row != null;
+    };
   }
 
   @Override

@@ -34,12 +34,37 @@ public record LockRows(
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
 
+  /** {@link IncrementalCursor} locks at most this fraction more rows than it has returned. */
+  private static final int READ_AHEAD_DIVISOR = 16;
+
+  /**
+   * Returns the {@code SKIP LOCKED} operator without a {@code LIMIT} whose rows are those of {@code
+   * root}, apart from conditions and projections, or null.
+   */
+  public static @Nullable LockRows findDeferrable(PlanNode root) {
+    return switch (root) {
+      case LockRows locks -> locks.waitPolicy == WaitPolicy.SKIP_LOCKED ? locks : null;
+      case StreamingOperators.Projection _,
+          StreamingOperators.Filter _,
+          CacheReset _,
+          ConstantEvaluation _ ->
+          findDeferrable(root.getInputs().getFirst());
+      default -> null;
+    };
+  }
+
   @Override
   public RowCursor open(Frame frame) {
+    if (frame.areLocksDeferred(this)) {
+      return input.open(frame);
+    }
     long rowBound =
         Math.min(
             StreamingOperators.Limit.getRowBound(frame, rowBoundSlot),
             StreamingOperators.Limit.getRowBound(frame, outerBoundSlot));
+    if (frame.isIncremental(outerBoundSlot) && rowBound > 1) {
+      return new IncrementalCursor(frame, rowBound);
+    }
     var memory = new MemoryReservation(frame);
     List<@Nullable Object[]> lockedRows = new ArrayList<>();
     List<byte[]> changedKeys = new ArrayList<>();
@@ -106,8 +131,98 @@ public record LockRows(
     return memory.openCursor(slots, lockedRows);
   }
 
+  /** Locks rows as its consumer reads them, for a consumer that can stop at any row. */
+  private final class IncrementalCursor implements RowCursor {
+    private final Frame frame;
+    private final long rowBound;
+    private final RowCursor cursor;
+    private final MemoryReservation memory;
+    private final List<@Nullable Object[]> candidates = new ArrayList<>();
+    private final List<byte[]> keys = new ArrayList<>();
+    private final List<byte[]> changedKeys = new ArrayList<>();
+    private final List<@Nullable Object[]> lockedRows = new ArrayList<>();
+    private @Nullable Object @Nullable [] lastInputRow;
+    private boolean hasMoreRows = true;
+    private int returnedCount;
+
+    IncrementalCursor(Frame frame, long rowBound) {
+      this.frame = frame;
+      this.rowBound = rowBound;
+      memory = new MemoryReservation(frame);
+      cursor = input.open(frame);
+    }
+
+    @Override
+    public boolean advance() {
+      if (returnedCount == lockedRows.size() && (returnedCount == rowBound || !lockBatch())) {
+        return false;
+      }
+      frame.countRow();
+      frame.restoreSlots(slots, lockedRows.get(returnedCount++));
+      return true;
+    }
+
+    /** Returns whether it has added to {@code lockedRows}. */
+    private boolean lockBatch() {
+      int neededCount =
+          Math.clamp(
+              Math.min(returnedCount / READ_AHEAD_DIVISOR, rowBound - returnedCount),
+              1,
+              MAX_BATCH_SIZE);
+      boolean isSkipping = waitPolicy == WaitPolicy.SKIP_LOCKED;
+      int spareCount = isSkipping ? MIN_SPARE_CANDIDATE_COUNT : 0;
+      while (returnedCount == lockedRows.size()) {
+        readCandidates(Math.min(neededCount + spareCount, MAX_BATCH_SIZE));
+        if (candidates.isEmpty()) {
+          if (changedKeys.isEmpty()) {
+            return false;
+          }
+          lockChangedRows(frame, changedKeys.stream().limit(rowBound - returnedCount).toList());
+          throw new StaleSnapshotException();
+        }
+        int passedCount = candidates.size();
+        if (isSkipping) {
+          passedCount =
+              lockAvailableRows(
+                  frame, List.copyOf(keys), candidates, neededCount, lockedRows, changedKeys);
+          spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
+        } else if (frame
+            .getContext()
+            .await(frame.getTransaction().lock(List.copyOf(keys), waitPolicy == WaitPolicy.WAIT))) {
+          lockedRows.addAll(candidates);
+        } else {
+          throw new StaleSnapshotException();
+        }
+        candidates.subList(0, passedCount).clear();
+        keys.subList(0, passedCount * keySlots.length).clear();
+      }
+      return true;
+    }
+
+    private void readCandidates(int count) {
+      if (lastInputRow != null) {
+        // A join continues with the slots of its outer row, which advance() has overwritten.
+        frame.restoreSlots(slots, lastInputRow);
+      }
+      while (hasMoreRows && candidates.size() < count && (hasMoreRows = cursor.advance())) {
+        lastInputRow = frame.saveSlots(slots);
+        candidates.add(lastInputRow);
+        memory.add(lastInputRow, Integer.BYTES);
+        for (int keySlot : keySlots) {
+          keys.add((byte[]) Objects.requireNonNull(frame.getSlots()[keySlot]));
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      memory.close();
+      cursor.close();
+    }
+  }
+
   /** Keeps rows that were skipped although nobody held them from changing again before a rerun. */
-  private static void lockChangedRows(Frame frame, List<byte[]> keys) {
+  public static void lockChangedRows(Frame frame, List<byte[]> keys) {
     try {
       frame.getContext().await(frame.getTransaction().lock(keys, false));
     } catch (TransactionException e) {

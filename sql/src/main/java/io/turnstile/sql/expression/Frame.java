@@ -1,6 +1,7 @@
 package io.turnstile.sql.expression;
 
 import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.type.OutputStyle;
@@ -8,6 +9,7 @@ import io.turnstile.transaction.Transaction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,8 @@ public final class Frame implements AutoCloseable {
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
   private @Nullable List<Runnable> cursorClosers;
   private int processedRowCount;
+  private @Nullable BitSet incrementalSlots;
+  private @Nullable LockRows deferredLocks;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
   /**
@@ -106,6 +110,27 @@ public final class Frame implements AutoCloseable {
 
   public void setTicket(Optional<SkipLockedQueue.Ticket> newTicket) {
     ticket = newTicket;
+  }
+
+  /** Tells the operator that owns {@code slot} that its consumer can stop at any row. */
+  public void markIncremental(int slot) {
+    if (incrementalSlots == null) {
+      incrementalSlots = new BitSet();
+    }
+    incrementalSlots.set(slot);
+  }
+
+  public boolean isIncremental(int slot) {
+    return incrementalSlots != null && incrementalSlots.get(slot);
+  }
+
+  /** Makes {@code locks} pass on its candidates unlocked, because the caller locks them later. */
+  public void deferLocks(LockRows locks) {
+    deferredLocks = locks;
+  }
+
+  public boolean areLocksDeferred(LockRows locks) {
+    return deferredLocks != null && deferredLocks.outerBoundSlot() == locks.outerBoundSlot();
   }
 
   public WriteBuffer getWrites() {

@@ -11,6 +11,7 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.transaction.Transaction;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,10 @@ public final class SequenceAccess {
     if (shouldFollowOtherNodes) {
       lastValuesByCounterId.put(sequence.origin().counterId(), value);
     }
-    context.getSequenceValues().recordNextValue(sequence, value);
+    context
+        .getSequenceValues()
+        .recordNextValue(
+            sequence, value, counters.getAllocationCount(sequence.origin().counterId()));
     return value;
   }
 
@@ -99,7 +103,7 @@ public final class SequenceAccess {
   }
 
   /**
-   * A {@code value} beyond this statement's own {@code nextval} advances the sequence. It must then
+   * A {@code value} beyond this session's own {@code nextval} advances the sequence. It must then
    * not move back over the values that other sessions take before the commit.
    */
   private SequenceDefinition.Origin createOrigin(
@@ -107,7 +111,9 @@ public final class SequenceAccess {
     var origin = new SequenceDefinition.Origin(counters.allocateObjectId(context), value, isUsed);
     long counterId = sequence.origin().counterId();
     Long ownValue = lastValuesByCounterId.get(counterId);
-    if (ownValue == null || !startsAfter(origin, ownValue, sequence.parameters())) {
+    if (ownValue == null
+        ? !advancesEarlierValue(sequence, origin)
+        : !startsAfter(origin, ownValue, sequence.parameters())) {
       return origin;
     }
     long lastValue =
@@ -115,6 +121,29 @@ public final class SequenceAccess {
     return startsAfter(origin, lastValue, sequence.parameters())
         ? origin
         : new SequenceDefinition.Origin(origin.counterId(), lastValue, true);
+  }
+
+  /**
+   * Returns whether {@code origin} lies beyond the {@code nextval} of an earlier statement, by at
+   * least as many values as this node has handed out since. A lower one would move the sequence
+   * back without blocks too, so the caller intends that.
+   */
+  private boolean advancesEarlierValue(
+      SequenceDefinition sequence, SequenceDefinition.Origin origin) {
+    SessionSequenceValues.Allocation last =
+        context.getSequenceValues().findLastAllocation(sequence);
+    if (last == null
+        || sequence.parameters().isOrdered()
+        || !startsAfter(origin, last.value(), sequence.parameters())) {
+      return false;
+    }
+    double stepCount =
+        BigInteger.valueOf(origin.firstValue())
+                .subtract(BigInteger.valueOf(last.value()))
+                .doubleValue()
+            / (double) sequence.parameters().increment();
+    long laterCount = counters.getAllocationCount(last.counterId()) - last.allocationCount();
+    return origin.isUsed() ? stepCount >= (double) laterCount : stepCount > (double) laterCount;
   }
 
   private static boolean startsAfter(

@@ -1,5 +1,6 @@
 package io.turnstile.sql.planner;
 
+import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
@@ -17,6 +18,7 @@ import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.SyntaxComparison;
+import io.turnstile.sql.systemcatalog.SystemCatalog;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlType;
@@ -71,6 +73,7 @@ final class PlanningState {
   private record SubquerySource(Statement.Query syntax, Scope scope) {}
 
   private final Catalog catalog;
+  private final List<TableSource> tableSources = new ArrayList<>();
   private final SqlType[] parameterTypes;
   private final int nodeLimit;
   private final List<Leaves.BoundLiteral> literals = new ArrayList<>();
@@ -590,5 +593,25 @@ final class PlanningState {
         : new Leaves.Constant(
                 literal.type().parseText(literal.text(), ZoneOffset.UTC), literal.type())
             .getLabel();
+  }
+
+  void addTableSource(TableSource source) {
+    tableSources.add(source);
+  }
+
+  /** Returns the columns of {@code query}, with the table of each that is a plain reference. */
+  List<ResultColumn> describeColumns(QueryPlan query) {
+    List<ResultColumn> columns = new ArrayList<>(query.getColumns());
+    for (int i = 0; i < columns.size(); i++) {
+      if (query.outputs().get(i) instanceof Leaves.Column reference) {
+        for (TableSource source : tableSources) {
+          int columnIndex = reference.slot() - source.getFirstSlot();
+          if (columnIndex >= 0 && columnIndex < source.getTable().columns().size()) {
+            columns.set(i, SystemCatalog.addOrigin(columns.get(i), source.getTable(), columnIndex));
+          }
+        }
+      }
+    }
+    return List.copyOf(columns);
   }
 }

@@ -96,7 +96,7 @@ public record StatementPlan(
     return new StatementPlan(
         query,
         modifications,
-        new StatementDescription(state.getParameterTypes(), query.getColumns()),
+        new StatementDescription(state.getParameterTypes(), state.describeColumns(query)),
         List.copyOf(literals),
         tokens.stream()
             .filter(token -> token.literalIndex() >= 0)

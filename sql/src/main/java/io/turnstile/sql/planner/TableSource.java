@@ -27,6 +27,7 @@ final class TableSource implements Relation {
     this.table = table;
     this.alias = alias;
     this.firstSlot = state.allocateSlots(table.columns().size() + 1);
+    state.addTableSource(this);
   }
 
   TableDefinition getTable() {

@@ -64,9 +64,6 @@ final class CommandExecutor {
 
   StatementDescription describe(Command command, List<SqlType> declaredTypes) {
     if (command instanceof Command.Engine(SqlStatement statement) && !statement.isSchemaChange()) {
-      if (!statement.isReadOnly()) {
-        block.materializePortals();
-      }
       Transaction transaction = getTransaction(statement, false);
       return StatementRepeater.runStep(transaction, context, () -> statement.describe(transaction));
     }
@@ -241,7 +238,7 @@ final class CommandExecutor {
           "cannot write or lock rows in a read-only transaction");
     }
     client.startBoundQueries();
-    block.materializePortals();
+    block.hideLaterWrites();
     block.getStorage().markWritten();
   }
 
@@ -372,7 +369,9 @@ final class CommandExecutor {
             declare.name(),
             declare.isHoldable(),
             block.getLastSavepointNumber(),
-            () -> executeWithAdvisoryLocks(declare.query(), parameters, false));
+            () ->
+                context.startForFetching(
+                    () -> executeWithAdvisoryLocks(declare.query(), parameters, false)));
   }
 
   private StatementResult fetchRows(Command.Fetch fetch) {

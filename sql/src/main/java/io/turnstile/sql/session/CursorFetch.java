@@ -31,6 +31,7 @@ final class CursorFetch implements StatementResult {
     this.commandName = commandName;
     this.onEnd = onEnd;
     memory = new PoolAccount(pool, 0);
+    source.prepareFetch(maxRowCount);
   }
 
   /** Moves the cursor past the rows that a suspended or closed portal has not asked for. */
@@ -66,6 +67,11 @@ final class CursorFetch implements StatementResult {
   @Override
   public void detachFromTransaction() {
     source.detachFromTransaction();
+  }
+
+  @Override
+  public void hideLaterWrites() {
+    source.hideLaterWrites();
   }
 
   @Override

@@ -94,7 +94,11 @@ final class Cursors {
     closeMatching(cursor -> cursor.savepointNumber >= savepointNumber);
   }
 
-  /** Detaches the cursors from the transaction, before its writes or snapshot change. */
+  void hideLaterWrites() {
+    cursorsByName.values().forEach(cursor -> cursor.result.hideLaterWrites());
+  }
+
+  /** Detaches the cursors from the transaction, before its snapshot changes. */
   void detachAll() {
     cursorsByName.values().forEach(cursor -> cursor.result.detachFromTransaction());
   }
@@ -102,7 +106,7 @@ final class Cursors {
   /** Reads the holdable cursors into memory and closes the others, before a commit. */
   void prepareCommit() {
     closeMatching(cursor -> !cursor.isHoldable);
-    cursorsByName.values().forEach(cursor -> cursor.result.materialize());
+    cursorsByName.values().forEach(cursor -> cursor.result.prepareHold());
   }
 
   void finishCommit() {

@@ -54,6 +54,11 @@ public final class Portal implements AutoCloseable {
     return row;
   }
 
+  /** See {@link StatementResult#prepareFetch}. */
+  public void prepareFetch(long rowCount) {
+    result.prepareFetch(rowCount);
+  }
+
   public String getCommandTag() {
     return result.getCommandTag();
   }
@@ -72,6 +77,10 @@ public final class Portal implements AutoCloseable {
 
   boolean hasLockedSince(long savepointNumber) {
     return lockSavepointNumber >= savepointNumber;
+  }
+
+  void hideLaterWrites() {
+    result.hideLaterWrites();
   }
 
   void detachFromTransaction() {

@@ -48,12 +48,11 @@ public final class PreparedCommand {
     return command instanceof Command.Engine engine && engine.statement().canRunOnline();
   }
 
-  /** Returns whether the statement is a query that neither changes nor depends on the session. */
+  /** Returns whether the statement is a query that does not change the session. */
   public boolean isPlainQuery() {
     return command instanceof Command.Engine engine
         && engine.statement().isReadOnly()
-        && !engine.statement().changesSession()
-        && !engine.statement().readsSequenceValues();
+        && !engine.statement().changesSession();
   }
 
   /** Returns whether the statement must be alone in an implicit transaction. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,21 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** Calls {@code start} for a portal whose rows the client fetches with a row limit. */
+  public Portal startForFetching(Supplier<Portal> start) {
+    return context.startForFetching(start);
+  }
+
+  /** Starts a plain query before another statement writes, and computes none of its rows. */
+  public Portal startWithoutRows(PreparedCommand prepared, @Nullable Object[] parameters) {
+    context.setCanComputeRows(false);
+    try {
+      return startPortal(prepared, parameters, false);
+    } finally {
+      context.setCanComputeRows(true);
+    }
+  }
+
   /** Starts the clock of {@code statement_timeout}. Retries of the statement share it. */
   public void startStatement() {
     queries.setRetrying(false);
@@ -253,6 +269,18 @@ public final class Session implements AutoCloseable {
     queries.setRetrying(true);
     namedStatements.undoChanges();
     block.restart();
+  }
+
+  /**
+   * If {@code AND CHAIN} has begun the transaction since the last call, returns the action that
+   * begins it again after {@link #restartTransaction}. Otherwise returns null.
+   */
+  public @Nullable Runnable pollChainedBegin() {
+    Runnable action = block.pollChainedBegin();
+    if (action != null) {
+      namedStatements.confirmChanges();
+    }
+    return action;
   }
 
   public void failTransaction() {

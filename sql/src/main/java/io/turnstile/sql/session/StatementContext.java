@@ -25,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, deadline and cancellation of the running statement. Any thread may cancel. */
@@ -50,6 +51,8 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private boolean areCancellationChecksSuspended;
   private boolean isInBlock;
   private boolean isLastStatement = true;
+  private boolean canComputeRows = true;
+  private boolean isFetchedInParts;
 
   private volatile boolean isCancelRequested;
   private volatile boolean isTerminated;
@@ -122,6 +125,30 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   @Override
   public boolean canLaterStatementWrite() {
     return !isLastStatement && !settings.isReadOnly();
+  }
+
+  void setCanComputeRows(boolean isAllowed) {
+    canComputeRows = isAllowed;
+  }
+
+  @Override
+  public boolean canComputeRows() {
+    return canComputeRows;
+  }
+
+  /** Calls {@code start}, whose statement's rows the client may fetch only in part. */
+  <T> T startForFetching(Supplier<T> start) {
+    isFetchedInParts = true;
+    try {
+      return start.get();
+    } finally {
+      isFetchedInParts = false;
+    }
+  }
+
+  @Override
+  public boolean isFetchedInParts() {
+    return isFetchedInParts;
   }
 
   void requestCancellation(boolean isPermanent) {

@@ -45,6 +45,7 @@ final class TransactionBlock {
   private Runnable restoreSessionState = () -> {};
   private long lastSavepointNumber;
   private boolean hasExecutedStatement;
+  private @Nullable Runnable chainedBegin;
 
   TransactionBlock(
       StorageTransaction storage, Settings settings, StatementContext context, SqlEngine engine) {
@@ -88,7 +89,13 @@ final class TransactionBlock {
             : StorageTransaction.Validation.BEFORE_STATEMENT);
   }
 
-  /** Detaches the suspended portals from the transaction, before its writes or snapshot change. */
+  /** Keeps later writes out of the rows of the open portals and cursors. */
+  void hideLaterWrites() {
+    openPortals.forEach(Portal::hideLaterWrites);
+    cursors.hideLaterWrites();
+  }
+
+  /** Detaches the suspended portals from the transaction, before its snapshot changes. */
   void materializePortals() {
     openPortals.forEach(Portal::detachFromTransaction);
     cursors.detachAll();
@@ -184,11 +191,22 @@ final class TransactionBlock {
       rollback();
     }
     if (command.shouldChain()) {
-      beginImplicitIfIdle();
-      beginExplicit();
-      chainedModes.forEach(mode -> settings.assign(mode, true));
+      chainedBegin =
+          () -> {
+            beginImplicitIfIdle();
+            beginExplicit();
+            chainedModes.forEach(mode -> settings.assign(mode, true));
+          };
+      chainedBegin.run();
     }
     return shouldCommit ? "COMMIT" : "ROLLBACK";
+  }
+
+  /** See {@link Session#pollChainedBegin}. */
+  @Nullable Runnable pollChainedBegin() {
+    Runnable action = chainedBegin;
+    chainedBegin = null;
+    return status == TransactionStatus.EXPLICIT ? action : null;
   }
 
   void commit() {
@@ -297,7 +315,7 @@ final class TransactionBlock {
     long number = savepoints.getLast().number;
     cursors.closeSince(number);
     closePortalsSince.accept(number);
-    materializePortals();
+    hideLaterWrites();
     // A portal locks all its rows when it starts, and one that survives will return more of them.
     storage.rollbackTo(
         savepoints.getLast().writes,

@@ -1,6 +1,7 @@
 package io.turnstile.sql.systemcatalog;
 
 import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.EnumDefinition;
@@ -66,6 +67,17 @@ public final class SystemCatalog {
     var catalog = new SystemCatalog(frame);
     frame.getSlots()[slot] = catalog;
     return catalog;
+  }
+
+  /** Returns {@code column} with the OID of {@code table} and the number of its column. */
+  public static ResultColumn addOrigin(
+      ResultColumn column, TableDefinition table, int columnIndex) {
+    return new ResultColumn(
+        column.name(),
+        column.type(),
+        column.typeModifier(),
+        table.getOid(),
+        RelationEntry.getAttributeNumber(table, columnIndex));
   }
 
   private void addEntry(CatalogEntry entry) {

@@ -167,6 +167,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void hideWritesAfter(@Nullable Savepoint savepoint) {
+    writes.hideWritesAfter((WriteSet.Mark) savepoint);
+  }
+
+  @Override
   public void rollbackWritesTo(Savepoint savepoint) {
     writes.rollbackTo((WriteSet.Mark) savepoint);
   }

@@ -105,12 +105,21 @@ public final class VersionedWrites {
 
   /** Returns the last mutation that affects {@code key}; a range deletion appears as a deletion. */
   public @Nullable Mutation findMutation(byte[] key) {
-    return findMutation(key, newestWrites.get(key), history.size());
+    return findMutation(key, history.size());
+  }
+
+  @Nullable Mutation findMutation(byte[] key, int beforeVersion) {
+    return findMutation(key, newestWrites.get(key), beforeVersion);
   }
 
   /** Returns {@code lower} with the writes so far applied to it. Later writes stay invisible. */
   public KeyValueIterator overlay(KeyValueIterator lower, KeyRange range, boolean isReverse) {
-    var changes = new Changes(range, isReverse);
+    return overlay(lower, range, isReverse, history.size());
+  }
+
+  KeyValueIterator overlay(
+      KeyValueIterator lower, KeyRange range, boolean isReverse, int beforeVersion) {
+    var changes = new Changes(range, isReverse, beforeVersion);
     return changes.findNextEntry() == null && rangeDeletions.isEmpty()
         ? lower
         : new OverlayIterator(lower, changes, isReverse);
@@ -155,11 +164,12 @@ public final class VersionedWrites {
   private final class Changes implements ChangeIterator {
     private final KeyRange range;
     private final boolean isReverse;
-    private final int version = history.size();
+    private final int version;
     private byte @Nullable [] key;
     private byte @Nullable [] value;
 
-    Changes(KeyRange range, boolean isReverse) {
+    Changes(KeyRange range, boolean isReverse, int version) {
+      this.version = version;
       this.range = range;
       this.isReverse = isReverse;
     }

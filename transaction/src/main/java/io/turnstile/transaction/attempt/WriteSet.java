@@ -85,6 +85,7 @@ final class WriteSet implements AutoCloseable {
   private Set<Long> stageIds = Set.of();
   private Set<Long> lockedRelationIds = Set.of();
   private Mark statementStart = new Mark(0, 0, 0, 0, 0, null);
+  private @Nullable Mark visibleEnd;
   private long bufferedBytes;
   private long bufferedWriteCount;
   private int lastStagedReadIndex;
@@ -188,11 +189,26 @@ final class WriteSet implements AutoCloseable {
     return getTopBuffer().getFirstWrittenKeys(count);
   }
 
+  /** Limits {@link #findMutation} and {@link #overlay} to the writes before {@code mark}. */
+  void hideWritesAfter(@Nullable Mark mark) {
+    visibleEnd = mark;
+  }
+
+  private int getVisibleLayerCount() {
+    return visibleEnd == null ? layers.size() : visibleEnd.layerIndex + 1;
+  }
+
+  private int getVisibleVersion(int layerIndex) {
+    return visibleEnd != null && visibleEnd.layerIndex == layerIndex
+        ? visibleEnd.writeVersion
+        : layers.get(layerIndex).buffer().getVersion();
+  }
+
   /** Returns the transaction's last mutation that affects {@code key}. */
   @Nullable Mutation findMutation(byte[] key) {
-    for (int i = layers.size() - 1; i >= 0; i--) {
+    for (int i = getVisibleLayerCount() - 1; i >= 0; i--) {
       Layer layer = layers.get(i);
-      Mutation mutation = layer.buffer().findMutation(key);
+      Mutation mutation = layer.buffer().findMutation(key, getVisibleVersion(i));
       if (mutation == null && layer.staged() != null) {
         mutation = layer.staged().findMutation(key);
       }
@@ -206,11 +222,12 @@ final class WriteSet implements AutoCloseable {
   /** Returns {@code lower} with the writes so far applied to it. */
   KeyValueIterator overlay(KeyValueIterator lower, KeyRange range, boolean isReverse) {
     KeyValueIterator entries = lower;
-    for (Layer layer : layers) {
+    for (int i = 0; i < getVisibleLayerCount(); i++) {
+      Layer layer = layers.get(i);
       if (layer.staged() != null) {
         entries = layer.staged().overlay(entries, range, isReverse);
       }
-      entries = layer.buffer().overlay(entries, range, isReverse);
+      entries = layer.buffer().overlay(entries, range, isReverse, getVisibleVersion(i));
     }
     return entries;
   }

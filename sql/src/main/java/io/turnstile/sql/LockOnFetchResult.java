@@ -1,0 +1,211 @@
+package io.turnstile.sql;
+
+import io.turnstile.sql.executor.LockRows;
+import io.turnstile.sql.executor.RowCursor;
+import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.transaction.Transaction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a {@code SKIP LOCKED} query under a cursor or a portal's row limit. They are computed
+ * at once, and each is locked when it is fetched. One that has changed by then is skipped.
+ */
+final class LockOnFetchResult implements StatementResult {
+  private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
+  private static final int MAX_BATCH_SIZE = 8192;
+
+  /** An output {@code row}, and the key and the stored value of the row that it locks. */
+  private record Candidate(@Nullable Object[] row, byte[] key, byte[] value) {}
+
+  private final List<ResultColumn> columns;
+  private final Transaction transaction;
+  private final ExecutionContext context;
+  private final Deque<Candidate> candidates = new ArrayDeque<>();
+  private final Deque<Candidate> lockedRows = new ArrayDeque<>();
+
+  /** Creates the frame of the first run, or of a repetition on a newer snapshot. */
+  private final Supplier<Frame> frameFactory;
+
+  private final StatementPlan plan;
+  private final LockRows locks;
+  private @Nullable Frame frame;
+
+  /** False once a row was returned, or the transaction may have written. */
+  private boolean canRepeat = true;
+
+  private boolean isMaterialized;
+  private long requestedCount = Long.MAX_VALUE;
+  private long rowCount;
+
+  LockOnFetchResult(
+      StatementPlan plan,
+      LockRows locks,
+      Transaction transaction,
+      ExecutionContext context,
+      Supplier<Frame> frameFactory) {
+    this.plan = plan;
+    this.locks = locks;
+    this.transaction = transaction;
+    this.context = context;
+    this.frameFactory = frameFactory;
+    columns = plan.description().columns();
+  }
+
+  /** Computes the rows on the transaction's snapshot, and returns their frame. */
+  Frame readCandidates() {
+    close();
+    Frame newFrame = frameFactory.get();
+    frame = newFrame;
+    newFrame.deferLocks(locks);
+    try (RowCursor cursor = plan.query().root().open(newFrame)) {
+      while (cursor.advance()) {
+        byte[] key = (byte[]) Objects.requireNonNull(newFrame.getSlots()[locks.keySlots()[0]]);
+        byte[] value = Objects.requireNonNull(transaction.getUntracked(key));
+        @Nullable Object[] row = newFrame.evaluateAll(plan.query().outputs());
+        newFrame.reserveMemory(MemoryPool.estimateSizeBytes(new Object[] {row, key, value}));
+        candidates.add(new Candidate(row, key, value));
+      }
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+    newFrame.closeSharedCursors();
+    return newFrame;
+  }
+
+  @Override
+  public List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public void prepareFetch(long count) {
+    requestedCount = count;
+  }
+
+  @Override
+  public @Nullable Object @Nullable [] nextRow() {
+    while (lockedRows.isEmpty() && !candidates.isEmpty()) {
+      List<byte[]> changedKeys = lockRows(Math.clamp(requestedCount, 1, MAX_BATCH_SIZE));
+      if (canRepeat
+          && !changedKeys.isEmpty()
+          && lockedRows.size() < Math.min(requestedCount, MAX_BATCH_SIZE)) {
+        // As in any other statement, the locks keep these rows from changing before the next run.
+        LockRows.lockChangedRows(
+            Objects.requireNonNull(frame),
+            changedKeys.stream()
+                .limit(Math.min(requestedCount, MAX_BATCH_SIZE) - lockedRows.size())
+                .toList());
+        context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
+        StatementRepeater.runStep(transaction, context, this::readCandidates);
+      }
+    }
+    Candidate next = lockedRows.poll();
+    if (next == null) {
+      return null;
+    }
+    canRepeat = false;
+    requestedCount--;
+    rowCount++;
+    return next.row;
+  }
+
+  /**
+   * Locks candidates until {@code lockedRows} has {@code count} rows or none is left. Returns the
+   * keys that it has skipped only because they have changed.
+   */
+  private List<byte[]> lockRows(int count) {
+    List<byte[]> changedKeys = new ArrayList<>();
+    context.await(transaction.confirmLocks().thenApply(_ -> true));
+    transaction.setLockTimeout(context.getLockTimeout());
+    int spareCount = MIN_SPARE_CANDIDATE_COUNT;
+    while (lockedRows.size() < count && !candidates.isEmpty()) {
+      int neededCount = count - lockedRows.size();
+      List<Candidate> batch = new ArrayList<>();
+      while (batch.size() < Math.min(neededCount + spareCount, MAX_BATCH_SIZE)
+          && !candidates.isEmpty()) {
+        context.checkCancellation();
+        Candidate candidate = candidates.remove();
+        // The lock detects only the changes after the present snapshot, which may be a newer one.
+        if (Arrays.equals(transaction.getUntracked(candidate.key), candidate.value)) {
+          batch.add(candidate);
+        } else {
+          changedKeys.add(candidate.key);
+        }
+      }
+      if (batch.isEmpty()) {
+        break;
+      }
+      Transaction.Selection selection =
+          context.await(
+              transaction.lockAvailable(batch.stream().map(Candidate::key).toList(), neededCount));
+      selection.changedIndexes().forEach(index -> changedKeys.add(batch.get(index).key));
+      List<Integer> indexes = selection.lockedIndexes();
+      for (int index : indexes) {
+        // The candidates were read untracked; this read is the one that commit validates.
+        transaction.get(batch.get(index).key);
+        lockedRows.add(batch.get(index));
+      }
+      if (indexes.size() == neededCount) {
+        batch.subList(indexes.getLast() + 1, batch.size()).reversed().forEach(candidates::addFirst);
+      }
+      spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
+    }
+    return changedKeys;
+  }
+
+  @Override
+  public String getCommandTag() {
+    return "SELECT " + rowCount;
+  }
+
+  /** The rows are buffered from the start. */
+  @Override
+  public void materialize() {}
+
+  @Override
+  public void prepareHold() {
+    canRepeat = false;
+    isMaterialized = true;
+    while (!candidates.isEmpty()) {
+      lockRows(lockedRows.size() + MAX_BATCH_SIZE);
+    }
+  }
+
+  /**
+   * A rollback can release the locks of rows that are not yet returned, so they are taken again.
+   */
+  @Override
+  public void hideLaterWrites() {
+    canRepeat = false;
+    while (!isMaterialized && !lockedRows.isEmpty()) {
+      candidates.addFirst(lockedRows.removeLast());
+    }
+  }
+
+  @Override
+  public void endMemoryAllowance() {
+    if (frame != null) {
+      frame.endMemoryAllowance(Math.min(plan.heapBytes(), PlanResult.SHARED_PLAN_BYTES));
+    }
+  }
+
+  @Override
+  public void close() {
+    candidates.clear();
+    lockedRows.clear();
+    if (frame != null) {
+      frame.close();
+      frame = null;
+    }
+  }
+}
