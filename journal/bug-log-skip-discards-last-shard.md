@@ -9,6 +9,9 @@ all its shards, although no node had a current copy of the lost one.
 
 **Fix.** The skip makes both checks, at the leader's last commit, and is repeated until they pass.
 
+**Failed attempt.** At first only open shards counted. After a restart of all voters the leader opens none before a commit, which needs the skip, so writes never resumed. The verified shards
+on the leader's disk now count too (`PurgedMajorityTest.continuesWithoutRecoveryAfterARestartOfAllVoters`).
+
 **Cost.** One round trip before a skip. While no node has some shard, the cluster does not commit; no node could serve then anyway.
 
 **Test.** `PurgedMajorityTest.skipsNoLogWhileTheLeaderLacksAShard`

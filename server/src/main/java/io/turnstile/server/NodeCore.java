@@ -249,6 +249,11 @@ public final class NodeCore {
     }
 
     @Override
+    public CompletableFuture<List<Integer>> listLeaderShards() {
+      return consensus.listLeaderShards();
+    }
+
+    @Override
     public CompletableFuture<Void> skipLogTo(CommitPoint point) {
       return consensus.skipLogTo(point);
     }

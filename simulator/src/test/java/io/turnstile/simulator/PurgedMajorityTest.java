@@ -46,6 +46,21 @@ final class PurgedMajorityTest {
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
+  /** The leader cannot register, and so opens no shard, before the skip. */
+  @Test
+  void continuesWithoutRecoveryAfterARestartOfAllVoters() {
+    List<SimulatedNode> nodes = startWithLaggingLastVoter();
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.get(1).restoreImage(/* isWholeMachine= */ true);
+    nodes.forEach(SimulatedNode::startProcess);
+
+    operator.restoreWrites();
+    waitUntilAllServeAndVote();
+
+    nodes.forEach(SimulatedNode::checkContents);
+    assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
+  }
+
   @Test
   void skipsNoLogWhileTheLeaderLacksAShard() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();

@@ -307,6 +307,31 @@ public final class RaftConsensus implements Consensus {
     return result;
   }
 
+  /** Lists the verified shards on another leader's disk. Completes with none after any failure. */
+  public CompletableFuture<List<Integer>> listLeaderShards() {
+    var result = new CompletableFuture<List<Integer>>();
+    loop.execute(
+        () -> {
+          RaftNode node = getParts().node();
+          Member leader = findMember(node.getLeaderMonitor().getLeaderNodeId()).orElse(null);
+          if (leader == null
+              || leader.nodeId() == node.getNodeId()
+              || !node.getLeaderMonitor().hasContactWithin(ACTIVITY_TIMEOUT)) {
+            result.complete(List.of());
+            return;
+          }
+          node.getIo()
+              .send(
+                  Voter.of(leader),
+                  ConsensusProtocol.LIST_SHARDS,
+                  new ConsensusProtocol.ShardsRequest(leader.nodeId()),
+                  ConsensusTuning.RPC,
+                  response -> result.complete(response.shardIndexes()),
+                  _ -> result.complete(List.of()));
+        });
+    return result;
+  }
+
   /** See {@link RaftNode#skipLogTo}. Requires that no tail and no shard follows the log. */
   public CompletableFuture<Void> skipLogTo(CommitPoint point) {
     return CompletableFuture.runAsync(() -> getParts().node().skipLogTo(point), loop);

@@ -4,6 +4,7 @@ import io.turnstile.join.StepRunner;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,6 +19,9 @@ public final class LogSkipper {
   public interface VoterLog {
     /** Completes with a point if the leader cannot commit unless the log continues from there. */
     CompletableFuture<Optional<CommitPoint>> findSkipPoint();
+
+    /** Completes with the verified shards on the leader's disk, or none if it does not answer. */
+    CompletableFuture<List<Integer>> listLeaderShards();
 
     CompletableFuture<Void> skipLogTo(CommitPoint point);
   }

@@ -487,17 +487,32 @@ public final class NodeLifecycle {
               }
             },
             loop)
-        .thenCompose(
-            _ ->
-                peerShards.checkTrustedCopiesExist(
-                    IntStream.range(0, getMembership().shardCount()).boxed().toList(),
-                    point.cursor()))
-        .thenCompose(
+        .thenCompose(_ -> checkCopiesExistForSkip(point))
+        .thenComposeAsync(
             _ ->
                 canceledLossCount == expectedCanceledLossCount
                     ? stopLogReaders()
                     : CompletableFuture.failedFuture(
-                        new IllegalStateException("a forced recovery has canceled the skip")));
+                        new IllegalStateException("a forced recovery has canceled the skip")),
+            loop);
+  }
+
+  /**
+   * A restarted leader opens its shards only after a commit, which needs the skip. Its log
+   * continues the shards on its disk, so those count as copies too.
+   */
+  private CompletableFuture<Void> checkCopiesExistForSkip(CommitPoint point) {
+    List<Integer> shardIndexes = IntStream.range(0, getMembership().shardCount()).boxed().toList();
+    return CompletableFuture.allOf(peerShards.checkTrustedCopiesExist(shardIndexes, point.cursor()))
+        .exceptionallyCompose(
+            cause ->
+                listener
+                    .listLeaderShards()
+                    .thenCompose(
+                        leaderIndexes ->
+                            leaderIndexes.containsAll(shardIndexes)
+                                ? CompletableFuture.allOf()
+                                : CompletableFuture.failedFuture(cause)));
   }
 
   /**
