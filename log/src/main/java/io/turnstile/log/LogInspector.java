@@ -30,6 +30,13 @@ public record LogInspector(Disk disk, Path directory) {
     return files.stream().map(SegmentFile::getStart).toList();
   }
 
+  /** Returns the start of the manifest's first segment, whose file may be pruned or missing. */
+  public Optional<Cursor> findManifestStart() {
+    return findManifest()
+        .flatMap(manifest -> manifest.segments().stream().findFirst())
+        .map(Segment::start);
+  }
+
   /** Returns the sync mark, or empty if the manifest is absent or damaged. */
   public Optional<LogPosition> findMark() {
     return findCommitPoint().map(point -> point.cursor().position());

@@ -43,6 +43,14 @@ final class ArchiveSources {
     }
   }
 
+  /**
+   * The members at one moment.
+   *
+   * @param sources the members that follow the newest history
+   * @param unreachableAddresses the members that did not answer their last report
+   */
+  record Snapshot(List<Source> sources, List<Address> unreachableAddresses) {}
+
   private final Network network;
   private final Map<Address, CompletableFuture<?>> calls = new HashMap<>();
 
@@ -154,13 +162,15 @@ final class ArchiveSources {
 
   /** Returns the members that follow the newest history. */
   List<Source> listSources() {
-    List<Source> all = List.copyOf(sources.values());
-    long recoveryCount = all.stream().mapToLong(Source::getRecoveryCount).max().orElse(0);
-    return all.stream().filter(source -> source.getRecoveryCount() == recoveryCount).toList();
+    return takeSnapshot().sources();
   }
 
-  synchronized boolean hasEveryMemberAnswered() {
-    return sources.keySet().containsAll(memberAddresses);
+  synchronized Snapshot takeSnapshot() {
+    Map<Address, Source> all = Map.copyOf(sources);
+    long recoveryCount = all.values().stream().mapToLong(Source::getRecoveryCount).max().orElse(0);
+    return new Snapshot(
+        all.values().stream().filter(source -> source.getRecoveryCount() == recoveryCount).toList(),
+        memberAddresses.stream().filter(address -> !all.containsKey(address)).toList());
   }
 
   /** Omits {@code source} until it answers another report. */

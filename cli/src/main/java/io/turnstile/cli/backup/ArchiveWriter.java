@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -50,6 +51,7 @@ final class ArchiveWriter implements AutoCloseable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration ENDPOINT_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration SEARCH_RETRY_INTERVAL = Duration.ofSeconds(2);
 
   /** Without a pin, a change log purges only after a reset, and these limits prevent that too. */
   private static final ChangeLogConfiguration LOG_CONFIGURATION =
@@ -230,11 +232,7 @@ final class ArchiveWriter implements AutoCloseable {
    */
   private Optional<Source> selectSource() {
     return sources.listSources().stream()
-        .filter(
-            source ->
-                part.getBounds().isPresent()
-                    && source.getRecoveryCount() >= getRecoveryCount()
-                    && !source.getStart().isAfter(getEnd().position()))
+        .filter(this::canContinueArchive)
         .max(
             Comparator.comparingLong(
                     (Source source) -> -refusalCountByAddress.getOrDefault(source.address(), 0L))
@@ -243,45 +241,65 @@ final class ArchiveWriter implements AutoCloseable {
                 .thenComparing(source -> source.address().toString()));
   }
 
+  private boolean canContinueArchive(Source source) {
+    return part.getBounds().isPresent()
+        && source.getRecoveryCount() >= getRecoveryCount()
+        && !source.getStart().isAfter(getEnd().position());
+  }
+
   private void handleMissingSource(boolean shouldWait) {
     reportProgress().join();
-    if (selectSource().isPresent()) {
+    ArchiveSources.Snapshot members = sources.takeSnapshot();
+    if (members.sources().stream().anyMatch(this::canContinueArchive)) {
       return;
     }
     Source oldest =
-        sources.listSources().stream().min(Comparator.comparing(Source::getStart)).orElse(null);
+        members.sources().stream().min(Comparator.comparing(Source::getStart)).orElse(null);
     if (oldest != null && isEmpty()) {
       part.reset(oldest.log().bounds().start());
       return;
     }
-    boolean hasGap = oldest != null && oldest.getStart().isAfter(getEnd().position());
-    CommandException failure =
-        oldest != null && hasGap
-            ? createGapError(oldest)
-            : new CommandException(
-                ExitCode.CONNECTION_FAILURE,
-                "no member with the archive's history answers: " + sources.getLastFailure());
-    if (!shouldWait || (hasGap && sources.hasEveryMemberAnswered())) {
-      throw failure;
+    if (oldest != null && oldest.getStart().isAfter(getEnd().position())) {
+      handlePossibleGap(oldest, members.unreachableAddresses(), shouldWait);
+    } else {
+      handleUnreachableMembers(
+          "no member with the archive's history answers: " + sources.getLastFailure(), shouldWait);
     }
-    warnIfDue("waiting for the members that do not answer; " + failure.getMessage());
     if (oldest == null) {
       checkEndpointsIfDue();
     }
     LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
   }
 
+  /** No member that answers has the next record, which is a gap only if all have answered. */
+  private void handlePossibleGap(
+      Source oldest, List<Address> unreachableAddresses, boolean shouldWait) {
+    if (unreachableAddresses.isEmpty()) {
+      throw createGapError(oldest);
+    }
+    handleUnreachableMembers(
+        "only the members at addresses=%s can have the log that continues the archive, which ends at position=%s, and they do not answer. Start them, or remove them if they are lost"
+            .formatted(unreachableAddresses, getEnd().position()),
+        shouldWait);
+  }
+
+  private void handleUnreachableMembers(String message, boolean shouldWait) {
+    if (!shouldWait) {
+      throw new CommandException(ExitCode.CONNECTION_FAILURE, message);
+    }
+    warnIfDue("waiting for the members that do not answer; " + message);
+  }
+
   /** Returns whether {@code source} has confirmed the archive's end. */
   private boolean copyBatches(Source source, boolean shouldWait) {
     try {
       var log = new LogCopier(part);
-      ChangeLog.ReadResult result =
-          sources.waitForResponse(
-              source, LogCopier.startFetch(network, source.address(), log.getEnd()));
+      ChangeLog.ReadResult result = fetchAfter(source, getEnd());
+      // A part without a batch has no term, so a shorter log may merely lag.
       if (source.getRecoveryCount() > getRecoveryCount()
           && (result instanceof ChangeLog.ReadResult.Diverged
-              || source.getEnd().isBefore(getEnd().position()))) {
-        startPart(source);
+              || (!isLastPartEmpty() && source.getEnd().isBefore(getEnd().position())))) {
+        handleRecovery(source, shouldWait);
         return false;
       }
       if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
@@ -305,6 +323,10 @@ final class ArchiveWriter implements AutoCloseable {
     sources.skipSource(source);
     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     return false;
+  }
+
+  private ChangeLog.ReadResult fetchAfter(Source source, Cursor cursor) {
+    return sources.waitForResponse(source, LogCopier.startFetch(network, source.address(), cursor));
   }
 
   /** A node repairs a damaged entry from its peers, so the refusal may end. */
@@ -360,9 +382,45 @@ final class ArchiveWriter implements AutoCloseable {
     }
   }
 
+  /**
+   * Continues the archive in the history of {@code recovered}. The log of a member that joined
+   * after the recovery shares no batch with the archive, so this searches every member's.
+   */
+  private void handleRecovery(Source recovered, boolean shouldWait) {
+    reportProgress().join();
+    ArchiveSources.Snapshot members = sources.takeSnapshot();
+    List<Source> candidates =
+        members.sources().stream()
+            .filter(source -> source.getRecoveryCount() >= recovered.getRecoveryCount())
+            .sorted(Comparator.comparing(Source::getStart))
+            .toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    if (isEmpty()) {
+      part.reset(candidates.getFirst().log().bounds().start());
+      return;
+    }
+    List<Address> unreachableAddresses = new ArrayList<>(members.unreachableAddresses());
+    for (Source source : candidates) {
+      try {
+        Optional<Cursor> start =
+            findCommonSegmentStart(source).map(cursor -> findCommonCursor(source, cursor));
+        if (start.isPresent()) {
+          startPart(start.get());
+          return;
+        }
+      } catch (CompletionException e) {
+        logChange(String.valueOf(Futures.unwrapFailure(e).getMessage()));
+        unreachableAddresses.add(source.address());
+      }
+    }
+    handlePossibleGap(candidates.getFirst(), unreachableAddresses, shouldWait);
+    LockSupport.parkNanos(SEARCH_RETRY_INTERVAL.toNanos());
+  }
+
   /** The discarded batches stay in the previous part, because clients saw them acknowledged. */
-  private void startPart(Source source) {
-    Cursor start = findCommonCursor(source);
+  private void startPart(Cursor start) {
     logger.warn(
         "A forced recovery has discarded the end of directory={}, which stays readable; archiving again after position={}",
         archive.listPartDirectories().getLast(),
@@ -373,16 +431,15 @@ final class ArchiveWriter implements AutoCloseable {
   }
 
   /** Returns the last batch boundary that the archive shares with {@code source}. */
-  private Cursor findCommonCursor(Source source) {
-    part.sync();
-    var common = new AtomicReference<>(findCommonSegmentStart(source));
+  private Cursor findCommonCursor(Source source, Cursor commonStart) {
+    var common = new AtomicReference<>(commonStart);
     Deque<Batch> fetched = new ArrayDeque<>();
     archive.visitBatches(
         common.get().position().plus(1),
         LogPosition.MAX,
         batch -> {
           if (fetched.isEmpty()
-              && LogCopier.fetchAfter(network, source.address(), batch.getPreviousCursor())
+              && fetchAfter(source, batch.getPreviousCursor())
                   instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
             fetched.addAll(batches);
           }
@@ -396,21 +453,20 @@ final class ArchiveWriter implements AutoCloseable {
     return common.get();
   }
 
-  private Cursor findCommonSegmentStart(Source source) {
+  private Optional<Cursor> findCommonSegmentStart(Source source) {
     for (LogPosition start : archive.listSegmentStarts().reversed()) {
+      if (start.isBefore(source.getStart())) {
+        break;
+      }
       Cursor cursor = archive.findCursor(start).orElse(null);
       if (cursor != null
-          && LogCopier.fetchAfter(network, source.address(), cursor)
-              instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
+          && fetchAfter(source, cursor) instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
           && !batches.isEmpty()) {
-        return cursor;
+        return Optional.of(cursor);
       }
     }
     Cursor oldest = source.log().bounds().start();
-    return archive
-        .findCursor(oldest.position())
-        .filter(oldest::equals)
-        .orElseThrow(() -> createGapError(source));
+    return archive.findCursor(oldest.position()).filter(oldest::equals);
   }
 
   private CommandException createGapError(Source oldest) {
@@ -430,7 +486,11 @@ final class ArchiveWriter implements AutoCloseable {
   private boolean isEmpty() {
     return archive.listPartDirectories().size() == 1
         && archive.listSegmentStarts().isEmpty()
-        && part.getBounds().stream().allMatch(bounds -> bounds.start().equals(bounds.end()));
+        && isLastPartEmpty();
+  }
+
+  private boolean isLastPartEmpty() {
+    return part.getBounds().stream().allMatch(bounds -> bounds.start().equals(bounds.end()));
   }
 
   private Cursor getEnd() {

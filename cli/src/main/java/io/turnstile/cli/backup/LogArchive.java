@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +110,64 @@ record LogArchive(Disk disk, Path directory) {
 
   /** See {@link LogInspector#visitBatches}. */
   void visitBatches(LogPosition from, LogPosition to, Predicate<Batch> visitor) {
-    visitParts(listEffectiveParts(), from, to, visitor);
+    List<LogInspector> parts = listEffectiveParts();
+    Predicate<Batch> checkedVisitor = visitor;
+    LogPosition nextStart = LogPosition.MAX;
+    for (int index = parts.size() - 1; index > 0; index--) {
+      LogInspector part = parts.get(index);
+      List<LogInspector> earlierParts = parts.subList(0, index);
+      LogPosition start = getStart(part);
+      if (start.isBefore(nextStart)
+          && !start.isBefore(from)
+          && earlierParts.stream().map(LogArchive::getStart).anyMatch(start::isAfter)) {
+        checkedVisitor =
+            rejectBatchesBetween(findSharedPosition(earlierParts, part), part, checkedVisitor);
+      }
+      nextStart = LogPosition.min(nextStart, start);
+    }
+    visitParts(parts, from, to, checkedVisitor);
+  }
+
+  /**
+   * Returns the position through which {@code earlierParts} are known to have the history of {@code
+   * part}. It precedes the first file of {@code part} if a segment or a whole part is missing.
+   */
+  private LogPosition findSharedPosition(List<LogInspector> earlierParts, LogInspector part) {
+    Optional<Cursor> manifestStart = part.findManifestStart();
+    List<Cursor> starts = new ArrayList<>();
+    try {
+      var _ =
+          part.visitIntactBatches(
+              LogPosition.ZERO, LogPosition.MAX, batch -> !starts.add(batch.getPreviousCursor()));
+    } catch (MalformedDataException _) {
+      // A visit that reaches the damage reports it.
+    }
+    manifestStart.ifPresent(starts::add);
+    try {
+      return starts.stream()
+          .filter(start -> findCursor(earlierParts, start.position()).equals(Optional.of(start)))
+          .map(Cursor::position)
+          .findFirst()
+          .orElse(LogPosition.ZERO);
+    } catch (MalformedDataException _) {
+      // The batches before the damage in earlierParts stay readable.
+      return manifestStart.map(Cursor::position).orElse(LogPosition.ZERO);
+    }
+  }
+
+  /** Fails at a batch after {@code sharedPosition} and before the first file of {@code part}. */
+  private Predicate<Batch> rejectBatchesBetween(
+      LogPosition sharedPosition, LogInspector part, Predicate<Batch> visitor) {
+    LogPosition start = getStart(part);
+    return batch -> {
+      LogPosition position = batch.getPreviousCursor().position();
+      if (!position.isBefore(sharedPosition) && position.isBefore(start)) {
+        throw new MalformedDataException(
+            "the log in directory=%s is missing before position=%s, and the earlier parts may have a discarded history after position=%s"
+                .formatted(part.directory(), start, position));
+      }
+      return visitor.test(batch);
+    };
   }
 
   private void visitParts(
@@ -144,15 +202,18 @@ record LogArchive(Disk disk, Path directory) {
    * Returns the cursor at {@code position}, if that is a batch boundary of the archived history.
    */
   Optional<Cursor> findCursor(LogPosition position) {
-    return findCursor(listEffectiveParts(), position);
+    return findBoundary(position, visitor -> visitBatches(position, position.plus(1), visitor));
   }
 
   private Optional<Cursor> findCursor(List<LogInspector> parts, LogPosition position) {
+    return findBoundary(
+        position, visitor -> visitParts(parts, position, position.plus(1), visitor));
+  }
+
+  private static Optional<Cursor> findBoundary(
+      LogPosition position, Consumer<Predicate<Batch>> batchReader) {
     List<Cursor> boundaries = new ArrayList<>();
-    visitParts(
-        parts,
-        position,
-        position.plus(1),
+    batchReader.accept(
         batch -> !boundaries.addAll(List.of(batch.getPreviousCursor(), batch.getEndCursor())));
     return boundaries.stream().filter(cursor -> cursor.position().equals(position)).findFirst();
   }

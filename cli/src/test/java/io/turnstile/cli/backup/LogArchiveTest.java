@@ -251,6 +251,53 @@ final class LogArchiveTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"intact", "missing", "rewritten"})
+  void missingFirstSegmentOfALaterPartExposesNoDiscardedBatch(String manifestState) {
+    Cursor divergence = batches.get(19).getEndCursor();
+    writePart(archive, divergence);
+    disk.deleteRecursively(
+        disk.listDirectory(DIRECTORY.resolve("log-000002"), ".*\\.log").getFirst());
+    switch (manifestState) {
+      case "missing" -> disk.deleteRecursively(getManifestPath());
+      case "rewritten" -> archive.openLastPart(process, CONFIGURATION).close();
+      default ->
+          assertThat(replayRecords(getStart(), divergence.position(), Instant.MAX))
+              .isEqualTo(decodeRecords(batches.subList(0, 20)));
+    }
+    Cursor discarded = batches.get(20).getEndCursor();
+    assertThatThrownBy(() -> replayRecords(getStart(), discarded.position(), Instant.MAX))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("log-000002 is missing before position=");
+    assertThatThrownBy(() -> archive.checkContains(discarded))
+        .isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(() -> archive.deleteBefore(discarded))
+        .isInstanceOf(MalformedDataException.class);
+    assertThat(listBatchesAfter(DIRECTORY.resolve("log-000001"), getStart()))
+        .isEqualTo(listEnds(batches));
+  }
+
+  @Test
+  void missingMiddlePartExposesNoDiscardedBatch() {
+    List<Batch> second = writePart(archive, batches.get(19).getEndCursor());
+    List<Batch> third = writePart(archive, second.get(19).getEndCursor());
+    disk.deleteRecursively(DIRECTORY.resolve("log-000002"));
+    assertThatThrownBy(
+            () -> replayRecords(getStart(), batches.get(20).getEndCursor().position(), Instant.MAX))
+        .isInstanceOf(MalformedDataException.class);
+    assertThat(replayRecords(third.getFirst().getEndCursor(), LogPosition.MAX, Instant.MAX))
+        .isEqualTo(decodeRecords(third.subList(1, BATCH_COUNT)));
+  }
+
+  @Test
+  void damageBeforeALaterPartLeavesEarlierPositionsRestorable() {
+    writePart(archive, batches.getLast().getEndCursor());
+    Path lastSegment = disk.listDirectory(DIRECTORY.resolve("log-000001"), ".*\\.log").getLast();
+    disk.corruptByte(lastSegment, 30, 1);
+    assertThat(replayRecords(getStart(), batches.get(19).getEndCursor().position(), Instant.MAX))
+        .isEqualTo(decodeRecords(batches.subList(0, 20)));
+  }
+
   @Test
   void pruningKeepsWhatItsBackupNeeds() {
     List<Batch> history = new ArrayList<>(batches.subList(0, 40));

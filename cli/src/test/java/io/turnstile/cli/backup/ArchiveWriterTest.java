@@ -1,0 +1,255 @@
+package io.turnstile.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.cli.CommandException;
+import io.turnstile.cli.EndpointOptions;
+import io.turnstile.cli.ExitCode;
+import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogKey;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogRecord;
+import io.turnstile.log.Terms;
+import io.turnstile.replication.LogReader;
+import io.turnstile.runtime.SystemDisk;
+import io.turnstile.server.NodeStatus;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.NettyNetwork;
+import io.turnstile.transport.RpcMethod;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Archives from stub members, each of which serves a range of a history. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ArchiveWriterTest {
+  private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+  @TempDir Path directory;
+
+  private final List<StubMember> members = new ArrayList<>();
+  private final List<Batch> original = extendHistory(List.of(), 1, 50);
+  private final List<Batch> recovered =
+      extendHistory(original.subList(0, 10), Terms.RECOVERY_GAP, 20);
+
+  @AfterEach
+  void closeMembers() {
+    members.forEach(member -> member.network.close());
+  }
+
+  @Test
+  void continuesAfterARecoveryAlthoughAJoinerSharesNoBatchWithTheArchive() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered.subList(5, 30);
+    addMember(recovered.subList(15, 30));
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  @Test
+  void reportsNoGapAfterARecoveryWhileTheSurvivorIsDown() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered;
+    addMember(recovered.subList(15, 30));
+    assertContinuesOnlyWith(survivor, recovered);
+  }
+
+  @Test
+  void reportsNoGapWhileTheMemberWithTheUnreadLogIsDown() {
+    StubMember first = addMember(original.subList(0, 10));
+    archiveOnce(first.batches);
+    first.batches = original;
+    addMember(original.subList(20, 50));
+    assertContinuesOnlyWith(first, original);
+  }
+
+  @Test
+  void reportsAGapOnceEveryMemberHasAnswered() {
+    StubMember first = addMember(original.subList(0, 20));
+    archiveOnce(first.batches);
+    first.batches = original.subList(30, 50);
+    StubMember second = addMember(original.subList(40, 50));
+    assertArchivingFails(original, ExitCode.MISMATCH, "the archive has a gap");
+    first.batches = recovered.subList(12, 30);
+    second.batches = recovered.subList(15, 30);
+    assertArchivingFails(recovered, ExitCode.MISMATCH, "the archive has a gap");
+  }
+
+  @Test
+  void startAtEndSucceedsWithALaggingReplicaInARecoveredCluster() {
+    addMember(recovered).barrier = recovered.get(24).getEndCursor();
+    addMember(recovered.subList(0, 15));
+    runWriter(
+        writer -> {
+          writer.skipRetainedLog();
+          writer.archiveThrough(Optional.of(recovered.getLast().getEndCursor()));
+        });
+    assertArchiveHas(recovered.subList(25, 30));
+  }
+
+  /** The timeout is below {@link ClusterConnection#CALL_TIMEOUT}, which must not be awaited. */
+  @Test
+  @Timeout(value = 55, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void abandonsTheReadFromASourceThatStopsAnswering() {
+    addMember(original);
+    StubMember replica = addMember(original);
+    replica.shouldFreezeAtRead = true;
+    archiveOnce(original);
+    assertThat(replica.isDown).isTrue();
+    assertArchiveHas(original);
+  }
+
+  private void assertContinuesOnlyWith(StubMember member, List<Batch> history) {
+    member.isDown = true;
+    assertArchivingFails(history, ExitCode.CONNECTION_FAILURE, member.address.toString());
+    member.isDown = false;
+    archiveOnce(history);
+    assertArchiveHas(history);
+  }
+
+  private void assertArchivingFails(List<Batch> history, int exitCode, String message) {
+    assertThatThrownBy(() -> archiveOnce(history))
+        .isInstanceOfSatisfying(
+            CommandException.class, e -> assertThat(e.getExitCode()).isEqualTo(exitCode))
+        .hasMessageContaining(message);
+  }
+
+  private void assertArchiveHas(List<Batch> expected) {
+    List<Cursor> ends = new ArrayList<>();
+    new LogArchive(new SystemDisk(), directory)
+        .visitBatches(LogPosition.ZERO, LogPosition.MAX, batch -> ends.add(batch.getEndCursor()));
+    assertThat(ends).isEqualTo(expected.stream().map(Batch::getEndCursor).toList());
+  }
+
+  private void archiveOnce(List<Batch> history) {
+    runWriter(writer -> writer.archiveThrough(Optional.of(history.getLast().getEndCursor())));
+  }
+
+  private void runWriter(Consumer<ArchiveWriter> action) {
+    List<Map<String, Object>> memberFields =
+        members.stream()
+            .map(member -> Map.<String, Object>of("peerAddress", member.address.toString()))
+            .toList();
+    NodeStatus status =
+        JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build()
+            .convertValue(
+                Map.of("clusterId", CLUSTER_ID, "state", "SERVING", "members", memberFields),
+                NodeStatus.class);
+    NettyNetwork network = NettyNetwork.createClient(Optional.empty());
+    network.bindCluster(CLUSTER_ID);
+    try (var cluster = new ClusterConnection(new EndpointOptions(), network, status)) {
+      var _ =
+          OutputDirectory.continueArchive(
+              "--archive",
+              directory,
+              environment -> {
+                try (var writer = new ArchiveWriter(environment, cluster, directory)) {
+                  action.accept(writer);
+                  return true;
+                }
+              });
+    }
+  }
+
+  /** The first member is the sequencer. */
+  private StubMember addMember(List<Batch> batches) {
+    members.add(new StubMember(batches, members.isEmpty()));
+    return members.getLast();
+  }
+
+  private static List<Batch> extendHistory(List<Batch> prefix, long term, int batchCount) {
+    List<Batch> history = new ArrayList<>(prefix);
+    for (int index = 0; index < batchCount; index++) {
+      Cursor end =
+          history.isEmpty() ? Cursor.createInitial(CLUSTER_ID) : history.getLast().getEndCursor();
+      var commit = new LogRecord.Commit(new LogKey(term, index, LogPosition.ZERO), List.of());
+      history.add(Batch.create(term, end, List.of(commit)));
+    }
+    return history;
+  }
+
+  private static final class StubMember {
+    final NettyNetwork network = NettyNetwork.listen(new Address("127.0.0.1", 0));
+    final Address address = new Address("127.0.0.1", network.getPort());
+    volatile List<Batch> batches;
+    volatile Cursor barrier = Cursor.createInitial(CLUSTER_ID);
+    volatile boolean isDown;
+    volatile boolean shouldFreezeAtRead;
+
+    StubMember(List<Batch> initialBatches, boolean isSequencer) {
+      batches = initialBatches;
+      network.bindCluster(CLUSTER_ID);
+      registerHandler(BackupProtocol.APPEND_BARRIER, _ -> barrier);
+      registerHandler(
+          BackupProtocol.READ_CATALOG, _ -> new BackupProtocol.CatalogValues(List.of()));
+      registerHandler(
+          BackupProtocol.REPORT_ARCHIVE,
+          _ ->
+              new BackupProtocol.LogDescription(
+                  getBounds(),
+                  batches.getLast().getTerm(),
+                  isSequencer,
+                  List.of(),
+                  Optional.empty()));
+      network.register(
+          LogReader.READ,
+          Runnable::run,
+          request -> {
+            isDown = isDown || shouldFreezeAtRead;
+            return isDown
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(readAfter(request.cursor()));
+          });
+    }
+
+    private <RequestT, ResponseT> void registerHandler(
+        RpcMethod<RequestT, ResponseT> method, Function<RequestT, ResponseT> handler) {
+      network.register(
+          method,
+          Runnable::run,
+          request ->
+              isDown
+                  ? CompletableFuture.failedFuture(new IllegalStateException("the member is down"))
+                  : CompletableFuture.completedFuture(handler.apply(request)));
+    }
+
+    private ChangeLog.Bounds getBounds() {
+      return new ChangeLog.Bounds(
+          batches.getFirst().getPreviousCursor(), batches.getLast().getEndCursor());
+    }
+
+    private ChangeLog.ReadResult readAfter(Cursor cursor) {
+      ChangeLog.Bounds bounds = getBounds();
+      if (cursor.position().isBefore(bounds.start().position())) {
+        return new ChangeLog.ReadResult.Purged();
+      }
+      List<Batch> next =
+          batches.stream().dropWhile(batch -> !batch.getPreviousCursor().equals(cursor)).toList();
+      return !next.isEmpty()
+              || cursor.equals(bounds.end())
+              || cursor.position().isAfter(bounds.end().position())
+          ? new ChangeLog.ReadResult.Batches(next)
+          : new ChangeLog.ReadResult.Diverged();
+    }
+  }
+}
