@@ -12,6 +12,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Keeps other users, and a second process, out of a data directory. */
 public final class DataDirectoryLock {
+  /** The first entry that {@code turnstile restore} creates, and the last that it deletes. */
+  public static final String RESTORE_MARKER_FILE_NAME = "restore-incomplete";
+
   /** The garbage collector would close an unreachable channel, and so release its lock. */
   private static final List<FileChannel> lockedChannels = new CopyOnWriteArrayList<>();
 
@@ -36,6 +39,12 @@ public final class DataDirectoryLock {
     var disk = new SystemDisk();
     try {
       disk.createDirectories(directory);
+      if (disk.exists(directory.resolve(RESTORE_MARKER_FILE_NAME))) {
+        throw new StartupException(
+            "--data-dir "
+                + directory
+                + " holds an unfinished restore. Unless 'turnstile restore' is still running, empty the directory and repeat that command");
+      }
       if (disk.listDirectory(directory).stream().allMatch(entry -> entry.endsWith("lost+found"))) {
         disk.restrictToOwner(directory);
       }

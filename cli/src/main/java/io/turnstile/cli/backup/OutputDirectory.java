@@ -10,11 +10,14 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
+import io.turnstile.server.DataDirectoryLock;
 import io.turnstile.storage.ShardException;
 import io.turnstile.transport.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -35,16 +38,46 @@ final class OutputDirectory {
 
   private OutputDirectory() {}
 
-  /** Runs {@code writer} in an empty or absent directory, and deletes its output if it fails. */
+  /**
+   * Runs {@code writer} in an empty or absent directory, and deletes its output if it fails. Until
+   * then a marker file keeps nodes out, also if this process is killed.
+   */
   static <T> T fill(String optionName, Path directory, Function<Environment, T> writer) {
     var disk = new SystemDisk();
     checkEmpty(disk, optionName, directory);
+    disk.createDirectories(directory);
+    Path markerFile = directory.resolve(DataDirectoryLock.RESTORE_MARKER_FILE_NAME);
     try {
-      return runWriter(disk, directory, writer);
+      Files.createFile(markerFile);
+    } catch (FileAlreadyExistsException e) {
+      throw createInUseError(optionName, directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    T result;
+    try {
+      disk.syncDirectory(directory);
+      result = runWriter(disk, directory, writer);
     } catch (RuntimeException e) {
-      listEntries(disk, directory).forEach(disk::deleteRecursively);
+      listEntries(disk, directory).stream()
+          .filter(path -> !path.endsWith(DataDirectoryLock.RESTORE_MARKER_FILE_NAME))
+          .forEach(disk::deleteRecursively);
+      try {
+        deleteMarker(disk, directory, markerFile);
+      } catch (UncheckedIOException deletionFailure) {
+        e.addSuppressed(deletionFailure);
+      }
       throw e;
     }
+    deleteMarker(disk, directory, markerFile);
+    return result;
+  }
+
+  /** The other changes of {@code directory} become durable first. */
+  private static void deleteMarker(Disk disk, Path directory, Path markerFile) {
+    disk.syncDirectory(directory);
+    disk.deleteRecursively(markerFile);
+    disk.syncDirectory(directory);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.turnstile.cli.backup;
 
+import io.turnstile.cli.CommandException;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
 import io.turnstile.cli.backup.BackupManifest.StoredFile;
@@ -11,9 +12,11 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.storage.Store;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -42,6 +45,11 @@ public final class RestoreCommand implements Callable<Integer> {
         description = "The first node of a cluster with a new ID.")
     boolean isNewCluster;
   }
+
+  /** How long a signal delays the exit, so that the output can be deleted. */
+  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(60);
+
+  private volatile boolean isCancelled;
 
   @Spec private CommandSpec spec;
 
@@ -94,10 +102,28 @@ public final class RestoreCommand implements Callable<Integer> {
     if (beforePosition != null) {
       Options.checkRange("--before-position", beforePosition, 1, Long.MAX_VALUE);
     }
-    spec.commandLine()
-        .getOut()
-        .println(OutputDirectory.fill("--data-dir", dataDirectory, this::restoreBackup));
+    var completion = new CompletableFuture<Void>();
+    var shutdownHook =
+        new Thread(
+            () -> {
+              isCancelled = true;
+              var _ = OfflineStore.waitForCompletion(completion, CANCELLATION_TIMEOUT);
+            });
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      spec.commandLine()
+          .getOut()
+          .println(OutputDirectory.fill("--data-dir", dataDirectory, this::restoreBackup));
+    } finally {
+      completion.complete(null);
+    }
     return ExitCode.SUCCESS;
+  }
+
+  private void checkNotCancelled() {
+    if (isCancelled) {
+      throw new CommandException(ExitCode.FAILURE, "a signal has cancelled the restore");
+    }
   }
 
   /** The log comes first and the identity last, so that a node refuses an interrupted restore. */
@@ -125,6 +151,7 @@ public final class RestoreCommand implements Callable<Integer> {
       cursor = target.isReplica ? end : Cursor.createInitial(environment.generateUuid());
       offline.restartLog(end, cursor);
     }
+    checkNotCancelled();
     String summary =
         "Restored position "
             + end.position()
@@ -150,7 +177,10 @@ public final class RestoreCommand implements Callable<Integer> {
             manifest,
             beforePosition == null ? LogPosition.MAX : new LogPosition(beforePosition - 1),
             Objects.requireNonNullElse(beforeTime, Instant.MAX),
-            offline::replayBatch);
+            batch -> {
+              checkNotCancelled();
+              offline.replayBatch(batch);
+            });
     offline.waitUntilApplied(end.position());
     return end;
   }
@@ -158,6 +188,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private void copyShard(Disk disk, BackupManifest manifest, int shardIndex, Path directory) {
     disk.createDirectories(directory);
     for (StoredFile expected : manifest.shards().get(shardIndex)) {
+      checkNotCancelled();
       Path source =
           BackupManifest.getShardDirectory(backupDirectory, shardIndex).resolve(expected.name());
       if (!disk.exists(source)) {
