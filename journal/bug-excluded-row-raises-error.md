@@ -16,3 +16,4 @@ copied into a subquery passes such a row on.
 contains a subquery, or is beside a volatile one, still fails at once.
 
 **Test.** The script `queries.sql` of `PostgresDifferentialTest`, and `PlanningTest.excludedRowRaisesNoErrorThroughTwoViews`.
+`PostgresDifferentialTest.knownIssueStillDiffers` shows what remains.

@@ -8,9 +8,9 @@ with `COLLATE "C"`. A bound query with `lastval()` saw a later write.
 **Cause.** `LockBound.of` stops at an inner bound. A converted index cannot be told from a new one with that collation. A query that reads sequence
 values begins at its Execute.
 
-**Fix.** [The first](bug-locks-of-unfetched-rows.md) and [the third](bug-portal-sees-later-write.md) are fixed. The second stays because the alternative fails every such upsert after an upgrade from 0.2.0.
+**Fix.** [The first](bug-locks-of-unfetched-rows.md) and [the third](bug-portal-sees-later-write.md) are fixed. So is [the second](bug-upsert-after-upgrade.md).
 
 **Cost.** None.
 
-**Test.** `RowLockingTest.leavesUnfetchedRowsUnlocked`, `KnownProtocolIssuesTest.boundQueryWithLastvalSeesNoLaterWrite`, and the expected failure
-`PostgresDifferentialTest.upsertStillInfersAnIndexOfAnotherCollation`
+**Test.** `RowLockingTest.leavesUnfetchedRowsUnlocked`, `KnownProtocolIssuesTest.boundQueryWithLastvalSeesNoLaterWrite`, and
+`PostgresDifferentialTest.writtenCollationOfAnIndexOrCheckKeepsItsMeaning`.

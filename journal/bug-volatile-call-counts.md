@@ -16,6 +16,7 @@ beside a set-returning function, inside an item with an equal `ORDER BY` key, an
 | `WITH` | A row is computed when the first scan reads it, so `LIMIT 1` takes one value or advisory lock. |
 
 **Cost.** Beside a set-returning function, `nextval` now skips a value for each input row. What PostgreSQL decides by cost can still differ, so the
-generator has no volatile join conditions, and no volatile subquery beside a sort.
+generator has no volatile join conditions, and no volatile subquery beside a sort. Two aggregates over one window
+still take their values one after the other, where PostgreSQL alternates (`knownIssueStillDiffers`).
 
 **Test.** `PostgresDifferentialTest.generatedVolatileCallsMatchPostgres`, `scenarioMatchesPostgres`, and the script `volatility.sql`.
