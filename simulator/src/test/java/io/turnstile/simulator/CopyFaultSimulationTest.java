@@ -17,6 +17,8 @@ import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transport.RpcMethod;
+import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -115,6 +117,32 @@ final class CopyFaultSimulationTest {
 
     waitUntil(joiner::isServing, 60);
     assertThat(getStatus(joiner).lastRestartReason()).contains("sends no intact chunk");
+  }
+
+  @Test
+  void copiesAShardWithAWrongDigestFromAnotherSource() {
+    SimulatedNode source = startSources(3, 0).getLast();
+    source.markFaulted();
+    source.killProcess();
+    source.setContentsAltered(true);
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      UnloggedRows.alterDigest(simulation, source, shardIndex);
+    }
+    source.startProcess();
+    waitUntil(source::isServing, 60);
+    simulation.runFor(Duration.ofSeconds(15));
+    // The other nodes always answer first.
+    source
+        .getNetwork()
+        .register(
+            RpcMethod.of("join.getDigests", TrafficClass.CONTROL, LogPosition.class, Boolean.class),
+            Runnable::run,
+            _ -> new CompletableFuture<>());
+    SimulatedNode joiner = addJoiners(1).getFirst();
+
+    waitUntil(joiner::isServing, 60);
+    assertThat(getStatus(joiner).lastRestartReason()).contains("its digest differs");
+    assertThat(getStatus(joiner).copyRestartCount()).isLessThanOrEqualTo(SHARD_COUNT);
   }
 
   @Test

@@ -10,13 +10,25 @@ import java.util.List;
 final class UnloggedRows {
   private UnloggedRows() {}
 
+  /** Changes the digest, which ends the shard's stored state, as a wrongly applied write would. */
+  static void alterDigest(Simulation simulation, SimulatedNode node, int shardIndex) {
+    try (ShardEngine engine = openEngine(simulation, node, shardIndex)) {
+      byte[] state = engine.getDurableState().clone();
+      state[state.length - 1] ^= 1;
+      engine.write(List.of(), state);
+      engine.flush();
+    }
+  }
+
+  private static ShardEngine openEngine(Simulation simulation, SimulatedNode node, int shardIndex) {
+    return new MemoryShardEngine.EngineFactory(
+            simulation, new SimulatedProcess(simulation, "editor", node.getDisk()))
+        .openEngine(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-" + shardIndex));
+  }
+
   static void putRow(
       Simulation simulation, SimulatedNode node, int shardIndex, byte[] key, byte[] value) {
-    var factory =
-        new MemoryShardEngine.EngineFactory(
-            simulation, new SimulatedProcess(simulation, "editor", node.getDisk()));
-    try (ShardEngine engine =
-        factory.openEngine(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-" + shardIndex))) {
+    try (ShardEngine engine = openEngine(simulation, node, shardIndex)) {
       engine.write(List.of(new Mutation(Mutation.Kind.PUT, key, value)), engine.getDurableState());
       engine.flush();
     }

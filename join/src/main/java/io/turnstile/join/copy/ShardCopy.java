@@ -397,6 +397,7 @@ final class ShardCopy {
     transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
     pin.cancel();
     services.relay().retainInstalled(installed);
+    services.sources().recordInstallation(manifest);
 
     onInstalled.run();
   }

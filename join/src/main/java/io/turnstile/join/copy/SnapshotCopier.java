@@ -157,6 +157,11 @@ public final class SnapshotCopier {
     Optional.ofNullable(copies.get(shardIndex)).ifPresent(ShardCopy::handleShardLost);
   }
 
+  /** The shard's source can have the wrong digest itself, so the next copy prefers another. */
+  public void handleDigestMismatch(int shardIndex) {
+    sources.avoidInstalledSource(shardIndex);
+  }
+
   /** Copies those of {@code shardIndexes} that are not being copied already. */
   public void copyShards(List<Integer> shardIndexes, IntConsumer onShardInstalled) {
     onInstalled = onShardInstalled;

@@ -70,6 +70,9 @@ final class SourceSelector {
   private final Map<Integer, Long> lastFailureNanos = new HashMap<>();
   private String lastFailure = "";
 
+  /** By shard index. */
+  private final Map<Integer, Integer> installedSourceNodeIds = new HashMap<>();
+
   /** The nodes that have been asked to keep this node's log, whose pins must keep moving. */
   private final Set<Integer> logHolderNodeIds = new TreeSet<>();
 
@@ -97,6 +100,15 @@ final class SourceSelector {
   /** Avoids a source that answers, but fails to send chunks, for as long as there are others. */
   void avoidUndeliveringSource(int sourceNodeId) {
     lastFailureNanos.put(sourceNodeId, transfer.getNowNanos() + EXTRA_AVOIDANCE_DURATION.toNanos());
+  }
+
+  void recordInstallation(SnapshotManifest manifest) {
+    installedSourceNodeIds.put(manifest.shardIndex(), manifest.sourceNodeId());
+  }
+
+  /** Avoids the node from which the shard was last copied, if this process has copied it. */
+  void avoidInstalledSource(int shardIndex) {
+    Optional.ofNullable(installedSourceNodeIds.remove(shardIndex)).ifPresent(this::avoidSource);
   }
 
   /** Describes the last request that a source has refused or not answered; empty if none has. */

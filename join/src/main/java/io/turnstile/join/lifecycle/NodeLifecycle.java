@@ -636,6 +636,7 @@ public final class NodeLifecycle {
             verification.markAllVerified();
             handleEvent(new Event.DigestsMatched());
           }
+          mismatchedShardIndexes.forEach(copier::handleDigestMismatch);
           mismatchedShardIndexes.forEach(
               shardIndex ->
                   handleShardLost(shardIndex, "its digest differs from a serving peer's"));
