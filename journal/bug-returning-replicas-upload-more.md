@@ -8,7 +8,11 @@ of 1.5. About one seed in 30 fails, also without the changes that had shifted it
 **Cause.** Each joiner chooses the source whose files are most like its own. Replicas that have compacted differently can disagree, and then share no
 snapshot.
 
-**Fix.** None yet. It costs uploads, and no data.
+A seed with 2.0 copies showed two kinds of disagreement. Some joiners left the regular source to save 4% of a shard, because the tolerance is a share of
+their own reusable files and not of the shard. Others saved about half of it.
+
+**Fix.** None yet. It costs uploads, and no data. A tolerance relative to the shard would remove only the first kind. The second needs every joiner, also
+an empty one, to look for a shared snapshot on all nodes, and to download files that it could have reused.
 
 **Rejected or failed.** The test was first changed to give all replicas the same files, which hid the case. That version stays as a second test, beside the original.
 
