@@ -16,7 +16,8 @@ Found by an independent tester (a model). After an upgrade, such an index admitt
 **Failed attempts.** Binding the target again with `COLLATE "C"` also inferred indexes that were declared with it. Rejected: a rebuild at the upgrade,
 which takes hours and fails on stored duplicates.
 
-**Cost.** One index probe for each `k` and `s`, two for each `i`, and one or two for each other cased character outside ASCII. An index such as
+**Cost.** One index probe for each `k` and `s`, two for each `i`, and one or two for each other cased character outside ASCII. Each probe reads
+all shards: on a loaded machine, 2,000 rows with five probes each took 4 s. An index such as
 `md5(lower(email))`, or with a case mapping in its predicate, needs a table scan for each new key until it is created again. A row that violates an
 upgraded check cannot be updated without correcting it.
 
