@@ -1,22 +1,21 @@
-# One dead voter and one behind the retention stopped writes
+# One dead voter and one behind the retention stop writes (open)
 
-Found by an independent tester (a model). Two of three voters ran and nothing was lost, but writes waited for the third voter, a new node, or `recover`.
+Found by an independent tester (a model). Two of three voters run and nothing is lost, but writes wait for the third voter, a new node, or `recover`.
 
-**Cause.** The lagging voter can acknowledge only after [skipping the purged batches](purged-majority.md). The leader offered that only if it could demote the voter afterwards.
+**Cause.** The lagging voter can acknowledge only after [skipping the purged batches](purged-majority.md). The leader offers that only if it can demote the voter afterwards.
 
-**Failed attempt.** The voter skipped, kept its vote, and copied the shards. Another independent tester (a model) showed that it purged its log during a slow copy. Commits through position 852 were
-acknowledged, its log started at 881 with 8 of 16 shards, and the loss of the leader's disk lost them. The change was reverted.
+**First attempt, reverted.** The leader also offered the skip if it had the data itself. The voter kept its vote, acknowledged new commits, and copied the shards meanwhile. The argument was that every
+later commit is in the logs of the leader and of that voter.
 
-**Fix.** The same, now that [a voter without a shard keeps its whole log](bug-repairing-voter-purges-its-log.md). Every commit then has a second copy:
+**The loss.** Another independent tester (a model) showed that this holds only until the voter's first purge. With `--log-retention 1MiB`, a slow copy and the third voter paused, commits were acknowledged
+through position 852. The copying voter's log started at 881 while it had 8 of 16 shards. The leader's disk was then lost, and `recover` printed "Certainly lost: positions 644 to 1453",
+although two of three disks were intact. The purge occurred in 6 of 6 runs, and the loss in both runs that reached the end.
 
-- The skip point is the leader's commit point. The lagging voter acknowledged nothing near it, so the absent voter has everything through it on disk. What only the leader has is uncommitted, and follows that point.
-- Every later commit is in the copying voter's log, which starts at that point until all its shards are installed.
+**Second attempt, reverted.** The same, once [a voter without a shard kept its whole log](bug-repairing-voter-purges-its-log.md). The absent voter's shards and that log were to be the second copy, and
+they survived the loss of the leader's disk. A third independent tester (a model) then let the absent voter return while the copying one was paused. No answering node continued its log, so it discarded its shards too.
+Only the leader had data, and the loss of its disk lost every row, in 2 of 2 runs.
 
-So the absent voter's data and that log are a complete copy. The leader offers this skip only while it serves. It asks its own lifecycle, because a leader that cannot commit
-cannot withdraw from the view either.
+**Why safety needs the wait.** An acknowledgment promises a second copy. A voter without shards holds a commit only in its log, so that copy would be split between it and the absent voter, which does not know that its
+old shards are needed. It cannot learn that reliably either: a voter that does not serve may be copying, restarting or dead, and waiting for it would stop ordinary rejoins.
 
-**Cost.** Writes resume after the leader's stall timeout of 15 s. The voter's log grows during the copy, and commits wait for its disk. If the leader is lost meanwhile, no node serves until the absent voter returns.
-
-**Tests.** In `PurgedMajorityTest`: `commitsWithALaggingVoterWhileAnotherIsDown`, and `losesNoCommitIfTheLeaderDiesDuringTheLaggingVotersCopy`, with and without `recover`. The test that required the wait
-now does so for a leader that lacks a shard. With three processes, the leader's disk was deleted when 8 or 9 of 16 shards were copied and its log had long passed the skip point. All 200 acknowledged
-rows remained, once without `recover` and once, after a restart of the absent voter, with it.
+**Tests.** `PurgedMajorityTest.keepsTheLaggingVotersLogWhileAnotherIsDown` requires the wait again. `commitsWithALaggingVoterWhileAnotherIsDown` marks the missing availability as a known issue.

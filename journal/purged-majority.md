@@ -21,8 +21,8 @@ The voter then acknowledges its own demotion, and copies as any replica does.
 ## Limits
 
 A voter without data must not stay in a majority: its log would be purged in turn, and a commit would then be on one disk. My first version skipped whenever the leader
-was stalled. With the third voter down, it could never have been demoted. So the leader offers a skip only if the other voters answer, or a replica can take over. It now
-[also does so if it has the data itself](bug-purged-voter-stops-writes.md), because a voter without data no longer purges its log.
+was stalled. With the third voter down, it could never have been demoted. So the leader offers a skip only if the other voters answer, or a replica can take over. Otherwise
+the cluster still waits, and `recover` loses nothing.
 
 A crash inside the skip leaves [the old log or the new one](bug-crash-inside-log-skip.md).
 

@@ -4,7 +4,6 @@ import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.migration.RatisMigration;
-import io.turnstile.join.JoinStatus;
 import io.turnstile.join.lifecycle.NodeLifecycle;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.CommitPoint;
@@ -151,7 +150,6 @@ public final class NodeCore {
     origin.setFragmentCounter(tail::getFragmentCount);
     origin.setCongestionListener(lifecycle::pauseUploads);
     consensus.setAddressCheck(lifecycle::recheckAddress);
-    consensus.setDataCheck(() -> lifecycle.getStatus().phase() == JoinStatus.Phase.SERVING);
     network.register(
         ConsensusProtocol.LIST_SHARDS,
         Runnable::run,

@@ -239,7 +239,7 @@ public final class ConsensusProtocol {
 
   /**
    * {@code point} is present if the leader is stalled, has purged the voter's next batch, and can
-   * demote the voter afterwards or supply its data.
+   * demote the voter afterwards. A voter without data must not remain in a majority.
    */
   public record SkipResponse(Optional<CommitPoint> point) {}
 

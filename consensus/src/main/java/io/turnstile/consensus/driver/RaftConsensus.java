@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +79,6 @@ public final class RaftConsensus implements Consensus {
   private final ConsensusTuning tuning;
   private volatile long startNanos;
   private volatile Supplier<CompletableFuture<?>> addressCheck = CompletableFuture::allOf;
-  private volatile BooleanSupplier dataCheck = () -> false;
   private volatile boolean isBootstrapped;
   private volatile boolean isCommitOverdue;
   private volatile LogPosition requiredPosition = LogPosition.ZERO;
@@ -151,14 +149,6 @@ public final class RaftConsensus implements Consensus {
    */
   public void setAddressCheck(Supplier<CompletableFuture<?>> check) {
     addressCheck = check;
-  }
-
-  /**
-   * Sets the check that this node has every shard, so that a voter can copy from it. The view
-   * cannot tell, because a leader that has lost a shard may be unable to commit its withdrawal.
-   */
-  public void setDataCheck(BooleanSupplier check) {
-    dataCheck = check;
   }
 
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */
@@ -490,9 +480,7 @@ public final class RaftConsensus implements Consensus {
             .filter(Leader::isStalled)
             .filter(
                 leader ->
-                    dataCheck.getAsBoolean()
-                        || hasReplacement
-                        || leader.hasAnsweringMajorityWithout(request.voterNodeId()))
+                    hasReplacement || leader.hasAnsweringMajorityWithout(request.voterNodeId()))
             .flatMap(_ -> log.getBounds())
             .filter(bounds -> request.position().isBefore(bounds.start().position()))
             .map(_ -> log.getCommitPoint()));

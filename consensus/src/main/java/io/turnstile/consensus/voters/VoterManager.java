@@ -230,15 +230,6 @@ public final class VoterManager {
               .filter(voter -> voter.condition() == Condition.DEMOTED)
               .forEach(voter -> completeDemotion(voter.nodeId()));
         }
-        // A withdrawn voter that every majority needs has a current log, and copies only its
-        // shards.
-        voters.stream()
-            .filter(voter -> voter.condition() == Condition.DEMOTED && isDemoting(voter.nodeId()))
-            .filter(voter -> voter.nodeId() != leaderNodeId && voter.isResponding())
-            .filter(
-                voter ->
-                    membership.findMember(voter.nodeId()).flatMap(Member::servingSince).isEmpty())
-            .forEach(voter -> completeDemotion(voter.nodeId()));
         List.copyOf(optionalDemotionNodeIds).forEach(this::completeDemotion);
       }
     }
