@@ -14,6 +14,7 @@ rows are sent without further checks. Undoing later was rejected: the client may
 The tester also read that `DECLARE` and `COPY (SELECT ...)` took a lock without moving to the previous holder's commits. They now
 share the path of other statements.
 
-**Cost.** PostgreSQL keeps the session locks that an interrupted statement has taken, and Turnstile does not.
+**Cost.** PostgreSQL keeps the session locks that an interrupted statement has taken. Turnstile does so only if the statement has
+finished and its implicit commit is interrupted, as a later tester showed.
 
 **Test.** `AdvisoryLockTest.callThatIsCanceledDuringItsGrantHoldsTheLockOnlyIfItSucceeds` and `cursorThatTakesALockMovesTheSnapshot`.
