@@ -20,6 +20,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Relay tree for the tail](relay-tree.md)
 - [Peer transport](transport.md)
 - [Migrating the Ratis log](ratis-migration.md)
+- [Suspected faults in consensus](suspected-consensus-faults.md)
 
 ## Commits
 
@@ -122,6 +123,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 
 - [`log archive` continued a truncated segment](bug-archive-continued-truncated-segment.md)
 - [`log archive` erased an archive whose manifest was damaged](bug-archive-erased-without-manifest.md)
+- [`log archive` reported a false gap after `recover`](bug-archive-false-gap-after-recover.md)
+- [`log archive --once` reported a gap while a node was only down](bug-archive-once-false-gap.md)
 - [After `recover`, no log was kept for an archive that had been ahead](bug-archive-position-ahead-after-recover.md)
 - [A restart made a node purge log that an archive had not read](bug-archive-position-lost-at-restart.md)
 - [The shipped archive unit could not start on the documented secrets](bug-archive-unit-lacked-password.md)
@@ -132,7 +135,9 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A copied archive hid the lag of the original](bug-copied-archive-shared-id.md)
 - [A damaged log entry stalled the archive without an alert](bug-damaged-log-stalled-archive.md)
 - [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)
+- [A frozen source stalled the archive for a minute](bug-frozen-source-stalls-archive.md)
 - [`backup --base` failed if hashing a shard took 10 s](bug-incremental-backup-outlasted-snapshot.md)
+- [A new archive reported a gap if a replica lagged](bug-new-archive-false-gap.md)
 - [An unfinished new part hid archived commits from `restore`](bug-new-part-hid-archived-commits.md)
 - [`log prune` deleted discarded commits that followed its backup](bug-prune-deleted-discarded-history.md)
 - [`log release` gave a running archiver a gap](bug-release-dropped-running-archive.md)
@@ -153,6 +158,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [0.2.0 truncated the log of a converted directory](bug-earlier-release-truncates-log.md)
 - [A voter with a failing disk answered no poll](bug-failing-voter-blocks-gate.md)
 - [A failover after inbound packet loss took 468 ms](bug-failover-inbound-loss.md)
+- [A voter that skipped purged batches discarded the last copy of a shard](bug-log-skip-discards-last-shard.md)
 - [A node that was cloned with its memory committed as the original](bug-memory-clone-commits.md)
 - [An old data directory at its former path started a second history](bug-old-directory-at-former-path.md)
 - [An only voter served from a directory that its commit mark proved to be old](bug-old-directory-ignores-higher-mark.md)
@@ -162,13 +168,16 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
 - [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
 - [`/readyz` stayed 200 while the only voter's fsync hung](bug-ready-while-fsync-hangs.md)
+- [`recover` promised transactions that it did not keep](bug-recover-overstates-kept-commits.md)
 - [`recover` preferred a stale replica to one that was restarting](bug-recover-skips-restarted-survivor.md)
 - [`recover` accepted a joiner without data](bug-recover-without-data.md)
 - [A node refused to rejoin after `recover` from a former leader](bug-recovery-from-former-leader.md)
 - [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)
+- [A removal that raced with a promotion ended a voter that the majority needed](bug-rejected-removal-ends-voter.md)
 - [A removal just after another voter's death left no majority](bug-removal-beside-dead-voter.md)
 - [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)
-- [A frozen voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)
+- [A voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)
+- [A replaced voter was removed late, so one more failure stopped writes](bug-replaced-voter-removed-late.md)
 - [A replica erased the last copy of commits that the voters lacked](bug-replica-discards-last-copy.md)
 - [A copy of a restored directory created its cluster a second time](bug-restored-copy-splits-cluster.md)
 - [A node with a host name could not return after another took its IP address](bug-reused-ip-address.md)
@@ -195,6 +204,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Joiners on a source's narrow link made it refuse writes](bug-narrow-link-stops-writes.md)
 - [Sources with narrow links uploaded three copies](bug-narrow-link-uploads.md)
 - [A copy that paused for space filled the disk with its log](bug-paused-copy-pins-log.md)
+- [A shard with a wrong digest was copied from the same source again and again](bug-recopy-from-same-source.md)
 - [A joiner never finished after its relays were removed](bug-removed-relays.md)
 - [A voter that could not be demoted never repaired its shard, or exited](bug-repair-needs-demotion.md)
 - [Errors on all nodes made intact data unreadable for good](bug-repair-without-serving-node.md)
@@ -212,6 +222,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 ### Transactions and locks
 
 - [A wrong clock gave an advisory lock two holders](bug-advisory-lock-compared-clocks.md)
+- [A clock that steps back stalls compaction](bug-clock-step-stalls-compaction.md)
 - [A cursor escaped validation after an interrupted statement](bug-cursor-reads-not-validated.md)
 - [A block got `40P01` although all clients updated in key order](bug-deadlock-despite-key-order.md)
 - [A `pg_advisory_lock` call that failed with `40001` kept the lock](bug-failed-advisory-call-held-lock.md)
@@ -236,10 +247,12 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Clients of a node whose apply had stalled waited without an error](bug-stalled-apply-gives-no-error.md)
 - [A client that stalled in `COPY FROM` kept its row locks](bug-stalled-copy-keeps-locks.md)
 - [A lock holder whose reads hung blocked other nodes for five minutes](bug-stalled-reads-keep-locks.md)
+- [A `pg_advisory_lock` call that timed out kept the lock](bug-timed-out-advisory-lock-is-held.md)
 
 ### Protocol, limits and commands
 
 - [A batch of single-row writes ignored a cancel request, and committed](bug-batch-ignores-cancel.md)
+- [Reading the log's bounds during a reset could end a node](bug-bounds-read-during-log-reset.md)
 - [A cancel request after Flush failed the next statement](bug-cancel-after-flush.md)
 - [Catalog queries on a large schema exhausted the heap](bug-catalog-scan-memory.md)
 - [Many connections exhausted a small heap](bug-connections-in-small-heap.md)
@@ -252,6 +265,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A statement above 32 KiB was not retried](bug-large-statement-not-retried.md)
 - [A late forwarded cancel request hit the next statement](bug-late-cancel-request.md)
 - [psycopg 3 hung on a reply above 8 KiB over TLS](bug-libpq-hangs-on-large-records.md)
+- [A transaction after `AND CHAIN` was not retried](bug-no-retry-after-chain.md)
 - [A timeout of `node remove` exited with 1](bug-node-timeout-exit-code.md)
 - [Cached plans exhausted the heap](bug-plan-cache-size.md)
 - [A portal saw a write that followed its Bind](bug-portal-sees-later-write.md)
@@ -280,30 +294,41 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A replica that was receiving one large commit failed its clients](bug-batch-in-transfer-counts-as-stall.md)
 - [A canceled schema change committed half of its work](bug-canceled-schema-change-commits.md)
 - [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
+- [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)
 - [SQLAlchemy reflected enum labels in a scrambled order](bug-enum-label-oids.md)
+- [Only 300 enum labels fitted beside one](bug-enum-labels-beside-one.md)
 - [Two volatile calls got one value](bug-equal-volatile-calls-merged.md)
 - [A row that the query excludes raised an error](bug-excluded-row-raises-error.md)
-- [A foreign key was dropped with an unrelated primary key](bug-foreign-key-dropped-with-later-key.md)
+- [A failed sync on all nodes kept intact data unreadable](bug-failed-sync-loses-intact-shard.md)
+- [A foreign key depended on the wrong one of two equal keys](bug-foreign-key-dropped-with-later-key.md)
 - [A validated foreign key had an orphan](bug-foreign-key-validated-across-type-change.md)
 - [Two clients ended each other's index builds](bug-index-builds-end-each-other.md)
+- [Index keys depend on the JDK's data](bug-index-keys-depend-on-jdk.md)
 - [`INSERT ... SELECT` evaluated its list in the wrong order](bug-insert-select-evaluation-order.md)
+- [Concurrent writes of a hot row got `XX000`](bug-internal-error-on-provisional-snapshot.md)
+- [An interrupted restore could start as an empty cluster](bug-interrupted-restore-started-empty.md)
 - [`IntervalStyle` corrupted an index on an interval's text](bug-interval-style-corrupts-index.md)
 - [`jsonb_agg` over a function's alias wrapped each element](bug-json-of-function-alias.md)
+- [The leader's backoff ended while its cause lasted](bug-leader-backoff-expired.md)
+- [A missing segment made `restore` replay a discarded history](bug-missing-segment-restored-discarded-history.md)
 - [A new primary key value checked a `NOT VALID` foreign key](bug-moved-row-checks-not-valid-key.md)
 - [A nested array was stored as an array of texts](bug-nested-array-stored-as-text.md)
-- [Three small differences remain beside their fixes](bug-nested-limits-and-collated-arbiter.md)
+- [Three small differences beside their fixes](bug-nested-limits-and-collated-arbiter.md)
+- [`ntile` of a column with nulls gave only nulls](bug-ntile-after-null.md)
 - [An online change ignored timeouts while it waited for a lock](bug-online-change-ignores-timeouts.md)
 - [An online change failed after a rename, but stayed in force](bug-online-change-lost-by-rename.md)
 - [One writer made an online primary key fail](bug-primary-key-build-staged-conflict.md)
 - [A regular expression misread a count with a leading zero](bug-regex-count-with-leading-zero.md)
 - [A rename ended another table's primary key build](bug-rename-ends-primary-key-build.md)
+- [A renamed foreign key lost its `SET CONSTRAINTS` mode](bug-renamed-constraint-loses-mode.md)
 - [A repeated subquery did not match itself](bug-repeated-subquery-refused.md)
 - [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)
 - [`ALTER SEQUENCE` stopped inserts on every node](bug-reservation-deadlock.md)
-- [Clients wait without an error while a batch's transfer keeps restarting](bug-restarted-transfer-never-times-out.md)
+- [Clients waited without an error while a batch's transfer kept restarting](bug-restarted-transfer-never-times-out.md)
 - [An autocommit `INSERT` got `40001` beside `ALTER SEQUENCE`](bug-retired-counter-not-retried.md)
 - [Returning replicas with different old files make the sources upload more than one copy](bug-returning-replicas-upload-more.md)
+- [pgjdbc's `ResultSet.updateRow` got `42601`](bug-row-description-without-table.md)
 - [Valid schema statements were refused](bug-schema-statements-refused.md)
 - [One node reserved all of a bounded sequence](bug-sequence-exhausted-by-blocks.md)
 - [`ALTER SEQUENCE` missed its own transaction's values](bug-sequence-read-at-snapshot.md)
@@ -311,13 +336,16 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`setval` from `nextval` in a block repeated values](bug-setval-in-block-repeats-values.md)
 - [Six small differences in expressions and time zones](bug-small-expression-differences.md)
 - [A session missed its own online schema change](bug-stale-read-misses-online-change.md)
+- [A stored `[[:^alpha:]]` failed every write](bug-stored-negated-class.md)
 - [The survivors of `recover` discarded every copy of the kept data](bug-survivors-discard-kept-data.md)
 - [A type change altered or skipped a check](bug-type-change-alters-checks.md)
 - [A type change left a validated check that a row violates](bug-type-change-skips-check.md)
 - [A foreign key that failed to be added had already cascaded](bug-unfinished-foreign-key-cascades.md)
 - [An unfinished primary key could be neither seen nor dropped](bug-unfinished-primary-key-invisible.md)
+- [Unlisted functions of PostgreSQL got `42883`](bug-unlisted-function-code.md)
 - [A change to an unrelated object failed a block](bug-unrelated-schema-change-conflicts.md)
-- [`ON CONFLICT (lower(email))` failed after an upgrade](bug-upsert-after-upgrade.md)
+- [A unique `lower(email)` from 0.2.0 admitted `É` and `é`](bug-upsert-after-upgrade.md)
 - [An upsert used an unfinished index](bug-upsert-on-unfinished-index.md)
 - [A column change missed a concurrent view](bug-view-created-during-column-change.md)
+- [Volatile calls ran more or less often than in PostgreSQL](bug-volatile-call-counts.md)
 - [An aggregate called a volatile group key again](bug-volatile-group-key-in-aggregate.md)
