@@ -54,6 +54,15 @@ final class RetryTest extends ServerTestBase {
         .startsWith("C:UPDATE 0 ");
   }
 
+  /** psycopg's {@code executemany(returning=True)} reads its results before it sends Sync. */
+  @Test
+  void writeWhoseResultIsFlushedBeforeItsCommitLocksItsRows() throws IOException {
+    assertThat(client.addStatement(INCREMENT).addMessage('H').readUntil('C'))
+        .endsWith("C:UPDATE 1");
+    assertThat(connect().query("SELECT id FROM items FOR UPDATE NOWAIT")).endsWith("E:55P03 Z:I");
+    assertThat(client.sync()).isEqualTo("Z:I");
+  }
+
   @Test
   void staleErrorIsNotRevealed() throws IOException {
     commitAfterFreezing("DELETE FROM items; CREATE TABLE later (id int PRIMARY KEY)");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -85,6 +86,19 @@ final class StarvationTest {
 
     int countAtCommit = incrementCount;
     simulation.runUntil(() -> incrementCount > countAtCommit + 20, Duration.ofSeconds(1));
+  }
+
+  @Test
+  void loadStillStarvesIfEachAttemptUsesAnotherConnection() {
+    startIncrements();
+    List<Boolean> outcomes = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      try (Transaction load = cluster.beginStrict(1, ClientHistory.create(_ -> true))) {
+        simulation.await(load.lockRelations(Set.of()));
+        outcomes.add(tryLoadAndIncrement(load));
+      }
+    }
+    KnownIssue.expectFailure(() -> assertThat(outcomes).contains(true));
   }
 
   @Test

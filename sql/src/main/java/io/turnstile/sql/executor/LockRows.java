@@ -270,7 +270,7 @@ public record LockRows(
    */
   static void lockForWrite(Frame frame, List<byte[]> keys) {
     if (!keys.isEmpty()
-        && frame.getContext().isInWritableBlock()
+        && (frame.getContext().isInWritableBlock() || frame.getContext().canLaterStatementWrite())
         && !frame.getContext().await(frame.getTransaction().lockForWrite(keys))) {
       throw new StaleSnapshotException();
     }
