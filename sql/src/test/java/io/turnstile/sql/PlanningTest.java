@@ -153,4 +153,16 @@ class PlanningTest {
     assertThat(database.query("SELECT id FROM targets WHERE kind LIKE 'ord%'")).isEqualTo("1");
     assertThat(database.query("SELECT id FROM all_targets WHERE kind LIKE 'ord%'")).isEqualTo("1");
   }
+
+  @ParameterizedTest
+  @CsvSource({"details", "all_details"})
+  void conditionOnAComputedColumnReducesAnOuterJoin(String viewName) {
+    database.query("CREATE VIEW codes AS SELECT event_id, price + 1 AS code FROM events");
+    database.query(
+        "CREATE VIEW details AS SELECT seat_id, code FROM seats s LEFT JOIN codes c ON c.event_id = s.event_id");
+    database.query("CREATE VIEW all_details AS SELECT * FROM details");
+    String query = "SELECT count(*) FROM " + viewName + " WHERE code = 7";
+    assertThat(database.query(query)).isEqualTo("50");
+    assertThat(database.query("EXPLAIN " + query)).doesNotContain("Seq Scan on seats");
+  }
 }

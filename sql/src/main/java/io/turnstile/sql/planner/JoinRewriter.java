@@ -63,6 +63,7 @@ final class JoinRewriter {
       case Predicates.Negation(Predicates.ValueTest test) ->
           test.expected() == null && propagatesNulls(test.operand(), slots);
       case Membership membership -> propagatesNulls(membership.left().getFirst(), slots);
+      case Predicates.DeferredErrorTest test -> slots.get(test.column().slot());
       default -> propagatesNulls(condition, slots);
     };
   }
@@ -136,6 +137,10 @@ final class JoinRewriter {
       case Membership membership when isConstant(membership.right().source().getOperands()) ->
           findInput(membership.left(), projection)
               .map(left -> new Membership(left, membership.right()));
+      // The result of passDeferredErrors, which the caller applies again.
+      case Predicates.Junction(boolean isAnd, List<Expression> operands)
+          when !isAnd && operands.getFirst() instanceof Predicates.DeferredErrorTest ->
+          translateCondition(operands.getLast(), projection);
       default -> Optional.empty();
     };
   }
