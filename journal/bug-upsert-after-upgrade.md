@@ -19,6 +19,6 @@ which takes hours and fails on stored duplicates.
 **Cost.** One index probe for each `k` and `s`, two for each `i`, and one or two for each other cased character outside ASCII. Each probe reads
 all shards: on a loaded machine, 2,000 rows with five probes each took 4 s. An index such as
 `md5(lower(email))`, or with a case mapping in its predicate, needs a table scan for each new key until it is created again. A row that violates an
-upgraded check cannot be updated without correcting it.
+upgraded check cannot be updated without correcting it. [A large statement](bug-upgraded-index-fails-large-load.md) avoids most probes and scans.
 
 **Test.** `AsciiCaseUpgradeTest`, which compares an upgraded index with a new one, and `PostgresDifferentialTest.writtenCollationOfAnIndexOrCheckKeepsItsMeaning`.

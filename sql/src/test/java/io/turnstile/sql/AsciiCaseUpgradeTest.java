@@ -12,9 +12,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expressions of catalog format 2 were evaluated with the case and classes of ASCII. */
@@ -148,6 +150,65 @@ final class AsciiCaseUpgradeTest {
       database.query("INSERT INTO fans VALUES ('émile')");
       assertThat(duplicate.commit()).isCompletedExceptionally();
     }
+  }
+
+  /** A further row needs a scan for its entry and, if the index is searched, one for its key. */
+  @ParameterizedTest
+  @CsvSource({"lower(email), kiss, 2", "lower(email), Éric, 2", "md5(lower(email)), kiss, 1"})
+  void largeStatementStopsSearchingForSpellings(String key, String name, int maxScansPerRow) {
+    createUpgradedTable(key);
+    AtomicInteger scanCount = database.getTransactionManager().trackedScanCount;
+    int[] scanCounts = new int[2];
+    for (int i = 0; i < scanCounts.length; i++) {
+      try (Transaction transaction = database.begin()) {
+        scanCount.set(0);
+        database.query(
+            transaction,
+            "INSERT INTO fans SELECT g, g || '%s' FROM generate_series(1, %d) g"
+                .formatted(name, 2100 + 500 * i));
+        scanCounts[i] = scanCount.get();
+      }
+    }
+    assertThat(scanCounts[1] - scanCounts[0]).isLessThanOrEqualTo(500 * maxScansPerRow);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lower(email), É, é",
+    "lower(email), é, É",
+    "lower(email), \u212A, k",
+    "lower(email), k, \u212A",
+    "upper(email), ı, i",
+    "'(id / 9999), lower(email)', Σa, σA",
+    "md5(lower(email)), É, é"
+  })
+  void largeStatementRefusesOtherSpellings(String key, String first, String second) {
+    createUpgradedTable(key);
+    String insert =
+        "INSERT INTO fans SELECT g, CASE g WHEN %d THEN '%s' WHEN 2100 THEN '%s' ELSE g::text END FROM generate_series(1, 2100) g";
+    // The first spelling precedes, triggers or follows the load of the filter.
+    for (int id : new int[] {1, 9, 2001, 2050}) {
+      assertThat(database.tryExecute(insert.formatted(id, first, second)).sqlState())
+          .isEqualTo("23505");
+    }
+    String deferringInsert = insert + " WHERE NOT EXISTS (TABLE fans)";
+    assertThat(database.tryExecute(deferringInsert.formatted(1, first, second)).sqlState())
+        .isEqualTo("23505");
+    String secondInsert = insert.formatted(0, first, second);
+    try (Transaction duplicate = database.begin()) {
+      database.query(duplicate, secondInsert);
+      database.query("INSERT INTO fans VALUES (0, '" + first + "')");
+      assertThat(duplicate.commit()).isCompletedExceptionally();
+    }
+    assertThat(database.tryExecute(secondInsert).sqlState()).isEqualTo("23505");
+    assertThat(database.tryExecute(secondInsert + " ON CONFLICT DO NOTHING").rowCount())
+        .isEqualTo(2099);
+  }
+
+  private void createUpgradedTable(String key) {
+    database.query("CREATE TABLE fans (id int PRIMARY KEY, email text)");
+    database.query("CREATE UNIQUE INDEX ON fans (" + key + ")");
+    setFormatVersion("fans", 2);
   }
 
   @Test

@@ -76,6 +76,8 @@ public final class InMemoryTransactionManager implements TransactionManager {
   /** The scans that were closed before their end, whose reads a real transaction cannot stage. */
   public final AtomicInteger partialScanCount = new AtomicInteger();
 
+  public final AtomicInteger trackedScanCount = new AtomicInteger();
+
   volatile Duration connectedDuration = Duration.ofDays(1);
   public volatile Optional<String> notServingReason = Optional.empty();
 
@@ -272,6 +274,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public KeyValueIterator scan(KeyRange range, boolean isReverse) {
+      trackedScanCount.incrementAndGet();
       reads.add(new AtomicReference<>(new KeyRange(range.start(), range.start())));
       return openIterator(range, isReverse, reads.getLast());
     }

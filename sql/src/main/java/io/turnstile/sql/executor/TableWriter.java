@@ -209,14 +209,17 @@ public final class TableWriter {
       @Nullable Object @Nullable [] oldRow,
       @Nullable Object[] row) {
     UnicodeUniqueKey key = index.unicodeKey;
-    if (key != null
-        && (oldRow == null
+    if (key == null) {
+      return;
+    }
+    if ((oldRow == null
             || !Arrays.equals(
                 key.encodeKey(frame, firstConstraintSlot, oldRow),
                 key.encodeKey(frame, firstConstraintSlot, row)))
         && key.findRow(frame, firstConstraintSlot, codec, row, rowKey) != null) {
       throw createUniqueViolation(frame, index, row);
     }
+    key.recordRow(frame, firstConstraintSlot, row, encodeEntry(frame, index, row));
   }
 
   public SqlException createUniqueViolation(Frame frame, BoundIndex index, @Nullable Object[] row) {

@@ -1,5 +1,7 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.log.Hashes;
+import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.KeyCodec;
@@ -24,10 +26,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param components one for each declared component of {@code codec}, over the constraint slots
  * @param canSearchIndex whether the entry of a row differs from its key only in the case of
- *     characters outside ASCII. If not, each search scans the table.
+ *     characters outside ASCII. If not, a search scans the table.
  */
 public record UnicodeUniqueKey(
     IndexCodec codec, List<Component> components, Expression predicate, boolean canSearchIndex) {
+  /**
+   * The searches of one statement before it loads its {@link UnicodeKeyFilter}. Their reads cannot
+   * be staged, but conflict with far fewer writes than the read of the whole index.
+   */
+  private static final int MAX_UNFILTERED_INDEX_SEARCH_COUNT = 2_000;
+
+  private static final int MAX_UNFILTERED_TABLE_SCAN_COUNT = 8;
+
   /**
    * A value of the key; {@code isCaseMapped} is false if the entries contain exactly that value.
    */
@@ -85,7 +95,7 @@ public record UnicodeUniqueKey(
     if (values == null) {
       return null;
     }
-    byte[] key = encodeKey(frame, firstSlot, row);
+    byte[] key = Objects.requireNonNull(encodeKey(frame, firstSlot, row));
     Predicate<byte[]> isDuplicate =
         rowKey -> {
           frame.countRow();
@@ -94,15 +104,26 @@ public record UnicodeUniqueKey(
               && Arrays.equals(key, encodeKey(frame, firstSlot, rowCodec.decodeRow(rowKey, value)));
         };
     // A longer key has no equal entry, and its spellings would take quadratic time.
-    if (canSearchIndex && Objects.requireNonNull(key).length > 3 * TableWriter.MAX_KEY_BYTES) {
+    if (canSearchIndex && key.length > 3 * TableWriter.MAX_KEY_BYTES) {
       return null;
     }
-    if (!canSearchIndex) {
-      return frame
-          .getWrites()
-          .findKey(rowCodec.getPrimaryIndex().startKey().toByteArray(), isDuplicate);
+    UnicodeKeyFilter filter = getFilter(frame);
+    if (!filter.isLoaded()
+        && filter.countSearch()
+            > (canSearchIndex
+                ? MAX_UNFILTERED_INDEX_SEARCH_COUNT
+                : MAX_UNFILTERED_TABLE_SCAN_COUNT)) {
+      loadFilter(frame, firstSlot, rowCodec, ownKey);
     }
-    for (byte[] prefix : listEntryPrefixes(frame, values)) {
+    boolean isExcluded = filter.isLoaded() && !filter.mayContainHash(hashKey(key));
+    if (!canSearchIndex) {
+      return isExcluded
+          ? null
+          : frame
+              .getWrites()
+              .findKey(rowCodec.getPrimaryIndex().startKey().toByteArray(), isDuplicate);
+    }
+    for (byte[] prefix : isExcluded ? List.of(key) : listEntryPrefixes(frame, values)) {
       byte[] entry =
           frame.getWrites().findKey(prefix, other -> isDuplicate.test(codec.getRowKey(other)));
       if (entry != null) {
@@ -110,6 +131,84 @@ public record UnicodeUniqueKey(
       }
     }
     return null;
+  }
+
+  /** Follows each write of a {@code row}, and its search. {@code entry} is its entry, if any. */
+  void recordRow(Frame frame, int firstSlot, @Nullable Object[] row, byte @Nullable [] entry) {
+    UnicodeKeyFilter filter = getFilter(frame);
+    if (filter.isLoaded()) {
+      addToFilter(filter, canSearchIndex ? entry : encodeKey(frame, firstSlot, row));
+    }
+  }
+
+  private UnicodeKeyFilter getFilter(Frame frame) {
+    return frame.getUnicodeKeyFilter(codec.getDefinition().relationId());
+  }
+
+  /**
+   * Reads the whole index or table. That range is in the read set, so the filter misses no row that
+   * commits first. The row at {@code ownKey} is left to {@link #recordRow}.
+   */
+  private void loadFilter(Frame frame, int firstSlot, RowCodec rowCodec, byte @Nullable [] ownKey) {
+    UnicodeKeyFilter filter = getFilter(frame);
+    IndexCodec source = canSearchIndex ? codec : rowCodec.getPrimaryIndex();
+    frame
+        .getWrites()
+        .visitEntries(
+            source.startKey().toByteArray(),
+            (key, value) -> {
+              frame.countRow();
+              if (canSearchIndex) {
+                addToFilter(filter, key);
+              } else if (!Arrays.equals(key, ownKey)) {
+                addToFilter(filter, encodeKey(frame, firstSlot, rowCodec.decodeRow(key, value)));
+              }
+            });
+    filter.markLoaded();
+  }
+
+  /** Omits an entry that is all ASCII, because it can only be the exact spelling of a key. */
+  private void addToFilter(UnicodeKeyFilter filter, byte @Nullable [] key) {
+    if (key != null && (!canSearchIndex || hasNonAsciiText(key))) {
+      filter.addHash(hashKey(key));
+    }
+  }
+
+  private boolean hasNonAsciiText(byte[] entry) {
+    int start = KeyLayout.findComponentEnd(entry, 0);
+    for (Component component : components) {
+      int end = KeyLayout.findComponentEnd(entry, start);
+      for (int i = start + 1; component.isCaseMapped && i < end; i++) {
+        if (entry[i] < 0) {
+          return true;
+        }
+      }
+      start = end;
+    }
+    return false;
+  }
+
+  /** If {@code canSearchIndex}, a key and the entries with its spellings have the same hash. */
+  private long hashKey(byte[] key) {
+    if (!canSearchIndex) {
+      return Hashes.hashBytes(key, 0);
+    }
+    long hash = 0;
+    int start = KeyLayout.findComponentEnd(key, 0);
+    for (Component component : components) {
+      int end = KeyLayout.findComponentEnd(key, start);
+      if (component.isCaseMapped) {
+        var folded = new StringBuilder();
+        new String(key, start + 1, end - start - 1, StandardCharsets.UTF_8)
+            .codePoints()
+            .forEach(codePoint -> folded.appendCodePoint(foldCase(codePoint)));
+        hash = Hashes.hashBytes(folded.toString().getBytes(StandardCharsets.UTF_8), hash);
+      } else {
+        hash = Hashes.hashBytes(key, start, end - start, hash);
+      }
+      start = end;
+    }
+    return hash;
   }
 
   /** Returns the spellings of {@code values} that entries can have. */

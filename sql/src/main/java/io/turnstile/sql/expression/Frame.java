@@ -3,6 +3,7 @@ package io.turnstile.sql.expression;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.SkipLockedQueue;
+import io.turnstile.sql.executor.UnicodeKeyFilter;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.transaction.Transaction;
@@ -10,8 +11,10 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,7 @@ public final class Frame implements AutoCloseable {
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
   private @Nullable List<Runnable> cursorClosers;
+  private @Nullable Map<Long, UnicodeKeyFilter> unicodeKeyFilters;
   private int processedRowCount;
   private @Nullable BitSet incrementalSlots;
   private @Nullable LockRows deferredLocks;
@@ -135,6 +139,15 @@ public final class Frame implements AutoCloseable {
 
   public WriteBuffer getWrites() {
     return writes;
+  }
+
+  /** Returns the filter that all of this frame's writers of the index {@code relationId} share. */
+  public UnicodeKeyFilter getUnicodeKeyFilter(long relationId) {
+    if (unicodeKeyFilters == null) {
+      unicodeKeyFilters = new HashMap<>();
+    }
+    return unicodeKeyFilters.computeIfAbsent(
+        relationId, _ -> new UnicodeKeyFilter(this::reserveMemory));
   }
 
   public DeferredActions getDeferredActions() {
@@ -286,6 +299,7 @@ public final class Frame implements AutoCloseable {
       // A finished portal stays reachable until its transaction ends.
       Arrays.fill(slots, null);
     }
+    unicodeKeyFilters = null;
     memory.close();
   }
 }

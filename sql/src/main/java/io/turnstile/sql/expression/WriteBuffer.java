@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,21 @@ public final class WriteBuffer {
       }
     }
     return keys;
+  }
+
+  /** Passes each key that begins with {@code prefix}, and its value, to {@code visitor}. */
+  public void visitEntries(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+    KeyRange range = KeyRange.ofPrefix(prefix);
+    pending
+        .subMap(range.start(), range.end())
+        .forEach((key, value) -> value.ifPresent(bytes -> visitor.accept(key, bytes)));
+    try (KeyValueIterator iterator = transaction.scan(range, false)) {
+      while (iterator.advance()) {
+        if (!isPending(iterator.getKey())) {
+          visitor.accept(iterator.getKey(), iterator.getValue());
+        }
+      }
+    }
   }
 
   public void put(byte[] key, byte[] value) {
