@@ -37,16 +37,7 @@ final class RepairingVoterLogTest {
 
   @Test
   void keepsItsLogUntilAllShardsAreInstalled() {
-    cluster.markEstablishedNodeFaulted();
-    cluster.addNodes(1, 2);
-    operator.waitForAll(SimulatedNode::isServing, "serve");
-    cluster.addNodes(2, 0);
-    operator.waitForAll(
-        node ->
-            node.isServing()
-                && node.getCore().getChangeLog().getState().committedVoters().size() == 3,
-        "serve and vote");
-    cluster.getNodes().forEach(SimulatedNode::markFaulted);
+    startThreeVoters();
     SimulatedNode leader = cluster.findLeader().orElseThrow();
     List<SimulatedNode> followers =
         cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
@@ -91,6 +82,61 @@ final class RepairingVoterLogTest {
         TIMEOUT);
     followers.forEach(SimulatedNode::checkContents);
     simulation.runUntil(() -> getLogStart(repairing).isAfter(pausePosition), TIMEOUT);
+  }
+
+  /** Otherwise the log would keep the space that the copy needs. */
+  @Test
+  void givesUpItsVoteAndItsLogOnceTheAbsentVoterReturns() {
+    startThreeVoters();
+    SimulatedNode leader = cluster.findLeader().orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    SimulatedNode repairing = followers.getFirst();
+    SimulatedNode absent = followers.getLast();
+    runUntilPurged(repairing);
+    LogPosition pausePosition = absent.getCore().getChangeLog().getState().committed().position();
+    absent.getProcess().setPaused(true);
+    var lifecycle = repairing.getCore().getLifecycle();
+    lifecycle.setMaxCopyRate(OptionalLong.of(1));
+    List<Integer> shardIndexes = IntStream.range(0, SHARD_COUNT).boxed().toList();
+    var _ =
+        repairing.runCommand(
+            core -> core.getLifecycle().replaceShards(shardIndexes, "they are damaged"));
+    runUntilPurged(leader);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds()).hasSize(3);
+
+    absent.getProcess().setPaused(false);
+    simulation.runUntil(
+        () -> !cluster.getRaftChecker().getListedVoterNodeIds().contains(repairing.getHeldNodeId()),
+        TIMEOUT);
+
+    assertThat(lifecycle.getStatus().phase()).isEqualTo(Phase.COPYING);
+    assertThat(absent.isServing()).isTrue();
+    assertThat(absent.getStatus().orElseThrow().copyRestartCount()).isZero();
+    assertThat(absent.getCore().getChangeLog().getState().syncedPosition())
+        .isGreaterThan(getLogStart(leader));
+    lifecycle.setMaxCopyRate(OptionalLong.empty());
+    simulation.runUntil(() -> getLogStart(repairing).isAfter(pausePosition), TIMEOUT);
+    waitUntilAllServeAndVote();
+    cluster.getNodes().forEach(SimulatedNode::checkContents);
+  }
+
+  private void startThreeVoters() {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(1, 2);
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    cluster.addNodes(2, 0);
+    waitUntilAllServeAndVote();
+    cluster.getNodes().forEach(SimulatedNode::markFaulted);
+  }
+
+  private void waitUntilAllServeAndVote() {
+    operator.waitForAll(
+        node ->
+            node.isServing()
+                && node.getCore().getChangeLog().getState().committedVoters().size() == 3,
+        "serve and vote");
   }
 
   private void runUntilPurged(SimulatedNode node) {

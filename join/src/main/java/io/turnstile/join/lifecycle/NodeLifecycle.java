@@ -76,6 +76,7 @@ public final class NodeLifecycle {
 
   private static final Logger logger = LoggerFactory.getLogger(NodeLifecycle.class);
   private static final Duration MAX_READY_LAG = Duration.ofMillis(500);
+  private static final Duration DEMOTION_RETRY_INTERVAL = Duration.ofSeconds(10);
 
   private final JoinDependencies node;
   private final Listener listener;
@@ -320,6 +321,13 @@ public final class NodeLifecycle {
     }
   }
 
+  /** The pinned log can fill the space that the copy needs, and only a demotion releases it. */
+  private void retryDemotionIfPinned() {
+    if (voterLogPin != null && !getAnnouncer().hasPendingRequest()) {
+      var _ = getAnnouncer().withdrawForRepair();
+    }
+  }
+
   private void enterState(State state) {
     steps.cancelSteps();
     publishPhase(state.getPhase());
@@ -388,6 +396,7 @@ public final class NodeLifecycle {
     progress.setBarrier(start.barrier().position());
     if (isFirstRegistration) {
       startWithNodeId();
+      loop.scheduleRepeatedly(DEMOTION_RETRY_INTERVAL, this::retryDemotionIfPinned);
     }
     listener.onStarted(start);
     var _ = node.membershipView().addListener(_ -> loop.execute(this::leaveIfRequested));

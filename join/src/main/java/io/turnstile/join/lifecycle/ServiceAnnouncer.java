@@ -59,8 +59,12 @@ final class ServiceAnnouncer {
     cancellation = new CompletableFuture<>();
   }
 
+  boolean hasPendingRequest() {
+    return !lastRequest.isDone();
+  }
+
   private boolean isInService() {
-    return !lastRequest.isDone()
+    return hasPendingRequest()
         || node.membershipView()
             .getMembership()
             .flatMap(view -> view.findMember(start.nodeId()))
