@@ -47,6 +47,16 @@ public interface Transaction extends AutoCloseable {
    */
   KeyValueIterator scan(KeyRange range, boolean isReverse);
 
+  /**
+   * Like a forward {@link #scan}, for one of very many small ranges within one relation that cannot
+   * be staged. After 20,000 of them, one read of the whole relation is recorded instead.
+   *
+   * @param cancellationCheck runs periodically during that read, and may throw
+   */
+  default KeyValueIterator probeRange(KeyRange range, Runnable cancellationCheck) {
+    return scan(range, false);
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

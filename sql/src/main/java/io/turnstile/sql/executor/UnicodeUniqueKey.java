@@ -239,7 +239,7 @@ public record UnicodeUniqueKey(
         CaseVariants.BY_FOLDED_CODE_POINT.getOrDefault(foldCase(codePoint), List.of())) {
       if (variant != codePoint) {
         appendToAll(prefixes, encodeCodePoint(variant)).stream()
-            .filter(prefix -> frame.getWrites().findKey(prefix, _ -> true) != null)
+            .filter(frame.getWrites()::probePrefix)
             .forEach(result::add);
       }
     }

@@ -114,6 +114,23 @@ public final class WriteBuffer {
     return keys;
   }
 
+  /** Returns whether a key begins with {@code prefix}; see {@link Transaction#probeRange}. */
+  public boolean probePrefix(byte[] prefix) {
+    KeyRange range = KeyRange.ofPrefix(prefix);
+    if (pending.subMap(range.start(), range.end()).values().stream()
+        .anyMatch(Optional::isPresent)) {
+      return true;
+    }
+    try (KeyValueIterator iterator = transaction.probeRange(range, context::checkCancellation)) {
+      while (iterator.advance()) {
+        if (!isPending(iterator.getKey())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Passes each key that begins with {@code prefix}, and its value, to {@code visitor}. */
   public void visitEntries(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
     KeyRange range = KeyRange.ofPrefix(prefix);

@@ -113,6 +113,17 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public KeyValueIterator probeRange(KeyRange range, Runnable cancellationCheck) {
+    return openIterator(
+        range,
+        false,
+        false,
+        canTrackReads()
+            ? reads.startProbe(this::getActiveSnapshot, range, cancellationCheck)
+            : null);
+  }
+
+  @Override
   public KeyValueIterator scanUntracked(KeyRange range, boolean isReverse) {
     requireStrictSnapshot();
     return openIterator(range, isReverse, true, null);

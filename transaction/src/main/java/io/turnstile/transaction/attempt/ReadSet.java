@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReadSet {
   private static final int READ_OVERHEAD_BYTES = 112;
   private static final int MAX_CACHED_VALUE_BYTES = 256 << 10;
+  private static final int MAX_RECORDED_PROBE_COUNT = 20_000;
+  private static final int RELATION_READ_SLICE_BYTES = 1 << 20;
 
   /** One recorded read. */
   sealed interface Read {
@@ -221,6 +224,11 @@ public final class ReadSet {
   private final List<Read> reads = new ArrayList<>();
   private final Map<Long, PointRead> pointsByHash = new HashMap<>();
   private final Map<Long, ExistenceRead> existencesByHash = new HashMap<>();
+  private final Map<Long, Long> probeCountsByRelationId = new HashMap<>();
+
+  /** Complete reads of whole relations, in {@link #reads} or staged, which cover later probes. */
+  private final Map<Long, RangeRead> coveringReadsByRelationId = new HashMap<>();
+
   private long heapBytes;
   private long cachedValueBytes;
   private boolean isIncomplete;
@@ -325,6 +333,23 @@ public final class ReadSet {
     return read;
   }
 
+  /** Returns the read of {@code range}, or null if a read of its whole relation covers it. */
+  @Nullable RangeRead startProbe(
+      Supplier<Snapshot> snapshot, KeyRange range, Runnable cancellationCheck) {
+    long relationId = Keys.getRelationId(range.start());
+    if (probeCountsByRelationId.merge(relationId, 1L, Long::sum) <= MAX_RECORDED_PROBE_COUNT) {
+      return startRangeRead(range, false);
+    }
+    if (!coveringReadsByRelationId.containsKey(relationId)) {
+      RangeRead read = startRangeRead(Keys.getRelationRange(relationId), false);
+      while (!read.readMore(snapshot.get(), RELATION_READ_SLICE_BYTES)) {
+        cancellationCheck.run();
+      }
+      coveringReadsByRelationId.put(relationId, read);
+    }
+    return null;
+  }
+
   /** Returns whether a point read of that key returned something other than {@code value}. */
   boolean hasReadOtherValue(long keyHash, byte[] value) {
     PointRead read = pointsByHash.get(keyHash);
@@ -340,6 +365,8 @@ public final class ReadSet {
         pointsByHash.remove(point.keyHash());
       } else if (read instanceof ExistenceRead existence) {
         existencesByHash.remove(existence.keyHash());
+      } else if (read instanceof RangeRead scan && !coveringReadsByRelationId.isEmpty()) {
+        coveringReadsByRelationId.values().remove(scan);
       }
     }
   }
@@ -347,7 +374,10 @@ public final class ReadSet {
   /** Removes and returns the reads from {@code fromIndex} on that markers can stand for. */
   List<PrefixRead> removePrefixReads(int fromIndex) {
     List<Read> candidates = List.copyOf(getReadsFrom(fromIndex));
+    Map<Long, RangeRead> coveringReads = Map.copyOf(coveringReadsByRelationId);
     truncate(fromIndex);
+    // A marker protects its read until the transaction ends.
+    coveringReadsByRelationId.putAll(coveringReads);
     cachedValueBytes = 0;
     List<PrefixRead> removed = new ArrayList<>();
     for (Read read : candidates) {
