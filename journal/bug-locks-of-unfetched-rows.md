@@ -11,6 +11,9 @@ condition, a join or another `LIMIT` it makes `LockRows` lock as rows are read, 
 Under a cursor or a row limit, `LockOnFetchResult` computes the rows of a `SKIP LOCKED` query at once and locks each when it is fetched. It skips a
 row whose stored value has changed. Before the first row it runs the query again instead, so a free row is not missed.
 
+**Regressions.** A tester found that the cursor retained each stored row, which gave `53200`, and raised the errors of skipped rows. It now keeps a digest, and raises an output's
+error when its row is fetched (`PortalTest.skipLockedCursorRetainsNoUnselectedColumn` and `skipLockedCursorRaisesOnlyTheErrorsOfFetchedRows`).
+
 **Open.** A cursor without `SKIP LOCKED` locks every row. Its rows are in the read set, so a change to an unlocked one would fail the commit with `40001`,
 which is worse than a wait. A cursor over a join or `WITH` around the locking query, or with side effects or a `LIMIT`, also locks at once: its
 rows cannot be computed before it is known which are locked.

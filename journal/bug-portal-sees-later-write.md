@@ -12,6 +12,9 @@ through `Transaction.hideWritesAfter`, which ignores the later writes.
 **Failed attempt.** The write first buffered those rows. A large result failed it with `53200`, its timeout broke the cursor, which repeated the `57014`, and
 `currval` ran too early. Leaving out queries with `currval` let them see the write.
 
+The first savepoints leaked unless cursors closed newest first, so a large transaction got `54000`. A tester found that. They can now be released in any order
+(`StagingTest.savepointsThatAreReleasedOldestFirstKeepNoWritesInMemory`).
+
 **Cost.** The savepoint keeps the earlier buffered writes in memory. If a later statement moves the snapshot, the remaining rows come from the new one, at which the
 whole transaction is serialized. A bound statement that locks or writes still begins at its Execute.
 

@@ -9,6 +9,12 @@ sequence repeat values that another node had returned. So did `setval` with the 
 also remembers its last `nextval`, and how many values its node had then handed out. A `setval` beyond that value and the node's later ones is an advance,
 and [continues after all reserved blocks](bug-setval-in-block-repeats-values.md). A lower one moves back, as in PostgreSQL.
 
+A tester found that a second `setval`, one after a rollback, and one after the session's own `ALTER SEQUENCE` still moved back. The session now carries its
+`nextval` over to each counter that continues the sequence (`setvalAfterItsSessionReplacedTheCounterRepeatsNoValue`).
+
+**Open.** Another session's `ALTER SEQUENCE` ends that knowledge, because the stored definition does not tell it from a `RESTART`
+(`setvalAfterAnAlterOfAnotherSessionStillRepeatsValues`).
+
 **Rejected.** Returning the real position from `setval`: PostgreSQL returns the argument. A `40001` when the skipped range overlaps another
 node's block: `setval('s', max(id))` would fail on every retry.
 

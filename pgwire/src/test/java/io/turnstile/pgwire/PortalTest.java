@@ -102,6 +102,26 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
+  void skipLockedCursorRaisesOnlyTheErrorsOfFetchedRows() throws IOException {
+    WireClient other = connect();
+    other.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    other.query("BEGIN; " + FREE_ITEMS + " LIMIT 1");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT 10 / (id - 1) / (3 - id) FROM (" + FREE_ITEMS + ") f");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:10 C:FETCH 1 Z:T");
+    assertThat(client.query("FETCH 1 c")).endsWith("E:22012 Z:E");
+  }
+
+  @Test
+  void skipLockedCursorRetainsNoUnselectedColumn() throws IOException {
+    client.query("CREATE TABLE jobs (id int PRIMARY KEY, payload text)");
+    client.query("INSERT INTO jobs SELECT g, repeat('x', 10000) FROM generate_series(1, 500) g");
+    assertThat(client.query("DECLARE c CURSOR FOR SELECT id FROM jobs FOR UPDATE SKIP LOCKED"))
+        .isEqualTo("C:DECLARE CURSOR Z:T");
+    assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20);
+  }
+
+  @Test
   void moveSkipsRowsOfAPortal() throws IOException {
     bindPortal("SELECT generate_series(1, 5)");
     assertThat(client.query("MOVE FORWARD 2 p")).isEqualTo("C:MOVE 2 Z:T");

@@ -25,8 +25,8 @@ abstract class ServerTestBase {
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
 
   final InMemoryTransactionManager replica = new InMemoryTransactionManager();
-  final SessionFactory sessions =
-      new SessionFactory(new SqlEngine(replica, new MemoryBudget(256 << 20)), replica);
+  final MemoryBudget queryMemory = new MemoryBudget(256 << 20);
+  final SessionFactory sessions = new SessionFactory(new SqlEngine(replica, queryMemory), replica);
   private final List<WireClient> clients = new CopyOnWriteArrayList<>();
   PgServer server;
   WireClient client;

@@ -6,6 +6,8 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,8 +25,16 @@ final class LockOnFetchResult implements StatementResult {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
 
-  /** An output {@code row}, and the key and the stored value of the row that it locks. */
-  private record Candidate(@Nullable Object[] row, byte[] key, byte[] value) {}
+  /**
+   * An output {@code row}, and the key and the digest of the stored row that it locks.
+   *
+   * @param failure the error of computing {@code row}, which is raised only if the row is fetched
+   */
+  private record Candidate(
+      @Nullable Object[] row, byte[] key, byte[] digest, @Nullable SqlException failure) {}
+
+  /** An exception with its stack trace. */
+  private static final int FAILURE_BYTES = 4 << 10;
 
   private final List<ResultColumn> columns;
   private final Transaction transaction;
@@ -69,10 +79,11 @@ final class LockOnFetchResult implements StatementResult {
     try (RowCursor cursor = plan.query().root().open(newFrame)) {
       while (cursor.advance()) {
         byte[] key = (byte[]) Objects.requireNonNull(newFrame.getSlots()[locks.keySlots()[0]]);
-        byte[] value = Objects.requireNonNull(transaction.getUntracked(key));
-        @Nullable Object[] row = newFrame.evaluateAll(plan.query().outputs());
-        newFrame.reserveMemory(MemoryPool.estimateSizeBytes(new Object[] {row, key, value}));
-        candidates.add(new Candidate(row, key, value));
+        Candidate candidate = createCandidate(newFrame, key);
+        newFrame.reserveMemory(
+            MemoryPool.estimateSizeBytes(new Object[] {candidate.row, key, candidate.digest})
+                + (candidate.failure == null ? 0 : FAILURE_BYTES));
+        candidates.add(candidate);
       }
     } catch (RuntimeException e) {
       close();
@@ -80,6 +91,29 @@ final class LockOnFetchResult implements StatementResult {
     }
     newFrame.closeSharedCursors();
     return newFrame;
+  }
+
+  private Candidate createCandidate(Frame rowFrame, byte[] key) {
+    byte[] digest = computeDigest(key);
+    try {
+      return new Candidate(rowFrame.evaluateAll(plan.query().outputs()), key, digest, null);
+    } catch (SqlException e) {
+      // Only cardinality violations and data exceptions belong to the row.
+      if (!e.getState().getCode().matches("2[12]...")) {
+        throw e;
+      }
+      return new Candidate(new Object[0], key, digest, e);
+    }
+  }
+
+  /** Returns the SHA-256 of the present value of {@code key}, or no bytes if it has none. */
+  private byte[] computeDigest(byte[] key) {
+    byte[] value = transaction.getUntracked(key);
+    try {
+      return value == null ? new byte[0] : MessageDigest.getInstance("SHA-256").digest(value);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK provides SHA-256", e);
+    }
   }
 
   @Override
@@ -114,6 +148,9 @@ final class LockOnFetchResult implements StatementResult {
       return null;
     }
     canRepeat = false;
+    if (next.failure != null) {
+      throw next.failure;
+    }
     requestedCount--;
     rowCount++;
     return next.row;
@@ -136,7 +173,7 @@ final class LockOnFetchResult implements StatementResult {
         context.checkCancellation();
         Candidate candidate = candidates.remove();
         // The lock detects only the changes after the present snapshot, which may be a newer one.
-        if (Arrays.equals(transaction.getUntracked(candidate.key), candidate.value)) {
+        if (Arrays.equals(computeDigest(candidate.key), candidate.digest)) {
           batch.add(candidate);
         } else {
           changedKeys.add(candidate.key);

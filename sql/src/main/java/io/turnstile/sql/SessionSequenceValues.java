@@ -1,7 +1,9 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.catalog.SequenceDefinition;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,10 @@ public final class SessionSequenceValues {
    */
   public record Allocation(long counterId, long value, long allocationCount) {}
 
-  private record Entry(long currentValue, @Nullable Allocation allocation) {}
+  /** A rollback can bring an earlier counter back, so the last ones each keep an allocation. */
+  private record Entry(long currentValue, List<Allocation> allocations) {}
+
+  private static final int MAX_ALLOCATION_COUNT = 16;
 
   private Map<Long, Entry> valuesBySequenceId = Map.of();
   private boolean isMapShared = true;
@@ -22,7 +27,27 @@ public final class SessionSequenceValues {
   private @Nullable SequenceDefinition lastSequence;
 
   public void recordValue(long sequenceId, Long value) {
-    putEntry(sequenceId, new Entry(value, null));
+    Entry entry = valuesBySequenceId.get(sequenceId);
+    putEntry(sequenceId, new Entry(value, entry == null ? List.of() : entry.allocations));
+  }
+
+  /**
+   * Carries the last allocation of {@code sequence}, if any, over to the counter that continues it.
+   *
+   * @param value replaces the allocation's value, unless it is null
+   */
+  public void continueAllocation(
+      SequenceDefinition sequence, long newCounterId, @Nullable Long value) {
+    Entry entry = valuesBySequenceId.get(sequence.id());
+    Allocation last = findLastAllocation(sequence);
+    if (entry != null && last != null) {
+      // The allocations after this one belong to counters that were rolled back.
+      int end = entry.allocations.indexOf(last) + 1;
+      List<Allocation> allocations =
+          new ArrayList<>(entry.allocations.subList(Math.max(0, end - MAX_ALLOCATION_COUNT), end));
+      allocations.add(new Allocation(newCounterId, value == null ? last.value : value, 0));
+      putEntry(sequence.id(), new Entry(entry.currentValue, allocations));
+    }
   }
 
   private void putEntry(long sequenceId, Entry entry) {
@@ -37,7 +62,8 @@ public final class SessionSequenceValues {
   public void recordNextValue(SequenceDefinition sequence, Long value, long allocationCount) {
     putEntry(
         sequence.id(),
-        new Entry(value, new Allocation(sequence.origin().counterId(), value, allocationCount)));
+        new Entry(
+            value, List.of(new Allocation(sequence.origin().counterId(), value, allocationCount))));
     lastSequence = sequence;
   }
 
@@ -46,13 +72,15 @@ public final class SessionSequenceValues {
     return entry == null ? null : entry.currentValue;
   }
 
-  /** Returns the session's last {@code nextval}, unless the counter has been replaced since. */
+  /** Returns the session's last {@code nextval}, if it applies to the present counter. */
   public @Nullable Allocation findLastAllocation(SequenceDefinition sequence) {
     Entry entry = valuesBySequenceId.get(sequence.id());
-    Allocation allocation = entry == null ? null : entry.allocation;
-    return allocation != null && allocation.counterId == sequence.origin().counterId()
-        ? allocation
-        : null;
+    return entry == null
+        ? null
+        : entry.allocations.stream()
+            .filter(allocation -> allocation.counterId == sequence.origin().counterId())
+            .findFirst()
+            .orElse(null);
   }
 
   public @Nullable SequenceDefinition getLastSequence() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.sql.session.SqlErrors;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -99,6 +100,42 @@ class SequenceTest {
     values.addAll(takeValues(database, 500));
     values.addAll(takeValues(otherNode, 500));
     assertThat(values).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT setval('s', currval('s') + 99)",
+        "BEGIN; SELECT setval('s', currval('s') + 99); ROLLBACK",
+        "ALTER SEQUENCE s CACHE 2"
+      })
+  void setvalAfterItsSessionReplacedTheCounterRepeatsNoValue(String change) {
+    try (var session = new TestSession(database)) {
+      assertThat(
+              takeValuesAroundSetval(
+                  session, () -> assertThat(session.execute(change).sqlState()).isEmpty()))
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void setvalAfterAnAlterOfAnotherSessionStillRepeatsValues() {
+    try (var session = new TestSession(database)) {
+      List<Long> values =
+          takeValuesAroundSetval(session, () -> otherNode.query("ALTER SEQUENCE s CACHE 2"));
+      KnownIssue.expectFailure(() -> assertThat(values).doesNotHaveDuplicates());
+    }
+  }
+
+  private List<Long> takeValuesAroundSetval(TestSession session, Runnable change) {
+    database.query("CREATE SEQUENCE s");
+    session.execute("SELECT nextval('s')");
+    List<Long> values = new ArrayList<>(takeValues(otherNode, 500));
+    session.execute("SELECT nextval('s')");
+    change.run();
+    assertThat(session.execute("SELECT setval('s', currval('s') + 99)").sqlState()).isEmpty();
+    values.addAll(takeValues(database, 50));
+    return values;
   }
 
   @Test

@@ -73,8 +73,8 @@ public interface Transaction extends AutoCloseable {
   Savepoint createSavepoint();
 
   /**
-   * Declares that no rollback to {@code savepoint} will follow. If it is the newest one, the writes
-   * before and after it can then be staged together.
+   * Declares that no rollback to {@code savepoint} will follow. Once no newer one is live, the
+   * writes before and after it can then be staged together.
    */
   void releaseSavepoint(Savepoint savepoint);
 

@@ -120,6 +120,21 @@ final class StagingTest {
   }
 
   @Test
+  void savepointsThatAreReleasedOldestFirstKeepNoWritesInMemory() {
+    Transaction load = cluster.beginStrict(1);
+    for (int i = 0; i < ROW_COUNT; i++) {
+      Transaction.Savepoint first = load.createSavepoint();
+      Transaction.Savepoint second = load.createSavepoint();
+      load.put(createKey(1, i), encodeValue(1));
+      load.releaseSavepoint(first);
+      load.releaseSavepoint(second);
+      simulation.await(load.stageWritesIfNeeded());
+    }
+    simulation.await(load.commit());
+    assertThat(TestKeys.countRows(cluster.beginStrict(2), 1)).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
   void concurrentInsertOfAStagedKeyWins() {
     Transaction load = loadRows(1, 0, ROW_COUNT);
     cluster.commitPut(2, createKey(1, 6), 9);

@@ -1,6 +1,7 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.SessionSequenceValues;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
@@ -69,6 +70,10 @@ public final class SchemaEditor {
   /** Returns how many numbers of a counter any node can have used. */
   long countUsedNumbers(long counterId) {
     return services.counters().countUsedNumbers(counterId, transaction, context);
+  }
+
+  SessionSequenceValues getSequenceValues() {
+    return context.getSequenceValues();
   }
 
   Frame createFrame(TablePlanner planner) {

@@ -102,6 +102,7 @@ final class SequenceChanges {
               sequence.getLastValue(reservedCount),
               sequence.origin().isUsed() || reservedCount > 0);
       requireWithinLimits("the last used or reserved", origin.firstValue(), parameters);
+      editor.getSequenceValues().continueAllocation(sequence, origin.counterId(), null);
     }
     replaceCounter(sequence, origin, parameters);
   }

@@ -116,6 +116,9 @@ public final class SequenceAccess {
         : !startsAfter(origin, ownValue, sequence.parameters())) {
       return origin;
     }
+    context
+        .getSequenceValues()
+        .continueAllocation(sequence, origin.counterId(), isUsed ? value : null);
     long lastValue =
         sequence.getLastValue(counters.countUsedNumbers(counterId, transaction, context));
     return startsAfter(origin, lastValue, sequence.parameters())

@@ -36,6 +36,7 @@ final class WriteSet implements AutoCloseable {
     private final int keyLockCount;
     private final long bufferedBytes;
     private final @Nullable Mark previous;
+    private boolean isReleased;
 
     private Mark(
         int layerIndex,
@@ -166,8 +167,10 @@ final class WriteSet implements AutoCloseable {
   }
 
   void releaseMark(Mark mark) {
-    if (mark.equals(statementStart) && mark.previous != null) {
-      statementStart = mark.previous;
+    // Cursors release their marks in any order.
+    mark.isReleased = true;
+    while (statementStart.isReleased && statementStart.previous != null) {
+      statementStart = statementStart.previous;
     }
   }
 
