@@ -15,7 +15,7 @@ for the time that an unbroken series of such probes covers. A failed claim clear
 timeout: `RelayFaultTest` holds a joiner's bulk links, and when that lasted 31 s, the joiner gave up healthy sources. A source's own report of stalled
 reads was rejected, since it misses a link that carries only small messages.
 
-**Cost.** Up to 512 KiB/s of probes for each such source, outside `--max-copy-rate`. A joiner that gets less than about 170 KiB/s from every other node
+**Cost.** Up to 512 KiB/s of probes for each such source. A joiner that gets less than about 170 KiB/s from every other node
 keeps its source. A backup fails on errors or damaged chunks, and waits on timeouts.
 
 **Test.** `CopyFaultSimulationTest`: the tests named `replacesASource...`, `keepsInstalledShardsWhenItReplacesASourceWhoseLinkCarriesNoChunk`,

@@ -20,6 +20,8 @@ import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +110,54 @@ final class CopyFaultSimulationTest {
 
     assertThat(getMissingBytes(joiner)).isPositive();
     assertThat(getStatus(joiner).copyRestartCount()).isZero();
+  }
+
+  @Test
+  void probesNoSequencerWhileAnotherSourceServes() {
+    List<SimulatedNode> sources = startSources(3, 0);
+    var probeCounts = new HashMap<SimulatedNode, Integer>();
+    for (SimulatedNode source : sources) {
+      withholdChunks(source);
+      source
+          .getNetwork()
+          .register(
+              SnapshotProtocol.PROBE_LINK,
+              Runnable::run,
+              _ -> {
+                probeCounts.merge(source, 1, Integer::sum);
+                return new CompletableFuture<>();
+              });
+    }
+    var _ = addJoiners(1);
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(probeCounts).isNotEmpty().doesNotContainKey(cluster.findLeader().orElseThrow());
+  }
+
+  @Test
+  void probesCountTowardTheCopyRate() {
+    List<SimulatedNode> nodes = startSources(2, 0);
+    limitCopyRate(nodes.getFirst(), CHUNK_BYTES / 5);
+    List<CompletableFuture<SnapshotProtocol.ProbeData>> probes = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      probes.add(
+          nodes
+              .getLast()
+              .runCommand(
+                  _ ->
+                      nodes
+                          .getLast()
+                          .getNetwork()
+                          .call(
+                              nodes.getFirst().getAddress(),
+                              SnapshotProtocol.PROBE_LINK,
+                              new RpcMethod.Empty(),
+                              Duration.ofSeconds(20))));
+    }
+    waitUntil(() -> probes.stream().allMatch(CompletableFuture::isDone), 30);
+
+    assertThat(probes).filteredOn(probe -> !probe.isCompletedExceptionally()).hasSizeBetween(3, 5);
   }
 
   @Test

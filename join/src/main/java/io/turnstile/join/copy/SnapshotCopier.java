@@ -322,9 +322,15 @@ public final class SnapshotCopier {
 
     @Override
     public List<Address> listOtherSourceAddresses(int sourceNodeId) {
-      return context
-          .listOtherServingMembers()
-          .filter(member -> member.nodeId() != sourceNodeId)
+      List<Member> others =
+          context
+              .listOtherServingMembers()
+              .filter(member -> member.nodeId() != sourceNodeId)
+              .toList();
+      // Every commit needs the sequencer's uplink.
+      int sequencerNodeId = context.getMembership().sequencerNodeId();
+      return others.stream()
+          .filter(member -> member.nodeId() != sequencerNodeId || others.size() == 1)
           .map(Member::getPeerAddress)
           .toList();
     }

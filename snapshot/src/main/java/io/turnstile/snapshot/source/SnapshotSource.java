@@ -86,9 +86,7 @@ public final class SnapshotSource {
     registerHandler(SnapshotProtocol.LIST_SNAPSHOTS, _ -> createOffer());
     registerHandler(SnapshotProtocol.CLAIM_CHUNKS, this::grantChunks);
     registerHandler(SnapshotProtocol.RENEW_LEASE, this::renewLease);
-    registerHandler(
-        SnapshotProtocol.PROBE_LINK,
-        _ -> new SnapshotProtocol.ProbeData(new byte[transfer.limits().chunkSizeBytes()]));
+    registerHandler(SnapshotProtocol.PROBE_LINK, _ -> createProbeData());
     registerHandler(
         SnapshotProtocol.REPORT_REJECTION,
         snapshotId -> {
@@ -236,6 +234,14 @@ public final class SnapshotSource {
             && grant instanceof Grant.Chunks chunks
             && !chunks.chunks().isEmpty());
     return grant;
+  }
+
+  private SnapshotProtocol.ProbeData createProbeData() {
+    int sizeBytes = context.transfer().limits().chunkSizeBytes();
+    if (!tryReserveUpload(sizeBytes)) {
+      throw new IllegalStateException("uploads are paused, or --max-copy-rate is exhausted");
+    }
+    return new SnapshotProtocol.ProbeData(new byte[sizeBytes]);
   }
 
   private boolean tryReserveUpload(int lengthBytes) {
