@@ -21,6 +21,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Peer transport](transport.md)
 - [Migrating the Ratis log](ratis-migration.md)
 - [Suspected faults in consensus](suspected-consensus-faults.md)
+- [Suspected faults in sessions](suspected-session-faults.md)
 
 ## Commits
 
@@ -175,6 +176,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)
 - [A removal that raced with a promotion ended a voter that the majority needed](bug-rejected-removal-ends-voter.md)
 - [A removal just after another voter's death left no majority](bug-removal-beside-dead-voter.md)
+- [A voter whose pinned log had filled its disk never finished its repair](bug-repairing-voter-keeps-full-log.md)
 - [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)
 - [A voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)
 - [A replaced voter was removed late, so one more failure stopped writes](bug-replaced-voter-removed-late.md)
@@ -293,6 +295,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`ALTER SEQUENCE` changed what `pg_tables` showed in its block](bug-alter-sequence-moves-snapshot.md)
 - [A replica that was receiving one large commit failed its clients](bug-batch-in-transfer-counts-as-stall.md)
 - [A canceled schema change committed half of its work](bug-canceled-schema-change-commits.md)
+- [A condition on a view's computed column lost its index](bug-computed-column-loses-index.md)
 - [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
 - [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)
@@ -301,6 +304,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Two volatile calls got one value](bug-equal-volatile-calls-merged.md)
 - [A row that the query excludes raised an error](bug-excluded-row-raises-error.md)
 - [A failed sync on all nodes kept intact data unreadable](bug-failed-sync-loses-intact-shard.md)
+- [psycopg's `executemany(returning=True)` got `40001`](bug-flushed-pipeline-conflicts.md)
 - [A foreign key depended on the wrong one of two equal keys](bug-foreign-key-dropped-with-later-key.md)
 - [A validated foreign key had an orphan](bug-foreign-key-validated-across-type-change.md)
 - [Two clients ended each other's index builds](bug-index-builds-end-each-other.md)
@@ -311,6 +315,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`IntervalStyle` corrupted an index on an interval's text](bug-interval-style-corrupts-index.md)
 - [`jsonb_agg` over a function's alias wrapped each element](bug-json-of-function-alias.md)
 - [The leader's backoff ended while its cause lasted](bug-leader-backoff-expired.md)
+- [A joiner's link probes saturated the sequencer's uplink](bug-link-probes-exceed-copy-rate.md)
 - [A missing segment made `restore` replay a discarded history](bug-missing-segment-restored-discarded-history.md)
 - [A new primary key value checked a `NOT VALID` foreign key](bug-moved-row-checks-not-valid-key.md)
 - [A nested array was stored as an array of texts](bug-nested-array-stored-as-text.md)
@@ -344,6 +349,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [An unfinished primary key could be neither seen nor dropped](bug-unfinished-primary-key-invisible.md)
 - [Unlisted functions of PostgreSQL got `42883`](bug-unlisted-function-code.md)
 - [A change to an unrelated object failed a block](bug-unrelated-schema-change-conflicts.md)
+- [A large load failed under a unique `lower(email)` from 0.2.0](bug-upgraded-index-fails-large-load.md)
 - [A unique `lower(email)` from 0.2.0 admitted `É` and `é`](bug-upsert-after-upgrade.md)
 - [An upsert used an unfinished index](bug-upsert-on-unfinished-index.md)
 - [A column change missed a concurrent view](bug-view-created-during-column-change.md)
