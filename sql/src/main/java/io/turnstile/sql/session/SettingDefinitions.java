@@ -196,10 +196,8 @@ final class SettingDefinitions {
           .map(_ -> posixZone)
           .orElseThrow(() -> createInvalidValue("TimeZone", value));
     }
-    ZoneId zone = parseTimeZone(value);
-    return zone.getId().equalsIgnoreCase(value)
-        ? zone.getId()
-        : value.equalsIgnoreCase("utc") ? "UTC" : value;
+    parseTimeZone(value);
+    return TimeZones.normalizeName(value);
   }
 
   private static void addDuration(String name) {
