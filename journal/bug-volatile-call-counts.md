@@ -10,13 +10,12 @@ beside a set-returning function, inside an item with an equal `ORDER BY` key, an
 | Construct | Now |
 |---|---|
 | `IN` | The left side runs once for all elements that read no column, and again for each other one. A comparison with the constant `NULL` runs nothing. |
-| Window functions | An argument runs each time that the function reads it, in the window's order. |
+| Window functions | An argument runs each time that the function reads it, in the window's order. Aggregates with one frame alternate for each input row. |
 | Set-returning functions | They follow a sort that does not use them. Adjacent items run once more at the end of each set. |
 | A sort or window key inside an item | The item is bound again, and reads the key's column. |
 | `WITH` | A row is computed when the first scan reads it, so `LIMIT 1` takes one value or advisory lock. |
 
 **Cost.** Beside a set-returning function, `nextval` now skips a value for each input row. What PostgreSQL decides by cost can still differ, so the
-generator has no volatile join conditions, and no volatile subquery beside a sort. Two aggregates over one window
-still take their values one after the other, where PostgreSQL alternates (`knownIssueStillDiffers`).
+generator has no volatile join conditions, and no volatile subquery beside a sort.
 
 **Test.** `PostgresDifferentialTest.generatedVolatileCallsMatchPostgres`, `scenarioMatchesPostgres`, and the script `volatility.sql`.

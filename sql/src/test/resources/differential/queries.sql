@@ -215,3 +215,21 @@ INSERT INTO remarks SELECT kind, NULL, share FROM all_remark_targets
 SELECT (SELECT max(u.target) FROM remarks u WHERE kind = r.kind) FROM remarks r GROUP BY (SELECT max(target) FROM remarks u WHERE u.kind = r.kind)
 SELECT (SELECT max(target) FROM remarks u WHERE u.kind = r.kind) FROM remarks r GROUP BY (SELECT max(target) FROM remarks u WHERE r.kind = r.kind)
 SELECT (SELECT max(u.target) FROM remarks u, remarks w WHERE u.kind = r.kind) FROM remarks r GROUP BY (SELECT max(w.target) FROM remarks u, remarks w WHERE u.kind = r.kind)
+-- A subquery fails the statement only on a row that is not excluded.
+CREATE TABLE divisors (a int PRIMARY KEY)
+INSERT INTO divisors VALUES (0), (1), (2)
+SELECT v FROM (SELECT * FROM (SELECT a, (SELECT 2 / a) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+SELECT v FROM (SELECT * FROM (SELECT a, (SELECT 2 / a) v FROM divisors d) x) y WHERE a + 0 < 2 ORDER BY a
+SELECT v FROM (SELECT * FROM (SELECT a, (SELECT e.a FROM divisors e WHERE e.a > d.a) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+SELECT v FROM (SELECT * FROM (SELECT a, (SELECT e.a FROM divisors e WHERE e.a > d.a) v FROM divisors d) x) y WHERE a + 0 < 2 ORDER BY a
+SELECT v FROM (SELECT * FROM (SELECT a, ARRAY(SELECT e.a / d.a FROM divisors e ORDER BY 1) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+SELECT v FROM (SELECT * FROM (SELECT a, (SELECT sum(e.a / d.a) FROM divisors e JOIN divisors f ON e.a + 1 = f.a + 0) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+SELECT v FROM (SELECT * FROM (SELECT a, EXISTS (SELECT FROM divisors e WHERE e.a / d.a = 2) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+SELECT v FROM (SELECT a, (SELECT 2 / a) v FROM divisors) x JOIN (VALUES (1), (2)) k (b) ON a + 0 = b ORDER BY a
+-- A WITH query that has failed for an excluded row fails for the next row too.
+WITH q AS (SELECT 2 / a n, random() FROM divisors) SELECT v FROM (SELECT * FROM (SELECT a, (SELECT sum(n + d.a) FROM q) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+WITH q AS MATERIALIZED (SELECT 2 / a n FROM divisors) SELECT v FROM (SELECT * FROM (SELECT a, (SELECT sum(n + d.a) FROM q) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+WITH q AS (SELECT 2 / a n, random() FROM divisors) SELECT v FROM (SELECT * FROM (SELECT a, a IN (SELECT n FROM q) v FROM divisors d) x) y WHERE a + 0 > 0 ORDER BY a
+WITH q AS (INSERT INTO divisors SELECT 9 / (1 - a) FROM divisors RETURNING a n) SELECT v FROM (SELECT * FROM (SELECT a, (SELECT sum(n + d.a) FROM q) v FROM divisors d) x) y WHERE a + 0 > 99 ORDER BY a
+SELECT count(*) FROM divisors
+SELECT v FROM (SELECT * FROM (SELECT a, (CASE a WHEN 0 THEN 'on day 3' ELSE '2027-01-31' END)::date v FROM divisors) x) y WHERE a + 0 > 0

@@ -150,3 +150,7 @@ SELECT id, nextval('s') * 2, rank() OVER (ORDER BY nextval('s') DESC) FROM o
 SELECT nextval('s')
 WITH q AS (SELECT nextval('s') n FROM o), w AS (INSERT INTO d (a) SELECT n FROM q) SELECT n FROM q LIMIT 1
 SELECT nextval('s'), count(*) FROM d
+-- The aggregates of one window alternate for each input row.
+SELECT sum(nextval('s')) OVER (), sum(nextval('s') + 1) OVER () FROM o
+SELECT id, sum(nextval('s')) OVER w, count(*) OVER w, lag(nextval('s')) OVER w, max(nextval('s')) FILTER (WHERE id > 1) OVER w FROM o WINDOW w AS (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) ORDER BY id
+SELECT id, min(nextval('s')) OVER w, sum(currval('s')) OVER w FROM o WINDOW w AS (PARTITION BY id / 2) ORDER BY id

@@ -2,7 +2,6 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -144,20 +143,6 @@ class PostgresDifferentialTest {
     statements.forEach(
         statement -> assertThat(compareOutcomes(statement).sqlState()).as(statement).isEmpty());
     assertThat(String.join("\n", differences)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT sum(nextval('s')) OVER (), sum(nextval('s') + 1) OVER () FROM t",
-        "SELECT v FROM (SELECT * FROM (SELECT a, (SELECT 1 / a) v FROM t) x) y WHERE a + 0 > 0"
-      })
-  void knownIssueStillDiffers(String statement) {
-    compareOutcomes("CREATE SEQUENCE s; CREATE TABLE t (a int); INSERT INTO t VALUES (0), (1)");
-    Outcome expected = postgres.execute(statement);
-    assertThat(expected.sqlState()).isEmpty();
-    Outcome actual = session.execute(statement);
-    KnownIssue.expectFailure(() -> assertThat(actual).isEqualTo(expected));
   }
 
   @ParameterizedTest

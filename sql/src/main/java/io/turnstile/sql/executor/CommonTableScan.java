@@ -1,5 +1,6 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public record CommonTableScan(
     private final MemoryReservation memory;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
     private @Nullable RowCursor cursor;
+    private @Nullable SqlException error;
 
     LazyRows(Frame frame, QueryPlan query, MemoryReservation memory) {
       this.frame = frame;
@@ -48,11 +50,20 @@ public record CommonTableScan(
     /** Returns null after the last row; {@code index} is at most the number of rows read so far. */
     @Nullable Object @Nullable [] findRow(int index) {
       if (index == rows.size() && cursor != null) {
-        if (cursor.advance()) {
-          rows.add(frame.evaluateAll(query.outputs()));
-          memory.add(rows.getLast(), Integer.BYTES);
-        } else {
-          closeCursor();
+        // If the error was deferred, the cursor would continue after the row that failed.
+        if (error != null) {
+          throw error;
+        }
+        try {
+          if (cursor.advance()) {
+            rows.add(frame.evaluateAll(query.outputs()));
+            memory.add(rows.getLast(), Integer.BYTES);
+          } else {
+            closeCursor();
+          }
+        } catch (SqlException e) {
+          error = e;
+          throw e;
         }
       }
       return index < rows.size() ? rows.get(index) : null;

@@ -1,6 +1,8 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves.DeferredError;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +19,26 @@ public record ResultCache(int slot, int[] dependencySlots) {
   <T> T getResult(Frame frame, Function<MemoryReservation, T> computation) {
     if (frame.getSlots()[slot] instanceof Entry entry) {
       if (isCurrent(frame, entry)) {
+        if (entry.result instanceof DeferredError(SqlException error)) {
+          throw error;
+        }
         return (T) entry.result;
       }
       entry.memory.close();
     }
     var memory = new MemoryReservation(frame);
-    T result = computation.apply(memory);
+    T result;
+    try {
+      result = computation.apply(memory);
+    } catch (SqlException e) {
+      // The statement can continue, and must not repeat the computation for each row.
+      if (DeferredError.isDeferrable(e)) {
+        memory.close();
+        frame.getSlots()[slot] =
+            new Entry(frame.saveSlots(dependencySlots), new DeferredError(e), memory);
+      }
+      throw e;
+    }
     frame.getSlots()[slot] = new Entry(frame.saveSlots(dependencySlots), result, memory);
     return result;
   }

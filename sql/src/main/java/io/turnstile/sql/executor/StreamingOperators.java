@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators that pass on each row as it arrives. */
 public final class StreamingOperators {
-  private static final String DATA_EXCEPTION_CLASS = "22";
 
   private StreamingOperators() {}
 
@@ -82,7 +81,7 @@ public final class StreamingOperators {
             return false;
           }
         } catch (SqlException e) {
-          if (Projection.containsSubquery(conjuncts.get(i))
+          if (Projection.containsVolatileSubquery(conjuncts.get(i))
               || conjuncts.get(i).getSlots().stream()
                   .noneMatch(slot -> new Leaves.DeferredError(e).equals(frame.getSlots()[slot]))) {
             throw e;
@@ -143,8 +142,8 @@ public final class StreamingOperators {
       try {
         return frame.evaluate(expression);
       } catch (SqlException e) {
-        if (!e.getState().getCode().startsWith(DATA_EXCEPTION_CLASS)
-            || containsSubquery(expression)
+        if (!Leaves.DeferredError.isDeferrable(e)
+            || containsVolatileSubquery(expression)
             || expressions.stream().anyMatch(Expression::isVolatile)) {
           throw e;
         }
@@ -152,10 +151,11 @@ public final class StreamingOperators {
       }
     }
 
-    /** The operators of a subquery cannot run again after an error. */
-    private static boolean containsSubquery(Expression expression) {
-      return expression instanceof SubqueryExpressions.Subplan
-          || expression.operands().stream().anyMatch(Projection::containsSubquery);
+    /** An error must not leave a part of the side effects or row locks of a subquery. */
+    private static boolean containsVolatileSubquery(Expression expression) {
+      return (expression instanceof SubqueryExpressions.Subplan subplan
+              && subplan.query().isVolatile())
+          || expression.operands().stream().anyMatch(Projection::containsVolatileSubquery);
     }
 
     @Override

@@ -40,6 +40,12 @@ public record WindowScan(
       return filter.isVolatile() || arguments.stream().anyMatch(Expression::isVolatile);
     }
 
+    boolean hasSameFrame(Frame frame, Call other) {
+      return isRange == other.isRange
+          && start.evaluateDistance(frame) == other.start.evaluateDistance(frame)
+          && end.evaluateDistance(frame) == other.end.evaluateDistance(frame);
+    }
+
     @Nullable Object @Nullable [] evaluateArguments(Frame frame) {
       return filter.isTrue(frame) ? frame.evaluateAll(arguments) : null;
     }
@@ -101,6 +107,9 @@ public record WindowScan(
         frame.countRow();
         // A volatile call sets the slots to those of other rows.
         for (int i = 0; i < results.length; i++) {
+          if (areVolatile.get(i) && evaluators.get(i) instanceof WindowFunction.Aggregator) {
+            readFramesAlternately(frame, evaluators, i, rowIndex - partitionStart);
+          }
           results[i] = evaluators.get(i).apply(rowIndex - partitionStart);
         }
         frame.restoreSlots(slots, rows.get(rowIndex));
@@ -115,6 +124,24 @@ public record WindowScan(
         memory.close();
       }
     };
+  }
+
+  /**
+   * As in PostgreSQL, all aggregates with the frame of {@code callIndex} read a row before any
+   * reads the next.
+   */
+  private void readFramesAlternately(
+      Frame frame, List<IntFunction<@Nullable Object>> evaluators, int callIndex, int rowIndex) {
+    boolean hasReadRow = true;
+    while (hasReadRow) {
+      hasReadRow = false;
+      for (int i = callIndex; i < calls.size(); i++) {
+        if (evaluators.get(i) instanceof WindowFunction.Aggregator aggregator
+            && calls.get(i).hasSameFrame(frame, calls.get(callIndex))) {
+          hasReadRow |= aggregator.readNextRow(rowIndex);
+        }
+      }
+    }
   }
 
   /** Returns the values of the slots, then those of the keys, then the arguments of each call. */

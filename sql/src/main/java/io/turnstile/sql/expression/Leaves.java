@@ -13,7 +13,15 @@ public final class Leaves {
   /**
    * Takes the place of a column's value whose computation failed. Reading it throws {@code error}.
    */
-  public record DeferredError(SqlException error) {}
+  public record DeferredError(SqlException error) {
+    /**
+     * Returns whether {@code error} comes from too many rows, or an invalid or unsupported value.
+     */
+    public static boolean isDeferrable(SqlException error) {
+      String code = error.getState().getCode();
+      return code.startsWith("21") || code.startsWith("22") || code.startsWith("0A");
+    }
+  }
 
   /** A column of the current row, or a value that an operator computes for it. */
   public record Column(int slot, SqlType type, int typeModifier, String name)

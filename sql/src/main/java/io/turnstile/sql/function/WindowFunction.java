@@ -29,6 +29,12 @@ public record WindowFunction(List<SqlType> parameterTypes, SqlType resultType, B
     int getFrameEnd(int rowIndex);
   }
 
+  /** What the body of an aggregate returns. Its {@code apply} reads the remaining input rows. */
+  public interface Aggregator extends IntFunction<@Nullable Object> {
+    /** Reads one more row of the frame of {@code rowIndex}; returns false if none remained. */
+    boolean readNextRow(int rowIndex);
+  }
+
   /** The implementation. */
   public interface Body {
     /** Returns a function that is called once for each row index, in ascending order. */

@@ -190,12 +190,13 @@ public final class WindowFunctions {
   }
 
   /** Extends one accumulator while the frame's start stays, and starts another when it moves. */
-  private static final class FrameAggregation implements IntFunction<@Nullable Object> {
+  private static final class FrameAggregation implements WindowFunction.Aggregator {
     private final AggregateFunction aggregate;
     private final FunctionContext context;
     private final Partition rows;
     private Accumulator accumulator;
     private @Nullable Object result;
+    private boolean isChanged = true;
     private int start;
     private int end;
 
@@ -207,22 +208,30 @@ public final class WindowFunctions {
     }
 
     @Override
-    public @Nullable Object apply(int rowIndex) {
-      boolean isChanged = rowIndex == 0 || rows.getFrameStart(rowIndex) != start;
-      if (isChanged) {
+    public boolean readNextRow(int rowIndex) {
+      if (rows.getFrameStart(rowIndex) != start) {
         accumulator = aggregate.factory().apply(context);
         start = rows.getFrameStart(rowIndex);
         end = start;
+        isChanged = true;
       }
-      for (; end < rows.getFrameEnd(rowIndex); end++) {
-        context.checkCancellation();
-        @Nullable Object[] arguments = rows.findArguments(end);
-        if (arguments != null) {
-          accumulator.add(arguments);
-          isChanged = true;
-        }
+      if (end >= rows.getFrameEnd(rowIndex)) {
+        return false;
       }
+      context.checkCancellation();
+      @Nullable Object[] arguments = rows.findArguments(end++);
+      if (arguments != null) {
+        accumulator.add(arguments);
+        isChanged = true;
+      }
+      return true;
+    }
+
+    @Override
+    public @Nullable Object apply(int rowIndex) {
+      while (readNextRow(rowIndex)) {}
       result = isChanged ? accumulator.getResult() : result;
+      isChanged = false;
       return result;
     }
   }
