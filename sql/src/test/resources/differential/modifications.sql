@@ -72,3 +72,13 @@ SELECT * FROM (WITH gone AS (DELETE FROM t RETURNING id) SELECT * FROM gone) s
 TABLE t
 TABLE archive
 DELETE FROM archive
+-- An operator class in a conflict target must be that of the index.
+CREATE TABLE logins (name varchar(9), email text UNIQUE, n int)
+CREATE UNIQUE INDEX ON logins (n, lower(name) text_pattern_ops)
+INSERT INTO logins VALUES ('a', 'b', 1)
+INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (lower(name) text_pattern_ops, n) DO UPDATE SET name = excluded.name RETURNING *
+INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (n, (lower(name)) pg_catalog.varchar_pattern_ops) DO UPDATE SET name = excluded.name RETURNING *
+INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (lower(name), n) DO UPDATE SET name = excluded.name RETURNING *
+INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (lower(name) bpchar_pattern_ops, n) DO UPDATE SET name = excluded.name RETURNING *
+INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (lower(name), n text_pattern_ops) DO UPDATE SET name = excluded.name RETURNING *
+INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (email text_pattern_ops) DO UPDATE SET name = excluded.name RETURNING *

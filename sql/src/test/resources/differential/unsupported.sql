@@ -82,3 +82,16 @@ SELECT sind(30)
 SELECT int4pl(1, 2)
 SELECT int4range(1, 2)
 SELECT setweight('a', 'A')
+SELECT 'J2451187'::timestamptz
+SELECT '1999.008'::timestamptz
+SELECT '990108'::timestamptz
+SELECT '04:05:06 Jan 8 1999'::timestamptz
+SELECT 'Fri Jan 8 04:05:06 PST 1999'::timestamptz
+SELECT '1999-01-08 04:05.5'::timestamptz
+SELECT 'tomorrow 10:00'::timestamptz
+SELECT '1999-01-08 allballs'::timestamptz
+SELECT 'Sept 8, 1999'::timestamptz
+SELECT 'January 8, 1999 at 4:05 pm'::timestamptz
+SELECT '1999-01-08 Friday'::timestamptz
+SELECT '1999-01-08 04:05 MSK'::timestamptz
+SELECT now() AT TIME ZONE 'MSK'

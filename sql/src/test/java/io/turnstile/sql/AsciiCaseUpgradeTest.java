@@ -9,6 +9,7 @@ import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -61,6 +62,44 @@ final class AsciiCaseUpgradeTest {
             database.query(
                 "INSERT INTO fans VALUES (2, 'KIM') ON CONFLICT (lower(email)) DO UPDATE SET email = excluded.email RETURNING id"))
         .isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(lower(email))",
+        "(lower(email::text))",
+        "(lower(trim(email)))",
+        "(lower(email || 'x'))",
+        "(upper(lower(email)))",
+        "(id) WHERE email ILIKE 'k%'",
+        "(id) WHERE lower(email) = 'kim'"
+      })
+  void upsertInfersAnUpgradedIndexLikeANewOneAfterTypeChanges(String target) {
+    for (String firstType : List.of("text", "varchar(9)")) {
+      for (String name : List.of("upgraded", "created")) {
+        database.query("CREATE TABLE %s (id int, email %s)".formatted(name, firstType));
+        database.query("CREATE UNIQUE INDEX ON " + name + " " + target);
+      }
+      setFormatVersion("upgraded", 2);
+      for (String change :
+          List.of(
+              "email TYPE varchar(20)",
+              "id TYPE bigint",
+              "email TYPE text",
+              "email TYPE text COLLATE \"C\"",
+              "email TYPE varchar(30)")) {
+        List<String> sqlStates = new ArrayList<>();
+        for (String name : List.of("upgraded", "created")) {
+          database.query("ALTER TABLE " + name + " ALTER " + change);
+          String upsert =
+              "INSERT INTO %s VALUES (1, 'Kim') ON CONFLICT %s DO NOTHING".formatted(name, target);
+          sqlStates.add(database.tryExecute(upsert).sqlState());
+        }
+        assertThat(sqlStates).as(change).containsOnly("");
+      }
+      database.query("DROP TABLE upgraded, created");
+    }
   }
 
   @Test

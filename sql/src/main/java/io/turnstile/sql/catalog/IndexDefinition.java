@@ -28,6 +28,14 @@ public record IndexDefinition(
   public record ColumnOptions(
       Optional<String> operatorClass, boolean isDescending, boolean isNullsFirst) {
     public static final ColumnOptions DEFAULTS = new ColumnOptions(Optional.empty(), false, false);
+
+    /** The classes of {@code varchar} are aliases of those of {@code text}. */
+    public boolean hasOperatorClass(String name) {
+      return operatorClass
+          .orElse("")
+          .replace("varchar", "text")
+          .equals(name.replace("varchar", "text"));
+    }
   }
 
   /** How the index was declared. */

@@ -66,9 +66,12 @@ final class ModificationParser {
 
   private OnConflict parseOnConflict() {
     String constraintName = tokens.accept("on", "constraint") ? tokens.parseIdentifier() : null;
-    List<ExpressionSyntax> keys =
+    List<Statement.ConflictKey> keys =
         constraintName == null && tokens.isAt("(")
-            ? tokens.parseParenthesizedList(expressions::parseOperand)
+            ? tokens.parseParenthesizedList(
+                () ->
+                    new Statement.ConflictKey(
+                        expressions.parseOperand(), TableParser.parseOperatorClass(tokens)))
             : List.of();
     ExpressionSyntax predicate = keys.isEmpty() ? null : parseWhere();
     tokens.expect("do");

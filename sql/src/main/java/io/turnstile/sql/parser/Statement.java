@@ -112,11 +112,13 @@ public sealed interface Statement
 
   /** {@code ON CONFLICT}; without assignments it is {@code DO NOTHING}. */
   record OnConflict(
-      List<ExpressionSyntax> indexKeys,
+      List<ConflictKey> indexKeys,
       @Nullable ExpressionSyntax indexPredicate,
       @Nullable String constraintName,
       List<Assignment> assignments,
       @Nullable ExpressionSyntax where) {}
+
+  record ConflictKey(ExpressionSyntax expression, @Nullable String operatorClass) {}
 
   record Assignment(String columnName, ExpressionSyntax value) {}
 

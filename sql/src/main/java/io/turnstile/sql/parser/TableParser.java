@@ -275,6 +275,14 @@ final class TableParser {
       // All collations order alike.
       var _ = ExpressionParser.parseCollation(tokens);
     }
+    String operatorClass = parseOperatorClass(tokens);
+    boolean isDescending = !tokens.accept("asc") && tokens.accept("desc");
+    boolean isNullsFirst =
+        tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && isDescending);
+    return new IndexKey(text, operatorClass, isDescending, isNullsFirst);
+  }
+
+  static @Nullable String parseOperatorClass(TokenStream tokens) {
     tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA);
     String operatorClass =
         tokens.isAtIdentifier() && !tokens.isAt("nulls") ? tokens.parseIdentifier() : null;
@@ -282,10 +290,7 @@ final class TableParser {
     if (operatorClass != null && !operatorClass.matches("(text|varchar|bpchar)_pattern_ops")) {
       throw SqlException.createUnsupported("operator class " + operatorClass);
     }
-    boolean isDescending = !tokens.accept("asc") && tokens.accept("desc");
-    boolean isNullsFirst =
-        tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && isDescending);
-    return new IndexKey(text, operatorClass, isDescending, isNullsFirst);
+    return operatorClass;
   }
 
   List<TableAction> parseAlterActions() {

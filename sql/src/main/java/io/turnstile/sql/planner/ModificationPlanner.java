@@ -17,6 +17,7 @@ import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.ExpressionSyntax.DefaultValue;
 import io.turnstile.sql.parser.Statement.Assignment;
+import io.turnstile.sql.parser.Statement.ConflictKey;
 import io.turnstile.sql.parser.Statement.Delete;
 import io.turnstile.sql.parser.Statement.FromItem;
 import io.turnstile.sql.parser.Statement.Insert;
@@ -34,6 +35,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans {@code INSERT}, {@code UPDATE} and {@code DELETE}. */
@@ -178,7 +180,8 @@ final class ModificationPlanner {
     String constraintName = onConflict.constraintName();
     ExpressionBinder binder =
         ExpressionBinder.create(state, scope.enter(target.getNamespace()), "ON CONFLICT");
-    List<Expression> keys = binder.bindAll(onConflict.indexKeys());
+    List<Expression> keys =
+        binder.bindAll(onConflict.indexKeys().stream().map(ConflictKey::expression).toList());
     List<Expression> conjuncts = binder.bindConjuncts(onConflict.indexPredicate());
     boolean hasTarget = constraintName != null || !keys.isEmpty();
     List<TableWriter.BoundIndex> arbiters = new ArrayList<>();
@@ -187,10 +190,13 @@ final class ModificationPlanner {
       boolean isNamed = index.isConstraint() && index.name().equals(constraintName);
       // An index from before 0.3.0 also matches the expressions that it was declared with.
       boolean isInferred =
-          (hasSameKeys(keys, index.columnIndexes().stream().map(target::bindIndexKey).toList())
-                  || hasSameKeys(
-                      keys,
-                      index.columnIndexes().stream().map(target::bindDeclaredIndexKey).toList()))
+          Stream.of(
+                      index.columnIndexes().stream().map(target::bindIndexKey).toList(),
+                      index.columnIndexes().stream().map(target::bindDeclaredIndexKey).toList())
+                  .anyMatch(
+                      indexKeys ->
+                          hasSameKeys(keys, indexKeys)
+                              && hasOperatorClasses(onConflict, keys, index, indexKeys))
               && (AccessPath.isPredicateImplied(state, target, index, conjuncts)
                   || AccessPath.isPredicateImplied(
                       state,
@@ -228,6 +234,30 @@ final class ModificationPlanner {
           "there is no unique or exclusion constraint matching the ON CONFLICT specification");
     }
     return arbiters;
+  }
+
+  /**
+   * Returns whether {@code index} has each operator class that is written after one of {@code
+   * keys}.
+   */
+  private boolean hasOperatorClasses(
+      OnConflict onConflict,
+      List<Expression> keys,
+      IndexDefinition index,
+      List<Expression> indexKeys) {
+    for (int i = 0; i < keys.size(); i++) {
+      Expression key = keys.get(i);
+      String operatorClass = onConflict.indexKeys().get(i).operatorClass();
+      if (operatorClass != null
+          && IntStream.range(0, indexKeys.size())
+              .noneMatch(
+                  position ->
+                      state.isEquivalent(key, indexKeys.get(position))
+                          && index.getColumnOptions(position).hasOperatorClass(operatorClass))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean hasSameKeys(List<Expression> left, List<Expression> right) {

@@ -20,6 +20,22 @@ final class DateTimeParser {
   private static final Pattern LEADING_DATE = Pattern.compile("[0-9]+[-/]\\w+[-/][0-9]+ ");
   private static final Pattern LEADING_TIME = Pattern.compile("[0-9]+:");
 
+  /** Forms that PostgreSQL reads and this parser does not, in lower case. */
+  private static final Pattern UNSUPPORTED_FORM =
+      Pattern.compile(
+          String.join(
+              "|",
+              // A Julian day, a day of the year, and YYMMDD.
+              "^(j|jd|julian) ?[0-9]",
+              "^([0-9]{4}[-./ ]?[0-3][0-9]{2}|[0-9]{2}[01][0-9][0-3][0-9])($|[ t])",
+              // A time before the date, a zone before the year, and MM:SS.FFF.
+              "^[0-9]+:[0-9:.]+ .*[a-z]{3}.* [0-9]{4}$",
+              ":[0-9]{2} ([a-z]+|[-+][0-9]+) [0-9]{4}$",
+              "(^| )[0-9]{1,2}:[0-9]{2}\\.[0-9]",
+              "\\b(today|tomorrow|yesterday|allballs)\\b",
+              "\\b(sept|tues|weds|thurs?|at|on)\\b.*[0-9]",
+              "[0-9],? (mon|tue|wed|thu|fri|sat|sun)([a-z]*day)?\\b"));
+
   private final SqlType type;
   private final String input;
   private final String text;
@@ -321,7 +337,10 @@ final class DateTimeParser {
   }
 
   private SqlException createInvalidSyntax() {
-    return TextFormat.createInvalidSyntax(type, input);
+    return text.length() <= MAX_LENGTH && UNSUPPORTED_FORM.matcher(Strings.toLowerCase(text)).find()
+        ? SqlException.createUnsupported("the date and time input \"" + text + "\"")
+            .withHint("Use ISO 8601, as in 2027-01-31 19:30:00+01.")
+        : TextFormat.createInvalidSyntax(type, input);
   }
 
   private SqlException createFieldOverflow() {

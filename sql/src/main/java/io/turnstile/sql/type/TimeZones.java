@@ -7,6 +7,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -45,6 +46,23 @@ public final class TimeZones {
       +12:00 nzst
       +13:00 nzdt
       """;
+
+  /** The rest of PostgreSQL's default abbreviations. */
+  private static final Set<String> UNSUPPORTED_ABBREVIATIONS =
+      Set.of(
+          """
+          acsst act acwst aesst aft almst almt amst amt anast anat arst art awsst azost azot azst
+          azt bdst bdt bnt bort bot bra brst btt cadt cast cct cetdst chadt chast chut ckt clst
+          clt cot cxt davt ddut easst east eetdst egst egt fet fjst fjt fkst fkt fnst fnt galt
+          gamt gest get gft gilt gyt iot irkst irkt irt jayt kdt kgst kgt kost krast krat lhdt
+          lhst ligt lint lkt magst magt mart mawt mesz metdst mez mht mmt mpt msd msk must mut mvt
+          nft novst novt npt nut nzt omsst omst pet petst pett pgt pkst pmdt pmst pont pwt pyst
+          pyt ret sadt sct sgt taht tft tjt tkt tmt tot trut tvt ulast ulat uyst uyt uzst uzt vet
+          vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst yakt yapt yekst
+          yekt
+          """
+              .strip()
+              .split("\\s", -1));
 
   private static final Map<String, ZoneOffset> OFFSETS_BY_ABBREVIATION =
       ABBREVIATIONS
@@ -101,7 +119,12 @@ public final class TimeZones {
 
   /** Finds the zone of a literal or {@code AT TIME ZONE}, where abbreviations take precedence. */
   public static Optional<ZoneId> findByAbbreviationOrName(String name) {
-    ZoneOffset offset = OFFSETS_BY_ABBREVIATION.get(Strings.toLowerCase(name));
+    String key = Strings.toLowerCase(name);
+    if (UNSUPPORTED_ABBREVIATIONS.contains(key)) {
+      throw SqlException.createUnsupported("the time zone abbreviation \"" + name + "\"")
+          .withHint("Use a region or a UTC offset.");
+    }
+    ZoneOffset offset = OFFSETS_BY_ABBREVIATION.get(key);
     return offset == null ? findByName(name) : Optional.of(offset);
   }
 
