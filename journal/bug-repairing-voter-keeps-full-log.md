@@ -10,6 +10,9 @@ voter had returned, it still waited for space, and the cluster tolerated no furt
 **Fix.** While it keeps the log, it asks again every 10 s. The demotion commits only once the returned voter has acknowledged it,
 and so has the log.
 
+**Failed attempt.** The first version started the timer only at a node's first registration, so no restarted voter asked again. Reading found that; the test had
+used only new nodes, and now runs with a restart too.
+
 **Cost.** One request every 10 s during such a repair.
 
 **Test.** `RepairingVoterLogTest.givesUpItsVoteAndItsLogOnceTheAbsentVoterReturns`.

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter acknowledges commits while it copies its shards, because another voter is paused. */
 final class RepairingVoterLogTest {
@@ -85,14 +87,20 @@ final class RepairingVoterLogTest {
   }
 
   /** Otherwise the log would keep the space that the copy needs. */
-  @Test
-  void givesUpItsVoteAndItsLogOnceTheAbsentVoterReturns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesUpItsVoteAndItsLogOnceTheAbsentVoterReturns(boolean hasRestarted) {
     startThreeVoters();
     SimulatedNode leader = cluster.findLeader().orElseThrow();
     List<SimulatedNode> followers =
         cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
     SimulatedNode repairing = followers.getFirst();
     SimulatedNode absent = followers.getLast();
+    if (hasRestarted) {
+      repairing.killProcess();
+      repairing.startProcess();
+      waitUntilAllServeAndVote();
+    }
     runUntilPurged(repairing);
     LogPosition pausePosition = absent.getCore().getChangeLog().getState().committed().position();
     absent.getProcess().setPaused(true);

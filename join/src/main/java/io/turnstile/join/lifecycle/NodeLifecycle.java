@@ -396,8 +396,8 @@ public final class NodeLifecycle {
     progress.setBarrier(start.barrier().position());
     if (isFirstRegistration) {
       startWithNodeId();
-      loop.scheduleRepeatedly(DEMOTION_RETRY_INTERVAL, this::retryDemotionIfPinned);
     }
+    loop.scheduleRepeatedly(DEMOTION_RETRY_INTERVAL, this::retryDemotionIfPinned);
     listener.onStarted(start);
     var _ = node.membershipView().addListener(_ -> loop.execute(this::leaveIfRequested));
     var _ = node.membershipView().addListener(_ -> loop.execute(this::updateVoterLogPin));
