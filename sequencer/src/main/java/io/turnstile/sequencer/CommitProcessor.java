@@ -120,13 +120,16 @@ final class CommitProcessor {
       }
     }
     long[] blockingHashes = lockHashes.build().toArray();
-    if (blockingHashes.length == 0 || !wasRestarted(submission)) {
+    boolean shouldLockAll = wasRestarted(submission);
+    if (blockingHashes.length == 0
+        || (!shouldLockAll && submission.commit().postponedLocks().values().length == 0)) {
       return blockingHashes;
     }
     Set<Long> writtenHashes = submission.getLockableHashes().boxed().collect(Collectors.toSet());
     return LongStream.concat(
             LongStream.of(blockingHashes).filter(hash -> !writtenHashes.contains(hash)),
-            submission.getLockableHashes())
+            submission.chooseKeyLocks(
+                hash -> shouldLockAll || lockTable.isLockedByOther(hash, owner)))
         .toArray();
   }
 
@@ -162,10 +165,7 @@ final class CommitProcessor {
     statistics.staleCount.increment();
     acquireForCommit(
         submission,
-        submission
-            .getLockableHashes()
-            .filter(hash -> shouldLockAll || conflicts.containsKey(hash))
-            .toArray(),
+        submission.chooseKeyLocks(hash -> shouldLockAll || conflicts.containsKey(hash)).toArray(),
         () -> replyStale(submission, conflicts));
   }
 

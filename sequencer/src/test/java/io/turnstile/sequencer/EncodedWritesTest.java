@@ -108,7 +108,8 @@ final class EncodedWritesTest {
                 mutations,
                 Operation.LockPolicy.CONFLICTING_WRITES,
                 false,
-                List.of())));
+                List.of(),
+                KeyHashes.NONE)));
   }
 
   private static EncodedWrites decodeWrites(byte[] request) {

@@ -507,6 +507,34 @@ final class LockingTest {
     assertThat(decodeValue(cluster.beginStrict(0).get(SECOND_KEY))).isEqualTo(2);
   }
 
+  @ParameterizedTest(name = "hasSentResults={0}")
+  @ValueSource(booleans = {false, true})
+  void postponedLocksAreTakenInTheOrderOfTheirStatements(boolean hasSentResults) {
+    Transaction holder = beginAndLock(0, FIRST_KEY);
+    Transaction batch =
+        simulation.await(
+            cluster.nodes.get(1).origin.begin(new Freshness.Validated(LogPosition.ZERO)));
+    for (byte[] key : List.of(SECOND_KEY, FIRST_KEY)) {
+      simulation.await(batch.lockForWrite(List.of(key)));
+      batch.put(key, encodeValue(1));
+    }
+    CompletableFuture<LogPosition> commit =
+        hasSentResults
+            ? batch.moveToCurrentSnapshot().thenCompose(_ -> batch.commit())
+            : batch.commit();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    Transaction block = cluster.beginStrict(2);
+    CompletableFuture<Boolean> firstLock = block.lock(List.of(SECOND_KEY), true);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(firstLock).as("the block queues behind the batch").isNotDone();
+
+    holder.close();
+    simulation.await(commit);
+    simulation.await(firstLock);
+    simulation.await(block.lock(List.of(FIRST_KEY), true));
+  }
+
   @Test
   void requestForSeveralKeysFormsNoCycleWithLocksInKeyOrder() {
     List<byte[]> keys = createKeys(1, 20);

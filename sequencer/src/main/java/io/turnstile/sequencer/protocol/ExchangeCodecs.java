@@ -73,6 +73,7 @@ final class ExchangeCodecs {
     writer.writeByte(commit.isResubmission() ? 1 : 0);
     writer.writeVarLong(commit.assumedValues().size());
     commit.assumedValues().forEach(value -> FORWARDED_VALUE_CODEC.write(value, writer));
+    KeyHashes.CODEC.write(commit.postponedLocks(), writer);
   }
 
   private static Operation.Commit readCommit(BinaryReader reader) {
@@ -83,7 +84,8 @@ final class ExchangeCodecs {
         EncodedWrites.read(reader),
         LOCK_POLICY_CODEC.read(reader),
         reader.readUnsignedByte() != 0,
-        readForwardedValues(reader));
+        readForwardedValues(reader),
+        KeyHashes.CODEC.read(reader));
   }
 
   private static void writeReads(ReadFootprint reads, BinaryWriter writer) {

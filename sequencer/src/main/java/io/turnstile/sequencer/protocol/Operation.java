@@ -35,6 +35,9 @@ public sealed interface Operation {
    * @param isResubmission whether the reads equal those of the transaction's previous commit
    * @param assumedValues the values that it read instead of the snapshot's; each must be its key's
    *     last write
+   * @param postponedLocks the keys that its statements would have locked, in their order. A commit
+   *     that needs any key's lock takes these first, and so forms no cycle with a block that runs
+   *     the same statements
    */
   record Commit(
       long transactionId,
@@ -43,7 +46,8 @@ public sealed interface Operation {
       List<Mutation> mutations,
       LockPolicy lockPolicy,
       boolean isResubmission,
-      List<Outcome.ForwardedValue> assumedValues)
+      List<Outcome.ForwardedValue> assumedValues,
+      KeyHashes postponedLocks)
       implements Operation {}
 
   /** Locks all keys, in their order, and reports the position of their last write. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class AttemptCommitter {
   private final Attempt attempt;
   private final SnapshotRefresher refresher;
+  private final AttemptLocks locks;
 
   private final OriginContext context;
   private final RemoteTransaction remote;
@@ -23,9 +24,10 @@ final class AttemptCommitter {
   private final WriteSet writes;
   private volatile boolean hasCommittedWrites;
 
-  AttemptCommitter(Attempt attempt, SnapshotRefresher refresher) {
+  AttemptCommitter(Attempt attempt, SnapshotRefresher refresher, AttemptLocks locks) {
     this.attempt = attempt;
     this.refresher = refresher;
+    this.locks = locks;
 
     context = attempt.services().context();
     remote = attempt.remote();
@@ -65,7 +67,7 @@ final class AttemptCommitter {
     CompletableFuture<OptionalLong> validation =
         attempt.getSnapshot().hasForwardedValues()
             ? CompletableFuture.completedFuture(OptionalLong.empty())
-            : remote.commit(createPlan(), LockPolicy.BYPASS);
+            : remote.commitWithoutLocks(createPlan());
     return validation.thenCompose(
         position -> {
           if (position.isPresent()) {
@@ -97,7 +99,7 @@ final class AttemptCommitter {
   private CompletableFuture<Long> submitWrites(boolean isRetryable) {
     CommitPlan plan = createPlan();
     return remote
-        .commit(plan, attempt.contention().chooseCommitLocks(isRetryable))
+        .commit(plan, attempt.contention().chooseCommitLocks(isRetryable), locks.getPostponedKeys())
         .thenCompose(
             position -> {
               if (position.isEmpty()) {

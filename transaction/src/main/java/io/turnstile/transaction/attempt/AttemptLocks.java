@@ -7,6 +7,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.contention.ContentionPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -53,7 +54,7 @@ final class AttemptLocks {
 
   CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait) {
     hasRequestedLocks = true;
-    return lockKeys(keys, shouldWait);
+    return lockKeys(sortKeys(keys), shouldWait);
   }
 
   /** See {@link Transaction#lockForWrite}. */
@@ -65,10 +66,20 @@ final class AttemptLocks {
     }
     writeLockRequestCount++;
     if (refresher.isSnapshotStrict() || refresher.hasPrefetchedReadIndex()) {
-      return lockKeys(keys, true);
+      return lockKeys(sortKeys(keys), true);
     }
-    postponedKeys.addAll(keys);
+    postponedKeys.addAll(sortKeys(keys));
     return TRUE;
+  }
+
+  /** Returns the keys that {@link #lockForWrite} has not locked yet, in the order of its calls. */
+  List<byte[]> getPostponedKeys() {
+    return postponedKeys;
+  }
+
+  /** Within a statement, key order forms no cycle with other clients that use it. */
+  private static List<byte[]> sortKeys(List<byte[]> keys) {
+    return keys.size() == 1 ? keys : keys.stream().sorted(Arrays::compareUnsigned).toList();
   }
 
   /** Precedes a move to a strict snapshot, whose read index shares the round trip. */
@@ -116,7 +127,7 @@ final class AttemptLocks {
       return TRUE;
     }
     List<byte[]> keys = contention.chooseKeysToLock(statementId, ranges);
-    return (keys.isEmpty() ? TRUE : lockKeys(keys, true))
+    return (keys.isEmpty() ? TRUE : lockKeys(sortKeys(keys), true))
         .thenCompose(
             isCurrent ->
                 isCurrent && contention.shouldLockEverything()

@@ -76,7 +76,7 @@ public final class OriginTransaction implements Transaction {
         new SnapshotRefresher(
             attempt, origin::requestReadIndex, freshness instanceof Freshness.Strict);
     locks = new AttemptLocks(attempt, refresher);
-    committer = new AttemptCommitter(attempt, refresher);
+    committer = new AttemptCommitter(attempt, refresher, locks);
     if (freshness instanceof Freshness.Validated) {
       snapshot.setForwardedValues(remote.getForwardedValues());
     }

@@ -113,18 +113,13 @@ public final class RemoteTransaction {
     lockTimeout = timeout;
   }
 
-  /** Locks {@code keys}, and returns whether none was written after the snapshot. */
+  /** Locks {@code keys} in their order, and returns whether none was written after the snapshot. */
   CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait, long snapshotPosition) {
     if (hasYielded || sessionCount != context.statistics().getSessionCount()) {
       forgetLocks();
     }
-    // The sequencer locks them in this order, which forms no cycle with clients that use key order.
     long[] hashes =
-        keys.stream()
-            .filter(this::needsLockRequest)
-            .sorted(Arrays::compareUnsigned)
-            .mapToLong(KeyHashes::hashKey)
-            .toArray();
+        keys.stream().filter(this::needsLockRequest).mapToLong(KeyHashes::hashKey).toArray();
     changedHashes.clear();
     if (hashes.length == 0) {
       return CompletableFuture.completedFuture(requiredPosition <= snapshotPosition);
@@ -234,14 +229,15 @@ public final class RemoteTransaction {
 
   /** Like {@link #commit}, for an internal transaction, which neither takes nor awaits locks. */
   public CompletableFuture<OptionalLong> commitWithoutLocks(CommitPlan plan) {
-    return commit(plan, LockPolicy.BYPASS);
+    return commit(plan, LockPolicy.BYPASS, List.of());
   }
 
   /**
    * Submits a commit, and returns its position, or empty if the reads need a refresh at {@link
    * #getRequiredPosition}.
    */
-  CompletableFuture<OptionalLong> commit(CommitPlan plan, LockPolicy policy) {
+  CompletableFuture<OptionalLong> commit(
+      CommitPlan plan, LockPolicy policy, List<byte[]> postponedKeys) {
     List<Mutation> mutations = plan.getMutations();
     ReadFootprint reads = plan.buildFootprint();
     var commit =
@@ -252,7 +248,8 @@ public final class RemoteTransaction {
             mutations,
             mutations.isEmpty() || !lockedRelationIds.isEmpty() ? LockPolicy.BYPASS : policy,
             lastSubmittedReads != null && reads.hasSameKeys(lastSubmittedReads),
-            plan.getSnapshot().getAssumedValues());
+            plan.getSnapshot().getAssumedValues(),
+            KeyHashes.ofKeys(postponedKeys));
     lastSubmittedReads = reads;
     return submit(commit)
         .thenApply(
