@@ -137,6 +137,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A damaged log entry stalled the archive without an alert](bug-damaged-log-stalled-archive.md)
 - [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)
 - [A frozen source stalled the archive for a minute](bug-frozen-source-stalls-archive.md)
+- [A source whose log reads hung slowed the archive to one read a minute](bug-hung-reads-slowed-archive.md)
 - [`backup --base` failed if hashing a shard took 10 s](bug-incremental-backup-outlasted-snapshot.md)
 - [A new archive reported a gap if a replica lagged](bug-new-archive-false-gap.md)
 - [An unfinished new part hid archived commits from `restore`](bug-new-part-hid-archived-commits.md)

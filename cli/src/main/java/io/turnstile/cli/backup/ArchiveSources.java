@@ -20,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,12 @@ final class ArchiveSources {
    * @throws CompletionException if the call fails or is abandoned
    */
   <T> T waitForResponse(Source source, CompletableFuture<T> response) {
+    return waitForResponse(source, response, () -> false);
+  }
+
+  /** Also abandons the call once {@code hasBetterSource} returns true. */
+  <T> T waitForResponse(
+      Source source, CompletableFuture<T> response, BooleanSupplier hasBetterSource) {
     while (!response
         .handle((_, _) -> true)
         .completeOnTimeout(false, SOURCE_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
@@ -135,6 +142,10 @@ final class ArchiveSources {
       if (!sources.containsKey(source.address()) && !sources.isEmpty()) {
         throw new CompletionException(
             new TimeoutException("address=" + source.address() + " has stopped answering"));
+      }
+      if (hasBetterSource.getAsBoolean()) {
+        throw new CompletionException(
+            new TimeoutException("address=" + source.address() + " again does not send its log"));
       }
     }
     return response.join();

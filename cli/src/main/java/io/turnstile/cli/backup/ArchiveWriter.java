@@ -68,6 +68,8 @@ final class ArchiveWriter implements AutoCloseable {
   /** How often each member has refused to continue the archive's present end. */
   private final Map<Address, Long> refusalCountByAddress = new HashMap<>();
 
+  private final ReadFailures readFailures = new ReadFailures();
+
   private UUID archiveId;
   private long firstRefusalNanos;
   private SegmentedChangeLog part;
@@ -227,8 +229,8 @@ final class ArchiveWriter implements AutoCloseable {
   }
 
   /**
-   * Prefers a member with the fewest refusals, then one that does not lag, and then one that is not
-   * the sequencer.
+   * Prefers a member with the fewest refusals, then one that has the next record, then one whose
+   * last failed read is oldest, then one that does not lag, and then one that is not the sequencer.
    */
   private Optional<Source> selectSource() {
     return sources.listSources().stream()
@@ -236,9 +238,15 @@ final class ArchiveWriter implements AutoCloseable {
         .max(
             Comparator.comparingLong(
                     (Source source) -> -refusalCountByAddress.getOrDefault(source.address(), 0L))
+                .thenComparing(source -> !lacksDueRecord(source))
+                .thenComparingLong(source -> -readFailures.getLastFailureNumber(source.address()))
                 .thenComparing(source -> LogPosition.min(source.getEnd(), dueEnd))
                 .thenComparing(source -> !source.log().isSequencer())
                 .thenComparing(source -> source.address().toString()));
+  }
+
+  private boolean lacksDueRecord(Source source) {
+    return source.getEnd().isBefore(dueEnd) && !source.getEnd().isAfter(getEnd().position());
   }
 
   private boolean canContinueArchive(Source source) {
@@ -294,7 +302,11 @@ final class ArchiveWriter implements AutoCloseable {
   private boolean copyBatches(Source source, boolean shouldWait) {
     try {
       var log = new LogCopier(part);
-      ChangeLog.ReadResult result = fetchAfter(source, getEnd());
+      ChangeLog.ReadResult result =
+          sources.waitForResponse(
+              source,
+              LogCopier.startFetch(network, source.address(), getEnd()),
+              () -> hasMoreReliableSource(source));
       // A part without a batch has no term, so a shorter log may merely lag.
       if (source.getRecoveryCount() > getRecoveryCount()
           && (result instanceof ChangeLog.ReadResult.Diverged
@@ -314,11 +326,14 @@ final class ArchiveWriter implements AutoCloseable {
         batches.forEach(batch -> batch.decodeRecords().forEach(tableNames::addCatalogWrites));
         tableNames.writeIfChanged();
         batches.forEach(log::appendBatch);
+        if (!batches.isEmpty() || !lacksDueRecord(source)) {
+          readFailures.recordSuccess();
+        }
         return true;
       }
       handleRefusal(source, result, shouldWait);
     } catch (CompletionException e) {
-      logChange(String.valueOf(Futures.unwrapFailure(e).getMessage()));
+      handleReadFailure(source, String.valueOf(Futures.unwrapFailure(e).getMessage()), shouldWait);
     }
     sources.skipSource(source);
     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -327,6 +342,32 @@ final class ArchiveWriter implements AutoCloseable {
 
   private ChangeLog.ReadResult fetchAfter(Source source, Cursor cursor) {
     return sources.waitForResponse(source, LogCopier.startFetch(network, source.address(), cursor));
+  }
+
+  /** A member with a failed read is also selected if it is the first to report a new record. */
+  private boolean hasMoreReliableSource(Source current) {
+    return selectSource()
+        .filter(source -> source.getEnd().isAfter(getEnd().position()))
+        .filter(
+            source ->
+                readFailures.getLastFailureNumber(source.address())
+                    < readFailures.getLastFailureNumber(current.address()))
+        .isPresent();
+  }
+
+  private void handleReadFailure(Source source, String problem, boolean shouldWait) {
+    long nowNanos = System.nanoTime();
+    readFailures.recordFailure(source.address(), nowNanos);
+    if (!refusalCountByAddress.isEmpty()) {
+      // Otherwise this member would displace one that has repaired its log since.
+      refusalCountByAddress.merge(source.address(), 1L, Long::sum);
+    }
+    Address nextAddress = selectSource().orElse(source).address();
+    if (readFailures.haveAllReadsFailed(nextAddress, ClusterConnection.CALL_TIMEOUT, nowNanos)) {
+      handleUnreachableMembers("no member sends the next record: " + problem, shouldWait);
+    } else {
+      logChange(problem);
+    }
   }
 
   /** A node repairs a damaged entry from its peers, so the refusal may end. */

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +119,48 @@ final class ArchiveWriterTest {
     assertArchiveHas(original);
   }
 
+  @Test
+  void avoidsASourceThatAnswersReportsButFailsReads() {
+    StubMember sequencer = addMember(original);
+    StubMember replica = addMember(original);
+    var failedReadCount = new AtomicInteger();
+    replica.reader =
+        _ -> {
+          failedReadCount.incrementAndGet();
+          return CompletableFuture.failedFuture(new IllegalStateException("the read has failed"));
+        };
+    // The replica answers reports, and so becomes a candidate again, before each further read.
+    sequencer.reader =
+        cursor -> {
+          int index = (int) cursor.position().value();
+          var result = new ChangeLog.ReadResult.Batches(original.subList(index, index + 10));
+          return replica.nextReport.get().thenApply(_ -> result);
+        };
+    archiveOnce(original);
+    assertThat(failedReadCount).hasValue(1);
+    assertArchiveHas(original);
+  }
+
+  /** The timeout is below {@link ClusterConnection#CALL_TIMEOUT}, which must not be awaited. */
+  @Test
+  @Timeout(value = 55, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void abandonsTheReadFromAFailedSourceOnceAnotherHasTheRecord() {
+    StubMember sequencer = addMember(original.subList(0, 10));
+    archiveOnce(sequencer.batches);
+    StubMember replica = addMember(original);
+    var readCount = new AtomicInteger();
+    replica.reader =
+        _ -> {
+          if (readCount.incrementAndGet() == 1) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the read has failed"));
+          }
+          sequencer.batches = original;
+          return new CompletableFuture<>();
+        };
+    archiveOnce(original);
+    assertArchiveHas(original);
+  }
+
   private void assertContinuesOnlyWith(StubMember member, List<Batch> history) {
     member.isDown = true;
     assertArchivingFails(history, ExitCode.CONNECTION_FAILURE, member.address.toString());
@@ -195,6 +239,10 @@ final class ArchiveWriterTest {
     volatile Cursor barrier = Cursor.createInitial(CLUSTER_ID);
     volatile boolean isDown;
     volatile boolean shouldFreezeAtRead;
+    volatile Function<Cursor, CompletableFuture<ChangeLog.ReadResult>> reader =
+        cursor -> CompletableFuture.completedFuture(readAfter(cursor));
+    final AtomicReference<CompletableFuture<Boolean>> nextReport =
+        new AtomicReference<>(new CompletableFuture<>());
 
     StubMember(List<Batch> initialBatches, boolean isSequencer) {
       batches = initialBatches;
@@ -204,21 +252,17 @@ final class ArchiveWriterTest {
           BackupProtocol.READ_CATALOG, _ -> new BackupProtocol.CatalogValues(List.of()));
       registerHandler(
           BackupProtocol.REPORT_ARCHIVE,
-          _ ->
-              new BackupProtocol.LogDescription(
-                  getBounds(),
-                  batches.getLast().getTerm(),
-                  isSequencer,
-                  List.of(),
-                  Optional.empty()));
+          _ -> {
+            nextReport.getAndSet(new CompletableFuture<>()).complete(true);
+            return new BackupProtocol.LogDescription(
+                getBounds(), batches.getLast().getTerm(), isSequencer, List.of(), Optional.empty());
+          });
       network.register(
           LogReader.READ,
           Runnable::run,
           request -> {
             isDown = isDown || shouldFreezeAtRead;
-            return isDown
-                ? new CompletableFuture<>()
-                : CompletableFuture.completedFuture(readAfter(request.cursor()));
+            return isDown ? new CompletableFuture<>() : reader.apply(request.cursor());
           });
     }
 
