@@ -132,6 +132,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`log archive` exited if one endpoint stopped while it started](bug-archiver-exited-if-endpoint-stopped.md)
 - [The archiver stopped after a certificate rotation](bug-archiver-ignored-rotated-certificates.md)
 - [The archiver waited silently beside a restored cluster](bug-archiver-silent-after-restore.md)
+- [A running archiver wrote to a deleted, truncated or replaced segment](bug-archiver-wrote-to-lost-segment.md)
 - [A continued backup kept a damaged file](bug-continued-backup-kept-damaged-file.md)
 - [A copied archive hid the lag of the original](bug-copied-archive-shared-id.md)
 - [A damaged log entry stalled the archive without an alert](bug-damaged-log-stalled-archive.md)

@@ -47,6 +47,7 @@ final class SegmentWriter {
   /** The last segment's file, once it has been needed. */
   private @Nullable DiskFile file;
 
+  private Optional<SegmentVerifier> verifier = Optional.empty();
   private long fileSizeBytes;
   private boolean isFileDirty;
   private boolean isDirectoryDirty;
@@ -72,6 +73,18 @@ final class SegmentWriter {
     segments = recovered.segments();
     boundaries.addAll(recovered.boundaries());
     pendingRewrite = recovered.pendingRewrite();
+  }
+
+  /** Must precede the first write. */
+  synchronized void enableVerification(LogPosition verifiedPosition) {
+    verifier = Optional.of(new SegmentVerifier(disk, directory, verifiedPosition));
+  }
+
+  /** See {@link SegmentVerifier#verifyRecentSegments}. */
+  synchronized void verifyRecentSegments() {
+    if (!segments.isEmpty()) {
+      verifier.orElseThrow().verifyRecentSegments(segments);
+    }
   }
 
   List<Segment> getSegments() {
@@ -154,6 +167,7 @@ final class SegmentWriter {
     Segment previous = segments.getLast();
     if (previous.sizeBytes() > 0 && !previous.start().position().isAfter(committed)) {
       syncLastSegment();
+      verifier.ifPresent(enabled -> enabled.checkWritable(previous));
       closeFile();
       Segment next = Segment.createEmpty(previous.end());
       segments = Stream.concat(segments.stream(), Stream.of(next)).toList();
@@ -217,7 +231,12 @@ final class SegmentWriter {
     DiskFile output = openFile();
     isFileDirty = true;
     try {
-      SegmentFile.writeEntries(output, startOffset, batches.subList(0, newBoundaries.size()));
+      Runnable write =
+          () ->
+              SegmentFile.writeEntries(
+                  output, startOffset, batches.subList(0, newBoundaries.size()));
+      verifier.ifPresentOrElse(
+          enabled -> enabled.runCheckedWrite(output, segments.getLast(), write), write);
       long endOffset = segment.sizeBytes();
       // Zeros double the bytes written, which pays only for writes that are much smaller.
       if (shouldPreallocate
@@ -274,6 +293,7 @@ final class SegmentWriter {
       }
       file = disk.openForWriting(path);
       fileSizeBytes = file.getSizeBytes();
+      verifier.ifPresent(enabled -> enabled.recordOpen(path));
     }
     return file;
   }
@@ -281,6 +301,7 @@ final class SegmentWriter {
   private void closeFile() {
     DiskFile closed = file;
     file = null;
+    verifier.ifPresent(SegmentVerifier::recordClose);
     isFileDirty = false;
     if (closed != null) {
       closed.close();

@@ -4,6 +4,7 @@ import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.Registration;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -134,6 +135,14 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     synchronized (maintenanceLock) {
       keepsManifestCopy = true;
     }
+  }
+
+  /**
+   * From now on, stops writing once another process deletes, truncates or replaces the last
+   * segment. An archive needs that, because no peer repairs it. Must precede the first append.
+   */
+  public void enableVerification() {
+    writer.enableVerification(durablePosition);
   }
 
   @Override
@@ -482,6 +491,19 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       if (getState().hasLog()) {
         writeManifest(writer.flushForManifest());
       }
+    }
+  }
+
+  /**
+   * Like {@link #sync}, but throws {@link MalformedDataException} if a segment written since the
+   * previous call is no longer whole at its path. Requires {@link #enableVerification}.
+   */
+  public void syncAndVerify() {
+    try {
+      sync();
+    } finally {
+      // The damage, if any, is also the cause of a failed write.
+      writer.verifyRecentSegments();
     }
   }
 

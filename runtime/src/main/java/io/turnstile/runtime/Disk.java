@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -35,6 +36,11 @@ public interface Disk {
 
   /** Returns the metadata of an existing file. */
   FileStatus getStatus(Path file);
+
+  /** Returns the identity of an existing file, such as its device and inode, if it has one. */
+  default Optional<Object> findFileKey(Path file) {
+    return Optional.empty();
+  }
 
   /** Returns the entries of {@code directory} in name order, or none if it is absent. */
   List<Path> listDirectory(Path directory);

@@ -171,6 +171,12 @@ public final class SystemDisk implements Disk {
         attributes.size(), attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
   }
 
+  @Override
+  public Optional<Object> findFileKey(Path file) {
+    return Optional.ofNullable(
+        runOperation(() -> Files.readAttributes(file, BasicFileAttributes.class)).fileKey());
+  }
+
   /** Also syncs the entry of each directory that it creates. */
   @Override
   public void createDirectories(Path directory) {

@@ -94,6 +94,7 @@ final class ArchiveWriter implements AutoCloseable {
     tableNames = new TableNames(disk, directory);
     archiveId = ArchiveIdentity.loadOrCreate(environment, directory);
     part = archive.openLastPart(environment, LOG_CONFIGURATION);
+    part.enableVerification();
     String clusterId = cluster.status().clusterId();
     if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
       part.close();
@@ -212,7 +213,7 @@ final class ArchiveWriter implements AutoCloseable {
 
   private CompletableFuture<Void> reportProgress() {
     nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
-    part.sync();
+    syncAndVerifyPart();
     if (sources.isSharedWithClone(archiveId)) {
       archiveId = ArchiveIdentity.replaceId(environment, archive.directory());
     }
@@ -301,7 +302,6 @@ final class ArchiveWriter implements AutoCloseable {
   /** Returns whether {@code source} has confirmed the archive's end. */
   private boolean copyBatches(Source source, boolean shouldWait) {
     try {
-      var log = new LogCopier(part);
       ChangeLog.ReadResult result =
           sources.waitForResponse(
               source,
@@ -325,7 +325,7 @@ final class ArchiveWriter implements AutoCloseable {
         readCatalogOnce(source);
         batches.forEach(batch -> batch.decodeRecords().forEach(tableNames::addCatalogWrites));
         tableNames.writeIfChanged();
-        batches.forEach(log::appendBatch);
+        appendBatches(batches);
         if (!batches.isEmpty() || !lacksDueRecord(source)) {
           readFailures.recordSuccess();
         }
@@ -338,6 +338,27 @@ final class ArchiveWriter implements AutoCloseable {
     sources.skipSource(source);
     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     return false;
+  }
+
+  private void appendBatches(List<Batch> batches) {
+    try {
+      batches.forEach(new LogCopier(part)::appendBatch);
+    } catch (CommandException e) {
+      // An append reports a damaged segment as a full disk.
+      syncAndVerifyPart();
+      throw e;
+    }
+  }
+
+  private void syncAndVerifyPart() {
+    try {
+      part.syncAndVerify();
+    } catch (MalformedDataException e) {
+      throw new CommandException(
+          ExitCode.MISMATCH,
+          e.getMessage()
+              + " while the archiver was running. If that path has an intact copy, repeat the command. Otherwise archive to a new directory, and then take a backup");
+    }
   }
 
   private ChangeLog.ReadResult fetchAfter(Source source, Cursor cursor) {
@@ -468,6 +489,7 @@ final class ArchiveWriter implements AutoCloseable {
         start.position());
     part.close();
     part = SegmentedChangeLog.open(environment, archive.getNextPartDirectory(), LOG_CONFIGURATION);
+    part.enableVerification();
     part.reset(start);
   }
 

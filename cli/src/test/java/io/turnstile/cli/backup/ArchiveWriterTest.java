@@ -161,6 +161,47 @@ final class ArchiveWriterTest {
     assertArchiveHas(original);
   }
 
+  @Test
+  void reportsNoFurtherPositionAfterItsSegmentIsDeleted() {
+    assertStopsAfterFault(new SystemDisk()::deleteRecursively, "was deleted");
+  }
+
+  @Test
+  void reportsNoFurtherPositionAfterItsSegmentIsTruncated() {
+    assertStopsAfterFault(
+        path -> {
+          try (var file = new SystemDisk().openForWriting(path)) {
+            file.truncate(10);
+          }
+        },
+        "was truncated");
+  }
+
+  @Test
+  void stopsAfterItsSegmentIsReplacedAndContinuesTheCopyAfterARestart() {
+    var disk = new SystemDisk();
+    assertStopsAfterFault(
+        path -> disk.writeAtomically(path, disk.readAllBytes(path)), "was replaced");
+    archiveOnce(original);
+    assertArchiveHas(original);
+  }
+
+  /** Applies {@code fault} to the open segment once the archiver has reported ten batches. */
+  private void assertStopsAfterFault(Consumer<Path> fault, String message) {
+    StubMember member = addMember(original.subList(0, 10));
+    LogPosition faultPosition = member.getBounds().end().position();
+    member.reader =
+        cursor -> {
+          if (member.batches.size() == 10 && member.reportedPosition.equals(faultPosition)) {
+            fault.accept(directory.resolve("log-000001/00000000000000000000.log"));
+            member.batches = original;
+          }
+          return CompletableFuture.completedFuture(member.readAfter(cursor));
+        };
+    assertArchivingFails(original, ExitCode.MISMATCH, message);
+    assertThat(member.reportedPosition).isEqualTo(faultPosition);
+  }
+
   private void assertContinuesOnlyWith(StubMember member, List<Batch> history) {
     member.isDown = true;
     assertArchivingFails(history, ExitCode.CONNECTION_FAILURE, member.address.toString());
@@ -237,6 +278,7 @@ final class ArchiveWriterTest {
     final Address address = new Address("127.0.0.1", network.getPort());
     volatile List<Batch> batches;
     volatile Cursor barrier = Cursor.createInitial(CLUSTER_ID);
+    volatile LogPosition reportedPosition = LogPosition.ZERO;
     volatile boolean isDown;
     volatile boolean shouldFreezeAtRead;
     volatile Function<Cursor, CompletableFuture<ChangeLog.ReadResult>> reader =
@@ -252,7 +294,8 @@ final class ArchiveWriterTest {
           BackupProtocol.READ_CATALOG, _ -> new BackupProtocol.CatalogValues(List.of()));
       registerHandler(
           BackupProtocol.REPORT_ARCHIVE,
-          _ -> {
+          progress -> {
+            reportedPosition = progress.position();
             nextReport.getAndSet(new CompletableFuture<>()).complete(true);
             return new BackupProtocol.LogDescription(
                 getBounds(), batches.getLast().getTerm(), isSequencer, List.of(), Optional.empty());
