@@ -273,6 +273,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A timeout of `node remove` exited with 1](bug-node-timeout-exit-code.md)
 - [Cached plans exhausted the heap](bug-plan-cache-size.md)
 - [A portal saw a write that followed its Bind](bug-portal-sees-later-write.md)
+- [A bound query with effects saw later writes](bug-bound-query-with-effects.md)
 - [SQL commands missed the protocol's portals](bug-portals-beside-sql-commands.md)
 - [A prepared `timestamptz` literal took the zone of its execution](bug-prepared-literal-time-zone.md)
 - [An autocommit statement of asyncpg was not retried](bug-prepared-write-not-retried.md)

@@ -17,7 +17,7 @@ The first savepoints leaked unless cursors closed newest first, so a large trans
 Cursors that always overlap still keep all writes in memory (`overlappingCursorsKeepNoWritesInMemory`, an expected failure).
 
 **Cost.** The savepoint keeps the earlier buffered writes in memory. If a later statement moves the snapshot, the remaining rows come from the new one, at which the
-whole transaction is serialized. A bound statement that locks or writes still begins at its Execute.
+whole transaction is serialized. A bound modification begins at its Execute, as in PostgreSQL. [Queries with effects](bug-bound-query-with-effects.md) were fixed later.
 
 **Test.** `PortalTest.boundQuerySeesNoLaterWrite`, `writeDoesNotBufferABoundQuery` and `cursorSeesEarlierWritesAndNoLaterOnesAcrossARollback`;
 `KnownProtocolIssuesTest.boundQueryWithLastvalSeesNoLaterWrite` and `cursorSurvivesTheTimeoutOfAnotherStatement`;

@@ -5,6 +5,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.StatementDescription;
+import io.turnstile.sql.WriteBoundary;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
@@ -45,6 +46,8 @@ final class ExtendedQueryHandler {
     final long heapBytes;
     final long savepointNumber;
     @Nullable Portal portal;
+    @Nullable WriteBoundary writeBoundary;
+    boolean isStarting;
     boolean isComplete;
 
     BoundStatement(
@@ -58,6 +61,13 @@ final class ExtendedQueryHandler {
       this.parameters = parameters;
       this.resultFormats = resultFormats;
       this.heapBytes = heapBytes;
+    }
+
+    void releaseWriteBoundary() {
+      if (writeBoundary != null) {
+        writeBoundary.release();
+        writeBoundary = null;
+      }
     }
   }
 
@@ -181,9 +191,27 @@ final class ExtendedQueryHandler {
   void startBoundQueries() {
     for (String name : portals.getNames()) {
       BoundStatement bound = portals.get(name, SqlState.INVALID_CURSOR_NAME);
-      if (bound.portal == null && bound.command.isPlainQuery()) {
-        bound.portal = session.startWithoutRows(bound.command, bound.parameters);
+      if (bound.portal != null || bound.isStarting) {
+        continue;
       }
+      if (bound.command.isPlainQuery()) {
+        bound.portal = session.startWithoutRows(bound.command, bound.parameters);
+      } else if (bound.command.isQuery() && bound.writeBoundary == null) {
+        bound.writeBoundary = session.createWriteBoundary();
+      }
+    }
+  }
+
+  private Portal startPortal(BoundStatement bound, boolean hasRowLimit, Supplier<Portal> start) {
+    bound.isStarting = true;
+    try {
+      Portal portal =
+          session.startWithinBoundary(
+              bound.writeBoundary, hasRowLimit ? () -> session.startForFetching(start) : start);
+      bound.releaseWriteBoundary();
+      return portal;
+    } finally {
+      bound.isStarting = false;
     }
   }
 
@@ -195,8 +223,8 @@ final class ExtendedQueryHandler {
     }
     if (bound.portal == null) {
       bound.portal =
-          session.startForFetching(
-              () -> session.startPortal(bound.command, bound.parameters, false));
+          startPortal(
+              bound, true, () -> session.startPortal(bound.command, bound.parameters, false));
     }
     bound.portal.prepareFetch(maxRowCount);
     long rowCount = 0;
@@ -220,7 +248,7 @@ final class ExtendedQueryHandler {
     boolean isResumed = portal != null;
     if (portal == null) {
       Supplier<Portal> start = () -> session.execute(bound.command, bound.parameters, isSyncNext);
-      portal = maxRowCount > 0 ? session.startForFetching(start) : start.get();
+      portal = startPortal(bound, maxRowCount > 0, start);
       bound.portal = portal;
     } else {
       session.enterTransaction(bound.command);
@@ -370,7 +398,11 @@ final class ExtendedQueryHandler {
 
   private void removePortal(String name) {
     BoundStatement removed = portals.remove(name);
-    if (removed != null && removed.portal != null) {
+    if (removed == null) {
+      return;
+    }
+    removed.releaseWriteBoundary();
+    if (removed.portal != null) {
       removed.portal.close();
     }
   }

@@ -25,6 +25,43 @@ final class PortalTest extends ServerTestBase {
     assertThat(executePortal(0)).isEqualTo("D:1 C:SELECT 1 Z:T");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE set_config('app.id', id::text, true) <> ''",
+        "WHERE pg_try_advisory_xact_lock(id)",
+        "WHERE nextval('numbers') > 0",
+        "WHERE setval('numbers', id) > 0",
+        "FOR UPDATE",
+        "FOR UPDATE SKIP LOCKED"
+      })
+  void boundQueryWithEffectsSeesNoLaterWrite(String clause) throws IOException {
+    client.query("CREATE SEQUENCE numbers; INSERT INTO items VALUES (2, 0)");
+    bindPortal("SELECT id FROM items " + clause);
+    client.query("SAVEPOINT a; INSERT INTO items VALUES (3, 0)");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    assertThat(client.query("SELECT count(*) FROM items")).contains("D:3 ");
+    client.query("ROLLBACK TO a");
+    assertThat(executePortal(0)).isEqualTo("D:2 C:SELECT 1 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "FOR UPDATE SKIP LOCKED", "LIMIT 1 FOR UPDATE"})
+  void boundLockingQuerySkipsRowsThatItsTransactionChangedLater(String clause) throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    bindPortal("SELECT id FROM items ORDER BY id " + clause);
+    client.query("UPDATE items SET total = 5 WHERE id = 1; DELETE FROM items WHERE id = 2");
+    assertThat(executePortal(5)).isEqualTo("D:3 C:SELECT 1 Z:T");
+  }
+
+  @Test
+  void boundNextvalFollowsALaterSetval() throws IOException {
+    client.query("CREATE SEQUENCE numbers");
+    bindPortal("SELECT nextval('numbers')");
+    client.query("SELECT setval('numbers', 100)");
+    assertThat(executePortal(0)).isEqualTo("D:101 C:SELECT 1 Z:T");
+  }
+
   @Test
   void boundQueryReadsSequenceValuesWhenItRuns() throws IOException {
     client.query("CREATE SEQUENCE numbers");

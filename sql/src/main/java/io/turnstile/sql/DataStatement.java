@@ -78,6 +78,11 @@ final class DataStatement implements SqlStatement {
   }
 
   @Override
+  public boolean isQuery() {
+    return !properties.effects().contains(Parser.Effect.WRITE);
+  }
+
+  @Override
   public boolean isSchemaChange() {
     return false;
   }
@@ -148,7 +153,26 @@ final class DataStatement implements SqlStatement {
         transaction,
         context,
         isReadOnly(),
-        () -> executeOnce(transaction, parameters, context, ticket));
+        () -> executeWithinBoundary(transaction, parameters, context, ticket));
+  }
+
+  private StatementResult executeWithinBoundary(
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      Optional<SkipLockedQueue.Ticket> ticket) {
+    WriteBoundary boundary = context.findWriteBoundary();
+    if (boundary == null || !boundary.transaction().equals(transaction)) {
+      return executeOnce(transaction, parameters, context, ticket);
+    }
+    transaction.hideWritesAfter(boundary.savepoint());
+    try {
+      StatementResult result = executeOnce(transaction, parameters, context, ticket);
+      result.hideLaterWrites();
+      return result;
+    } finally {
+      transaction.hideWritesAfter(null);
+    }
   }
 
   private StatementResult executeOnce(

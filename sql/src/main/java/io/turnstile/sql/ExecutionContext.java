@@ -36,6 +36,11 @@ public interface ExecutionContext extends FunctionContext {
     return true;
   }
 
+  /** Returns null unless the statement is a query that was bound before a write. */
+  default @Nullable WriteBoundary findWriteBoundary() {
+    return null;
+  }
+
   /** Returns whether the statement runs under a cursor or a portal's row limit. */
   default boolean isFetchedInParts() {
     return false;

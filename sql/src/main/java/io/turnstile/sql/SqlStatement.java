@@ -28,6 +28,11 @@ public interface SqlStatement {
     return false;
   }
 
+  /** Returns whether the statement is a query without a data-modifying {@code WITH}. */
+  default boolean isQuery() {
+    return false;
+  }
+
   boolean returnsRows();
 
   int getParameterCount();

@@ -249,8 +249,18 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
-    public void hideWritesAfter(Savepoint savepoint) {
+    public Savepoint hideWritesAfter(Savepoint savepoint) {
+      Mark previous = visibleEnd;
       visibleEnd = (Mark) savepoint;
+      return previous;
+    }
+
+    @Override
+    public boolean hasHiddenChange(byte[] key) {
+      return visibleEnd != null
+          && undoLog.stream()
+              .skip(visibleEnd.writeCount)
+              .anyMatch(write -> Arrays.equals(write.key, key));
     }
 
     private NavigableMap<byte[], Optional<byte[]>> getVisibleWrites() {

@@ -87,8 +87,13 @@ public interface Transaction extends AutoCloseable {
   /**
    * Makes reads ignore the writes after {@code savepoint}, or none if it is null. The savepoint is
    * not released, and no write before it was rolled back. A scan keeps the value at its start.
+   *
+   * @return the previous argument
    */
-  void hideWritesAfter(@Nullable Savepoint savepoint);
+  @Nullable Savepoint hideWritesAfter(@Nullable Savepoint savepoint);
+
+  /** Returns whether {@link #hideWritesAfter} hides a change of {@code key}. */
+  boolean hasHiddenChange(byte[] key);
 
   /** Like {@link #rollbackTo}, but keeps all locks. */
   void rollbackWritesTo(Savepoint savepoint);

@@ -5,6 +5,7 @@ import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -56,7 +57,7 @@ public record LockRows(
   @Override
   public RowCursor open(Frame frame) {
     if (frame.areLocksDeferred(this)) {
-      return input.open(frame);
+      return openInput(frame);
     }
     long rowBound =
         Math.min(
@@ -80,7 +81,7 @@ public record LockRows(
             .getTicket()
             .filter(SkipLockedQueue.Ticket::tryShareScan)
             .flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
-    try (RowCursor cursor = sharedCursor.isPresent() ? sharedCursor.get() : input.open(frame)) {
+    try (RowCursor cursor = sharedCursor.isPresent() ? sharedCursor.get() : openInput(frame)) {
       boolean hasMoreRows = true;
       while (hasMoreRows && lockedRows.size() < rowBound) {
         int neededCount = (int) Math.min(rowBound - lockedRows.size(), MAX_BATCH_SIZE);
@@ -131,6 +132,28 @@ public record LockRows(
     return memory.openCursor(slots, lockedRows);
   }
 
+  /**
+   * As in PostgreSQL, skips the rows that the transaction has changed since the query was bound.
+   */
+  private RowCursor openInput(Frame frame) {
+    RowCursor cursor = input.open(frame);
+    if (frame.getContext().findWriteBoundary() == null) {
+      return cursor;
+    }
+    return RowCursor.wrap(
+        cursor,
+        () -> {
+          while (cursor.advance()) {
+            if (Arrays.stream(keySlots)
+                .mapToObj(slot -> (byte[]) Objects.requireNonNull(frame.getSlots()[slot]))
+                .noneMatch(frame.getTransaction()::hasHiddenChange)) {
+              return true;
+            }
+          }
+          return false;
+        });
+  }
+
   /** Locks rows as its consumer reads them, for a consumer that can stop at any row. */
   private final class IncrementalCursor implements RowCursor {
     private final Frame frame;
@@ -149,7 +172,7 @@ public record LockRows(
       this.frame = frame;
       this.rowBound = rowBound;
       memory = new MemoryReservation(frame);
-      cursor = input.open(frame);
+      cursor = openInput(frame);
     }
 
     @Override

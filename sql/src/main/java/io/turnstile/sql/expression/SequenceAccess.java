@@ -14,6 +14,7 @@ import io.turnstile.transaction.Transaction;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence functions of one statement. */
@@ -86,6 +87,10 @@ public final class SequenceAccess {
    * Changes the definition, so that the blocks of other nodes end when this transaction commits.
    */
   public Long setValue(String argument, Long value, boolean isUsed) {
+    return runWithAllWrites(() -> replaceCounter(argument, value, isUsed));
+  }
+
+  private Long replaceCounter(String argument, Long value, boolean isUsed) {
     SequenceDefinition sequence = getSequence(argument);
     SequenceDefinition.Parameters parameters = sequence.parameters();
     if (value < parameters.minValue() || value > parameters.maxValue()) {
@@ -177,7 +182,18 @@ public final class SequenceAccess {
 
   private SequenceDefinition getSequence(String argument) {
     return sequencesByArgument.computeIfAbsent(
-        argument, _ -> catalog.getSequence(Parser.parseRelationName(argument)));
+        argument,
+        _ -> runWithAllWrites(() -> catalog.getSequence(Parser.parseRelationName(argument))));
+  }
+
+  /** A query that sees no later write must still use the sequence's present counter. */
+  private <T> T runWithAllWrites(Supplier<T> action) {
+    Transaction.Savepoint visibleEnd = transaction.hideWritesAfter(null);
+    try {
+      return action.get();
+    } finally {
+      transaction.hideWritesAfter(visibleEnd);
+    }
   }
 
   private static Long requireDefined(@Nullable Long value, String description) {

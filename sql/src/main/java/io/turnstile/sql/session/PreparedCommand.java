@@ -48,6 +48,11 @@ public final class PreparedCommand {
     return command instanceof Command.Engine engine && engine.statement().canRunOnline();
   }
 
+  /** Returns whether the statement is a query without a data-modifying {@code WITH}. */
+  public boolean isQuery() {
+    return command instanceof Command.Engine engine && engine.statement().isQuery();
+  }
+
   /** Returns whether the statement is a query that does not change the session. */
   public boolean isPlainQuery() {
     return command instanceof Command.Engine engine

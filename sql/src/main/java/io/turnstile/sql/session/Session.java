@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.StatementDescription;
+import io.turnstile.sql.WriteBoundary;
 import io.turnstile.sql.activity.SessionActivity;
 import io.turnstile.sql.activity.Signal;
 import io.turnstile.sql.parser.Lexer;
@@ -13,6 +14,7 @@ import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.transaction.Transaction;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -182,6 +184,22 @@ public final class Session implements AutoCloseable {
       return startPortal(prepared, parameters, false);
     } finally {
       context.setCanComputeRows(true);
+    }
+  }
+
+  /** Marks the writes so far, for a bound query whose effects must wait for its execution. */
+  public WriteBoundary createWriteBoundary() {
+    Transaction transaction = block.getReadTransaction();
+    return new WriteBoundary(transaction, transaction.createSavepoint());
+  }
+
+  /** Calls {@code start} for a query that sees no write after {@code boundary}, if there is one. */
+  public Portal startWithinBoundary(@Nullable WriteBoundary boundary, Supplier<Portal> start) {
+    context.setWriteBoundary(boundary);
+    try {
+      return start.get();
+    } finally {
+      context.setWriteBoundary(null);
     }
   }
 

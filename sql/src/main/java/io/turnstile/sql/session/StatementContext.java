@@ -6,6 +6,7 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SessionSequenceValues;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.WriteBoundary;
 import io.turnstile.sql.activity.ClusterActivity;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
@@ -52,6 +53,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private boolean isInBlock;
   private boolean isLastStatement = true;
   private boolean canComputeRows = true;
+  private @Nullable WriteBoundary writeBoundary;
   private boolean isFetchedInParts;
 
   private volatile boolean isCancelRequested;
@@ -134,6 +136,16 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   @Override
   public boolean canComputeRows() {
     return canComputeRows;
+  }
+
+  void setWriteBoundary(@Nullable WriteBoundary boundary) {
+    writeBoundary = boundary;
+  }
+
+  @Override
+  public @Nullable WriteBoundary findWriteBoundary() {
+    // The boundary does not apply to the other bound queries that its statement starts.
+    return canComputeRows ? writeBoundary : null;
   }
 
   /** Calls {@code start}, whose statement's rows the client may fetch only in part. */

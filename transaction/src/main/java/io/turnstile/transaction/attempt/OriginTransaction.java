@@ -178,8 +178,13 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public void hideWritesAfter(@Nullable Savepoint savepoint) {
-    writes.hideWritesAfter((WriteSet.Mark) savepoint);
+  public @Nullable Savepoint hideWritesAfter(@Nullable Savepoint savepoint) {
+    return writes.hideWritesAfter((WriteSet.Mark) savepoint);
+  }
+
+  @Override
+  public boolean hasHiddenChange(byte[] key) {
+    return writes.hasHiddenChange(key);
   }
 
   @Override

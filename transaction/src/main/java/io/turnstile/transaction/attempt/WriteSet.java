@@ -13,6 +13,7 @@ import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
 import io.turnstile.transaction.staging.StageWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -193,8 +194,26 @@ final class WriteSet implements AutoCloseable {
   }
 
   /** Limits {@link #findMutation} and {@link #overlay} to the writes before {@code mark}. */
-  void hideWritesAfter(@Nullable Mark mark) {
+  @Nullable Mark hideWritesAfter(@Nullable Mark mark) {
+    Mark previous = visibleEnd;
     visibleEnd = mark;
+    return previous;
+  }
+
+  boolean hasHiddenChange(byte[] key) {
+    if (visibleEnd == null) {
+      return false;
+    }
+    Mutation visible = findMutation(key);
+    Mark mark = hideWritesAfter(null);
+    try {
+      Mutation last = findMutation(key);
+      return last != null
+          && (visible == null
+              || !Arrays.equals(Keys.getResultingValue(visible), Keys.getResultingValue(last)));
+    } finally {
+      visibleEnd = mark;
+    }
   }
 
   private int getVisibleLayerCount() {
