@@ -12,8 +12,8 @@ and [continues after all reserved blocks](bug-setval-in-block-repeats-values.md)
 A tester found that a second `setval`, one after a rollback, and one after the session's own `ALTER SEQUENCE` still moved back. The session now carries its
 `nextval` over to each counter that continues the sequence (`setvalAfterItsSessionReplacedTheCounterRepeatsNoValue`).
 
-**Open.** Another session's `ALTER SEQUENCE` ends that knowledge, because the stored definition does not tell it from a `RESTART`
-(`setvalAfterAnAlterOfAnotherSessionStillRepeatsValues`).
+Another session's `ALTER SEQUENCE` ended that knowledge, because nothing stored told it from a `RESTART`. The key that retires the old counter now names its
+successor, and `setval` follows those keys (`setvalAfterAnAlterOfAnotherSessionRepeatsNoValue`, `setvalMovesBackOverAChangeThatPassedItsValue`).
 
 **Rejected.** Returning the real position from `setval`: PostgreSQL returns the argument. A `40001` when the skipped range overlaps another
 node's block: `setval('s', max(id))` would fail on every retry.

@@ -13,8 +13,9 @@ public final class SessionSequenceValues {
    * A result of {@code nextval}.
    *
    * @param allocationCount how many numbers of the counter the node had then handed out
+   * @param increment the sequence's increment under that counter
    */
-  public record Allocation(long counterId, long value, long allocationCount) {}
+  public record Allocation(long counterId, long value, long allocationCount, long increment) {}
 
   /** A rollback can bring an earlier counter back, so the last ones each keep an allocation. */
   private record Entry(long currentValue, List<Allocation> allocations) {}
@@ -31,21 +32,16 @@ public final class SessionSequenceValues {
     putEntry(sequenceId, new Entry(value, entry == null ? List.of() : entry.allocations));
   }
 
-  /**
-   * Carries the last allocation of {@code sequence}, if any, over to the counter that continues it.
-   *
-   * @param value replaces the allocation's value, unless it is null
-   */
+  /** Carries {@code last} over to the counter with which {@code setval} advances the sequence. */
   public void continueAllocation(
-      SequenceDefinition sequence, long newCounterId, @Nullable Long value) {
+      SequenceDefinition sequence, Allocation last, long newCounterId, long value) {
     Entry entry = valuesBySequenceId.get(sequence.id());
-    Allocation last = findLastAllocation(sequence);
-    if (entry != null && last != null) {
+    if (entry != null) {
       // The allocations after this one belong to counters that were rolled back.
       int end = entry.allocations.indexOf(last) + 1;
       List<Allocation> allocations =
           new ArrayList<>(entry.allocations.subList(Math.max(0, end - MAX_ALLOCATION_COUNT), end));
-      allocations.add(new Allocation(newCounterId, value == null ? last.value : value, 0));
+      allocations.add(new Allocation(newCounterId, value, 0, sequence.parameters().increment()));
       putEntry(sequence.id(), new Entry(entry.currentValue, allocations));
     }
   }
@@ -63,7 +59,13 @@ public final class SessionSequenceValues {
     putEntry(
         sequence.id(),
         new Entry(
-            value, List.of(new Allocation(sequence.origin().counterId(), value, allocationCount))));
+            value,
+            List.of(
+                new Allocation(
+                    sequence.origin().counterId(),
+                    value,
+                    allocationCount,
+                    sequence.parameters().increment()))));
     lastSequence = sequence;
   }
 
@@ -72,15 +74,12 @@ public final class SessionSequenceValues {
     return entry == null ? null : entry.currentValue;
   }
 
-  /** Returns the session's last {@code nextval}, if it applies to the present counter. */
-  public @Nullable Allocation findLastAllocation(SequenceDefinition sequence) {
-    Entry entry = valuesBySequenceId.get(sequence.id());
-    return entry == null
-        ? null
-        : entry.allocations.stream()
-            .filter(allocation -> allocation.counterId == sequence.origin().counterId())
-            .findFirst()
-            .orElse(null);
+  /**
+   * Returns the session's last {@code nextval}, and the calls of {@code setval} that continue it.
+   */
+  public List<Allocation> listAllocations(long sequenceId) {
+    Entry entry = valuesBySequenceId.get(sequenceId);
+    return entry == null ? List.of() : entry.allocations;
   }
 
   public @Nullable SequenceDefinition getLastSequence() {

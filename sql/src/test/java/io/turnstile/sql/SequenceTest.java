@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.sql.session.SqlErrors;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -118,13 +117,37 @@ class SequenceTest {
     }
   }
 
-  @Test
-  void setvalAfterAnAlterOfAnotherSessionStillRepeatsValues() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void setvalAfterAnAlterOfAnotherSessionRepeatsNoValue(int alterCount) {
+    Runnable alter =
+        () -> {
+          for (int i = 0; i < alterCount; i++) {
+            otherNode.query("ALTER SEQUENCE s CACHE 2");
+          }
+        };
     try (var session = new TestSession(database)) {
-      List<Long> values =
-          takeValuesAroundSetval(session, () -> otherNode.query("ALTER SEQUENCE s CACHE 2"));
-      KnownIssue.expectFailure(() -> assertThat(values).doesNotHaveDuplicates());
+      assertThat(takeValuesAroundSetval(session, alter)).doesNotHaveDuplicates();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER SEQUENCE s RESTART 500",
+        "SELECT setval('s', nextval('s') + 500)",
+        "SELECT nextval('s') FROM generate_series(1, 500); ALTER SEQUENCE s CACHE 2",
+        "ALTER SEQUENCE s INCREMENT 50; SELECT nextval('s') FROM generate_series(1, 5)"
+      })
+  void setvalMovesBackOverAChangeThatPassedItsValue(String change) {
+    database.query("CREATE SEQUENCE s");
+    try (var first = new TestSession(database);
+        var second = new TestSession(database)) {
+      first.execute("SELECT nextval('s')");
+      assertThat(second.execute(change).sqlState()).isEmpty();
+      first.execute("SELECT setval('s', 100, false)");
+    }
+    assertThat(takeValues(database, 1)).containsExactly(100L);
   }
 
   private List<Long> takeValuesAroundSetval(TestSession session, Runnable change) {

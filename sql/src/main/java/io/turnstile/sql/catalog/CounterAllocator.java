@@ -239,6 +239,19 @@ public final class CounterAllocator {
     transaction.put(encodeRetirementKey(counterId), new byte[0]);
   }
 
+  /** Follows {@link #retireCounter} if {@code successorId} continues after the counter's values. */
+  public static void recordSuccessor(long counterId, long successorId, Transaction transaction) {
+    transaction.put(
+        encodeRetirementKey(counterId),
+        ByteBuffer.allocate(Long.BYTES).putLong(successorId).array());
+  }
+
+  /** Returns the ID that {@link #recordSuccessor} has stored for {@code counterId}, or null. */
+  public static @Nullable Long findSuccessorId(long counterId, Transaction transaction) {
+    byte[] value = transaction.get(encodeRetirementKey(counterId));
+    return value == null || value.length == 0 ? null : ByteBuffer.wrap(value).getLong();
+  }
+
   /**
    * Gives up this node's unused numbers at the end of the {@code reservedCount} that all nodes have
    * reserved, and returns the count without them.

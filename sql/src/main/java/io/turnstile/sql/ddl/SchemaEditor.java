@@ -1,11 +1,11 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.ExecutionContext;
-import io.turnstile.sql.SessionSequenceValues;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
+import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition;
@@ -72,8 +72,8 @@ public final class SchemaEditor {
     return services.counters().countUsedNumbers(counterId, transaction, context);
   }
 
-  SessionSequenceValues getSequenceValues() {
-    return context.getSequenceValues();
+  void recordSuccessor(long counterId, long successorId) {
+    CounterAllocator.recordSuccessor(counterId, successorId, transaction);
   }
 
   Frame createFrame(TablePlanner planner) {

@@ -88,7 +88,8 @@ final class SequenceChanges {
       SequenceDefinition sequence, SequenceOptions options, SqlType type) {
     Parameters parameters = resolveParameters(options, type, sequence.parameters());
     Origin origin;
-    if (options.values().containsKey(SequenceOption.RESTART)) {
+    boolean isRestart = options.values().containsKey(SequenceOption.RESTART);
+    if (isRestart) {
       origin =
           new Origin(
               editor.allocateId(),
@@ -102,9 +103,11 @@ final class SequenceChanges {
               sequence.getLastValue(reservedCount),
               sequence.origin().isUsed() || reservedCount > 0);
       requireWithinLimits("the last used or reserved", origin.firstValue(), parameters);
-      editor.getSequenceValues().continueAllocation(sequence, origin.counterId(), null);
     }
     replaceCounter(sequence, origin, parameters);
+    if (!isRestart) {
+      editor.recordSuccessor(sequence.origin().counterId(), origin.counterId());
+    }
   }
 
   private void replaceCounter(SequenceDefinition sequence, Origin origin, Parameters parameters) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The sequence functions of one statement. */
 public final class SequenceAccess {
+  /** {@code laterDistance} is the sum of the increments that this node has handed out since. */
+  private record EarlierValue(SessionSequenceValues.Allocation allocation, double laterDistance) {}
 
   private final Transaction transaction;
   private final Catalog catalog;
@@ -116,14 +118,21 @@ public final class SequenceAccess {
     var origin = new SequenceDefinition.Origin(counters.allocateObjectId(context), value, isUsed);
     long counterId = sequence.origin().counterId();
     Long ownValue = lastValuesByCounterId.get(counterId);
+    EarlierValue earlier = findEarlierValue(sequence);
     if (ownValue == null
-        ? !advancesEarlierValue(sequence, origin)
+        ? earlier == null || !advancesEarlierValue(sequence, origin, earlier)
         : !startsAfter(origin, ownValue, sequence.parameters())) {
       return origin;
     }
-    context
-        .getSequenceValues()
-        .continueAllocation(sequence, origin.counterId(), isUsed ? value : null);
+    if (earlier != null) {
+      context
+          .getSequenceValues()
+          .continueAllocation(
+              sequence,
+              earlier.allocation,
+              origin.counterId(),
+              isUsed ? value : earlier.allocation.value());
+    }
     long lastValue =
         sequence.getLastValue(counters.countUsedNumbers(counterId, transaction, context));
     return startsAfter(origin, lastValue, sequence.parameters())
@@ -136,22 +145,38 @@ public final class SequenceAccess {
    * least as many values as this node has handed out since. A lower one would move the sequence
    * back without blocks too, so the caller intends that.
    */
-  private boolean advancesEarlierValue(
-      SequenceDefinition sequence, SequenceDefinition.Origin origin) {
-    SessionSequenceValues.Allocation last =
-        context.getSequenceValues().findLastAllocation(sequence);
-    if (last == null
-        || sequence.parameters().isOrdered()
-        || !startsAfter(origin, last.value(), sequence.parameters())) {
+  private static boolean advancesEarlierValue(
+      SequenceDefinition sequence, SequenceDefinition.Origin origin, EarlierValue earlier) {
+    long value = earlier.allocation.value();
+    if (sequence.parameters().isOrdered() || !startsAfter(origin, value, sequence.parameters())) {
       return false;
     }
-    double stepCount =
-        BigInteger.valueOf(origin.firstValue())
-                .subtract(BigInteger.valueOf(last.value()))
-                .doubleValue()
-            / (double) sequence.parameters().increment();
-    long laterCount = counters.getAllocationCount(last.counterId()) - last.allocationCount();
-    return origin.isUsed() ? stepCount >= (double) laterCount : stepCount > (double) laterCount;
+    double distance =
+        BigInteger.valueOf(origin.firstValue()).subtract(BigInteger.valueOf(value)).doubleValue();
+    double excess =
+        (distance - earlier.laterDistance) * Long.signum(sequence.parameters().increment());
+    return origin.isUsed() ? excess >= 0 : excess > 0;
+  }
+
+  /**
+   * Returns the session's last {@code nextval} if it came from the present counter, or from one
+   * that {@code ALTER SEQUENCE} has continued up to the present one.
+   */
+  private @Nullable EarlierValue findEarlierValue(SequenceDefinition sequence) {
+    for (var allocation : context.getSequenceValues().listAllocations(sequence.id()).reversed()) {
+      double increment = (double) allocation.increment();
+      double distance = -increment * (double) allocation.allocationCount();
+      for (Long counterId = allocation.counterId();
+          counterId != null;
+          counterId = CounterAllocator.findSuccessorId(counterId, transaction)) {
+        distance += increment * (double) counters.getAllocationCount(counterId);
+        if (counterId == sequence.origin().counterId()) {
+          return new EarlierValue(allocation, distance);
+        }
+        increment = (double) sequence.parameters().increment();
+      }
+    }
+    return null;
   }
 
   private static boolean startsAfter(
