@@ -274,6 +274,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Cached plans exhausted the heap](bug-plan-cache-size.md)
 - [A portal saw a write that followed its Bind](bug-portal-sees-later-write.md)
 - [A bound query with effects saw later writes](bug-bound-query-with-effects.md)
+- [Overlapping cursors kept all writes in memory](bug-overlapping-cursors-retain-writes.md)
 - [SQL commands missed the protocol's portals](bug-portals-beside-sql-commands.md)
 - [A prepared `timestamptz` literal took the zone of its execution](bug-prepared-literal-time-zone.md)
 - [An autocommit statement of asyncpg was not retried](bug-prepared-write-not-retried.md)

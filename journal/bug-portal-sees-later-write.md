@@ -14,7 +14,6 @@ through `Transaction.hideWritesAfter`, which ignores the later writes.
 
 The first savepoints leaked unless cursors closed newest first, so a large transaction got `54000`. A tester found that. They can now be released in any order
 (`StagingTest.savepointsThatAreReleasedOldestFirstKeepNoWritesInMemory`).
-Cursors that always overlap still keep all writes in memory (`overlappingCursorsKeepNoWritesInMemory`, an expected failure).
 
 **Cost.** The savepoint keeps the earlier buffered writes in memory. If a later statement moves the snapshot, the remaining rows come from the new one, at which the
 whole transaction is serialized. A bound modification begins at its Execute, as in PostgreSQL. [Queries with effects](bug-bound-query-with-effects.md) were fixed later.

@@ -63,6 +63,27 @@ final class MemoryLimitTest {
   }
 
   @Test
+  void commitsLargeTransactionBesideOverlappingCursors() throws Exception {
+    try (Connection connection = testCluster.connect(testCluster.start(1).getNode(0))) {
+      Queries.execute(connection, "CREATE TABLE document (id int PRIMARY KEY, body text)");
+      connection.setAutoCommit(false);
+      for (int id = 0; id < 200; id++) {
+        Queries.execute(
+            connection, "INSERT INTO document VALUES (" + id + ", repeat('x', 500000))");
+        Queries.execute(
+            connection,
+            "DECLARE c" + id + " CURSOR FOR SELECT count(*) FROM document WHERE id >= " + id);
+        if (id > 0) {
+          assertThat(Queries.queryLong(connection, "FETCH 1 c" + (id - 1))).isOne();
+          Queries.execute(connection, "CLOSE c" + (id - 1));
+        }
+      }
+      connection.commit();
+      assertThat(Queries.queryLong(connection, "SELECT count(*) FROM document")).isEqualTo(200);
+    }
+  }
+
+  @Test
   void refusesCursorsThatHoldLargeRows() throws Exception {
     LocalNode node = testCluster.start(1).getNode(0);
     try (Connection connection = testCluster.connect(node)) {

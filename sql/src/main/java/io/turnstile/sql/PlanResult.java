@@ -9,6 +9,7 @@ import io.turnstile.transaction.Transaction;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a plan, computed as they are fetched unless {@link #materialize} buffers them. */
@@ -92,8 +93,16 @@ final class PlanResult implements StatementResult {
 
   @Override
   public void materialize() {
+    bufferRowsWhile(() -> true);
+  }
+
+  private void bufferRowsWhile(BooleanSupplier condition) {
     try {
-      for (@Nullable Object[] row = computeRow(); row != null; row = computeRow()) {
+      while (condition.getAsBoolean()) {
+        @Nullable Object[] row = computeRow();
+        if (row == null) {
+          return;
+        }
         if (properties.returnsRows()) {
           frame.reserveMemory(MemoryPool.estimateSizeBytes(row));
           bufferedRows.add(row);
@@ -106,9 +115,22 @@ final class PlanResult implements StatementResult {
 
   @Override
   public void detachFromTransaction() {
+    detachWhile(() -> true);
+  }
+
+  @Override
+  public boolean releaseRetainedWrites() {
+    if (visibleEnd == null || !frame.getTransaction().shouldReleaseSavepoint(visibleEnd)) {
+      return false;
+    }
+    detachWhile(() -> !frame.isMemoryUnderPressure());
+    return isExhausted;
+  }
+
+  private void detachWhile(BooleanSupplier condition) {
     try {
       if (failure == null) {
-        materialize();
+        bufferRowsWhile(condition);
       }
     } catch (SqlException e) {
       // Cardinality violations and data exceptions; a timeout, for one, belongs to the caller.

@@ -32,6 +32,14 @@ public interface StatementResult extends AutoCloseable {
   /** Keeps the transaction's later writes out of the remaining rows, without computing them. */
   default void hideLaterWrites() {}
 
+  /**
+   * Reads the remaining rows into memory if they fit, and {@link #hideLaterWrites} keeps too many
+   * writes from being staged. Returns whether those writes can now be staged.
+   */
+  default boolean releaseRetainedWrites() {
+    return false;
+  }
+
   /** Declares that {@code rowCount} calls of {@link #nextRow} follow, unless the rows end first. */
   default void prepareFetch(long rowCount) {}
 

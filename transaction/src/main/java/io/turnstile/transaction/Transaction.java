@@ -79,6 +79,14 @@ public interface Transaction extends AutoCloseable {
   void releaseSavepoint(Savepoint savepoint);
 
   /**
+   * Returns whether the buffered writes approach a memory limit, and {@code savepoint} keeps enough
+   * of them from being staged.
+   */
+  default boolean shouldReleaseSavepoint(Savepoint savepoint) {
+    return false;
+  }
+
+  /**
    * Discards the later writes, and releases the later locks on keys. The later reads stay recorded,
    * because the client saw them.
    */

@@ -218,6 +218,10 @@ public final class Frame implements AutoCloseable {
     memory.reserve(byteCount);
   }
 
+  public boolean isMemoryUnderPressure() {
+    return services.memoryPool().getBudget().isUnderPressure();
+  }
+
   /** Charges the whole statement to the pool, because its session's allowance serves another. */
   public void endMemoryAllowance(long planBytes) {
     memory.endAllowance(OPEN_CURSOR_BYTES + planBytes);

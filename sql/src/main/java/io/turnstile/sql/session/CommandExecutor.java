@@ -239,6 +239,7 @@ final class CommandExecutor {
     }
     client.startBoundQueries();
     block.hideLaterWrites();
+    block.stageRetainedWrites();
     block.getStorage().markWritten();
   }
 

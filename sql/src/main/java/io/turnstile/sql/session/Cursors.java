@@ -98,6 +98,15 @@ final class Cursors {
     cursorsByName.values().forEach(cursor -> cursor.result.hideLaterWrites());
   }
 
+  /** See {@link StatementResult#releaseRetainedWrites}. */
+  boolean releaseRetainedWrites() {
+    boolean hasReleased = false;
+    for (Cursor cursor : cursorsByName.values()) {
+      hasReleased |= cursor.result.releaseRetainedWrites();
+    }
+    return hasReleased;
+  }
+
   /** Detaches the cursors from the transaction, before its snapshot changes. */
   void detachAll() {
     cursorsByName.values().forEach(cursor -> cursor.result.detachFromTransaction());

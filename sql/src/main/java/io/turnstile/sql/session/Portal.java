@@ -83,6 +83,10 @@ public final class Portal implements AutoCloseable {
     result.hideLaterWrites();
   }
 
+  boolean releaseRetainedWrites() {
+    return result.releaseRetainedWrites();
+  }
+
   void detachFromTransaction() {
     result.detachFromTransaction();
   }

@@ -95,6 +95,17 @@ final class TransactionBlock {
     cursors.hideLaterWrites();
   }
 
+  /** Stages the writes that open portals and cursors keep in memory, if they approach a limit. */
+  void stageRetainedWrites() {
+    boolean hasReleased = cursors.releaseRetainedWrites();
+    for (Portal portal : openPortals) {
+      hasReleased |= portal.releaseRetainedWrites();
+    }
+    if (hasReleased) {
+      context.await(getWriteTransaction(false).stageWritesIfNeeded());
+    }
+  }
+
   /** Detaches the suspended portals from the transaction, before its snapshot changes. */
   void materializePortals() {
     openPortals.forEach(Portal::detachFromTransaction);

@@ -188,6 +188,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public boolean shouldReleaseSavepoint(Savepoint savepoint) {
+    return writes.shouldReleaseMark((WriteSet.Mark) savepoint, memory);
+  }
+
+  @Override
   public void rollbackWritesTo(Savepoint savepoint) {
     writes.rollbackTo((WriteSet.Mark) savepoint);
   }

@@ -175,6 +175,17 @@ final class WriteSet implements AutoCloseable {
     }
   }
 
+  /** See {@link Transaction#shouldReleaseSavepoint}. Only the top buffer can be staged. */
+  boolean shouldReleaseMark(Mark mark, MemoryAccount memory) {
+    if (mark.layerIndex != layers.size() - 1) {
+      return false;
+    }
+    long thresholdBytes = limits.stagingThresholdBytes();
+    long retainedBytes = getTopBuffer().getSizeBytes() - (bufferedBytes - mark.bufferedBytes);
+    return retainedBytes + WRITE_OVERHEAD_BYTES * mark.writeVersion > thresholdBytes / 4
+        && (bufferedBytes > limits.maxBufferedBytes() / 2 || memory.isUnderPressure());
+  }
+
   long estimateHeapBytes() {
     return bufferedBytes
         + WRITE_OVERHEAD_BYTES * bufferedWriteCount
