@@ -98,12 +98,6 @@
         <artifactId>re2j</artifactId>
         <version>1.8</version>
       </dependency>
-      <!-- Its time zone rules determine index keys: see JdkDataTest before an update. -->
-      <dependency>
-        <groupId>org.threeten</groupId>
-        <artifactId>threetenbp</artifactId>
-        <version>1.7.5</version>
-      </dependency>
       <dependency>
         <groupId>com.zaxxer</groupId>
         <artifactId>HikariCP</artifactId>

@@ -8,22 +8,18 @@ for the entry that remained. Case mappings differ in the same way: JDK 17 has 1,
 
 **Fix.** Only the characters of Unicode 16 have a case or a class, whatever the JDK knows. No JDK after 25 was available to run this on.
 
-Time zone rules come from ThreeTen-Backport 1.7.5, which has the database 2026e. `PinnedZoneRulesProvider` converts them for `java.time`.
-Sessions, literals and stored expressions all use them, so a query and an index cannot disagree.
+**Open.** Time zones. PostgreSQL has the same limit, and needs `REINDEX`. These designs were rejected without being built:
 
-Shipping the rules was rejected at first, because the same change then comes with a release. But a release stops all nodes and has upgrade
-steps, while a JDK update reaches one node at a time and tells nobody.
-
-| Other design | Why not |
+| Design | Why not |
 |---|---|
 | Refuse or ignore such indexes | `(at AT TIME ZONE 'Europe/Berlin')::date` is a common index, and each write to a unique one would scan the table |
 | Store the rules in the index | The zone can be a column, so an index would need all of them; existing indexes do not say which rules built them |
-| Pin the rules only in stored expressions | A query and its index would differ, and a new unique index would enforce outdated rules |
-| Pin 2026a, as in JDK 25.0.3 | It keeps that JDK's indexes, but no other's, and is an hour wrong in western Canada and Morocco |
-| Joda-Time 2.15.1, with 2026f | It also has Havana's change of November 2026, but does not expose the recurring rules that `java.time` needs |
 
-**Cost.** A government's change of rules needs a release, as Havana's already does. An index that an earlier release built under other rules must be
-created again at the upgrade, and nothing detects one that was not. Against JDK 25.0.3, sampled every three days, 12 zone names differ from autumn 2026,
-2 from the 2070s, and 116 only before 1970, where the library keeps the history that the JDK merges. The jar takes 0.5 MB.
+**Failed attempt, reverted.** The product shipped the rules of ThreeTen-Backport 1.7.5 (2026e). A JDK update then changed nothing, but the upgrade itself did: an independent tester (a model)
+showed that an index of 0.3.0 on Vancouver's local time missed rows and admitted a duplicate on an unchanged JDK. Times in Gaza from 2074 on were also wrong.
+Shipped rules need indexes that record theirs, and a rebuild when those change.
 
-**Test.** `JdkDataTest.zoneRulesAreThoseOfVersion2026e`, `indexOnLocalTimeUsesThePinnedZoneRules`, and `caseMappingsAreThoseOfUnicode16`, which can fail only on a later JDK.
+**Cost.** None.
+
+**Test.** `JdkDataTest.caseMappingsAreThoseOfUnicode16`, which can fail only on a later JDK, and the expected failure
+`indexOnLocalTimeSurvivesAChangeOfZoneRules`.

@@ -196,8 +196,10 @@ final class SettingDefinitions {
           .map(_ -> posixZone)
           .orElseThrow(() -> createInvalidValue("TimeZone", value));
     }
-    parseTimeZone(value);
-    return TimeZones.normalizeName(value);
+    ZoneId zone = parseTimeZone(value);
+    return zone.getId().equalsIgnoreCase(value)
+        ? zone.getId()
+        : value.equalsIgnoreCase("utc") ? "UTC" : value;
   }
 
   private static void addDuration(String name) {

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Resolves PostgreSQL's time zone names. */
 public final class TimeZones {
@@ -74,37 +73,22 @@ public final class TimeZones {
                       .skip(1)
                       .map(word -> Map.entry(word, ZoneOffset.of(words.getFirst()))))
           .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-
-  /** The JDK's zones that the pinned database omits, and whose rules never change. */
-  private static final Pattern CONSTANT_JDK_ZONE = Pattern.compile("UTC|GMT|SystemV/.*");
-
   private static final Map<String, String> REGION_IDS =
-      Stream.concat(
-              PinnedZoneRulesProvider.REGION_NAMES.stream(),
-              ZoneId.getAvailableZoneIds().stream().filter(CONSTANT_JDK_ZONE.asMatchPredicate()))
+      ZoneId.getAvailableZoneIds().stream()
           .collect(Collectors.toMap(Strings::toLowerCase, id -> id));
 
   private TimeZones() {}
 
-  /** Returns a region's name in its official case, and any other name unchanged. */
-  public static String normalizeName(String name) {
-    return REGION_IDS.getOrDefault(Strings.toLowerCase(name), name);
-  }
-
   /** Finds a region, or a POSIX offset such as {@code GMT-2}, whose positive direction is west. */
   public static Optional<ZoneId> findByName(String name) {
     String key = Strings.toLowerCase(name);
-    // These stay fixed offsets, although the time zone database now links them to cities.
-    if (List.of("est", "mst", "hst").contains(key)) {
-      return Optional.ofNullable(OFFSETS_BY_ABBREVIATION.get(key));
-    }
     String regionId = REGION_IDS.get(key);
     if (regionId != null) {
-      ZoneId zone =
-          PinnedZoneRulesProvider.REGION_NAMES.contains(regionId)
-              ? PinnedZoneRulesProvider.getZone(regionId)
-              : ZoneId.of(regionId);
-      return Optional.of(zone.normalized());
+      return Optional.of(ZoneId.of(regionId).normalized());
+    }
+    // The time zone database has these zones, which the JDK omits.
+    if (List.of("est", "mst", "hst").contains(key)) {
+      return Optional.ofNullable(OFFSETS_BY_ABBREVIATION.get(key));
     }
     Matcher matcher = POSIX_OFFSET.matcher(key);
     if (!matcher.matches()) {
