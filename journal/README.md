@@ -179,6 +179,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A removal that raced with a promotion ended a voter that the majority needed](bug-rejected-removal-ends-voter.md)
 - [A removal just after another voter's death left no majority](bug-removal-beside-dead-voter.md)
 - [A voter whose pinned log had filled its disk never finished its repair](bug-repairing-voter-keeps-full-log.md)
+- [A returning voter discarded shards that another voter's log continued](bug-returning-voter-discards-second-copy.md)
+- [A voter skipped its log although its replacement was down](bug-skip-beside-dead-replica.md)
 - [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)
 - [A voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)
 - [A replaced voter was removed late, so one more failure stopped writes](bug-replaced-voter-removed-late.md)
