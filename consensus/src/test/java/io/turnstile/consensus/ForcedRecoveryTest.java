@@ -47,7 +47,9 @@ final class ForcedRecoveryTest {
     assertThatThrownBy(() -> cluster.simulation.await(replica.executeRecovery(keptPosition + 7)))
         .hasMessageContaining("the plan has changed");
     cluster.forgetCommitsAfter(keptPosition);
-    cluster.simulation.await(replica.executeRecovery(keptPosition));
+    int sourceId = cluster.simulation.await(replica.executeRecovery(keptPosition)).sourceNodeId();
+    // Only a commit writes the mark with which the new only voter restarts by itself.
+    assertThat(cluster.getNode(sourceId).log.getState().committedVoters()).hasSize(1);
     cluster.commitValue(100);
     assertThat(cluster.hasCommitted(cluster.waitForLeader(), kept)).isTrue();
     assertThat(Terms.getRecoveryCount(cluster.waitForLeader().leaderTerm)).isPositive();

@@ -545,13 +545,15 @@ public final class RaftConsensus implements Consensus {
     var result = new CompletableFuture<Empty>();
     LogPosition end = ForcedRecovery.becomeOnlyVoter(node, request);
     node.getIo().flushLog();
-    completeWhenSynced(end, result);
+    completeWhenCommitted(end, result);
     return result;
   }
 
-  private void completeWhenSynced(LogPosition position, CompletableFuture<Empty> result) {
-    if (log.getState().syncedPosition().isBefore(position)) {
-      var _ = loop.schedule(ConsensusTuning.TICK, () -> completeWhenSynced(position, result));
+  /** Until its first commit, a restart of the new only voter looks like that of an old image. */
+  private void completeWhenCommitted(LogPosition position, CompletableFuture<Empty> result) {
+    if (log.getState().syncedPosition().isBefore(position)
+        || log.getState().committed().position().isBefore(position)) {
+      var _ = loop.schedule(ConsensusTuning.TICK, () -> completeWhenCommitted(position, result));
     } else {
       result.complete(new Empty());
     }
