@@ -136,6 +136,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A continued backup kept a damaged file](bug-continued-backup-kept-damaged-file.md)
 - [A copied archive hid the lag of the original](bug-copied-archive-shared-id.md)
 - [A damaged log entry stalled the archive without an alert](bug-damaged-log-stalled-archive.md)
+- [A subquery kept its memory after a deferred error](bug-deferred-error-keeps-memory.md)
 - [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)
 - [A frozen source stalled the archive for a minute](bug-frozen-source-stalls-archive.md)
 - [A source whose log reads hung slowed the archive to one read a minute](bug-hung-reads-slowed-archive.md)
@@ -145,10 +146,12 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`log prune` deleted discarded commits that followed its backup](bug-prune-deleted-discarded-history.md)
 - [`log release` gave a running archiver a gap](bug-release-dropped-running-archive.md)
 - [Replacing the nodes dropped the unread log of a stopped archive](bug-replaced-nodes-forgot-archive.md)
+- [A survivor that was killed just after `recover` waited for the lost voters](bug-restart-after-recover-waits.md)
 - [`restore` confused a full disk with damaged input](bug-restore-exit-codes.md)
 - [`restore` took damage for the end of an archive](bug-restore-stopped-at-damage.md)
 - [`restore --before-time` included the commit that it should omit](bug-restore-time-after-clock-step.md)
 - [`restore --before-time` failed on damage in a segment that precedes the backup](bug-restore-time-needs-old-segments.md)
+- [A second `setval` did not move a sequence back](bug-second-setval-ignored.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity
@@ -196,6 +199,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Truncating the commit mark halted the node](bug-truncated-commit-mark.md)
 - [The clock decided between two recoveries](bug-two-recoveries-ordered-by-clock.md)
 - [The survivor of `recover` still expected the discarded positions](bug-unready-after-recover.md)
+- [An unsupported date in an unfetched row failed a cursor](bug-unsupported-value-fails-cursor.md)
 - [A voter that could not store its term stayed ready](bug-unwritable-vote-file.md)
 - [`verify` made the correct one of two voters copy wrong data](bug-verify-deletes-correct-voter.md)
 

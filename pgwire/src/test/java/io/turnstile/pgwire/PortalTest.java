@@ -150,6 +150,15 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
+  void skipLockedCursorDefersTheRefusalOfAnUnsupportedValue() throws IOException {
+    client.query("CREATE TABLE notes (id int PRIMARY KEY, due text)");
+    client.query("INSERT INTO notes VALUES (1, '2027-01-31'), (2, 'J2451187')");
+    client.query("DECLARE c CURSOR FOR SELECT due::date FROM notes FOR UPDATE SKIP LOCKED");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:2027-01-31 C:FETCH 1 Z:T");
+    assertThat(client.query("FETCH 1 c")).endsWith("E:0A000 Z:E");
+  }
+
+  @Test
   void skipLockedCursorRetainsNoUnselectedColumn() throws IOException {
     client.query("CREATE TABLE jobs (id int PRIMARY KEY, payload text)");
     client.query("INSERT INTO jobs SELECT g, repeat('x', 10000) FROM generate_series(1, 500) g");

@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.RowCursor;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
@@ -98,8 +99,7 @@ final class LockOnFetchResult implements StatementResult {
     try {
       return new Candidate(rowFrame.evaluateAll(plan.query().outputs()), key, digest, null);
     } catch (SqlException e) {
-      // Only cardinality violations and data exceptions belong to the row.
-      if (!e.getState().getCode().matches("2[12]...")) {
+      if (!Leaves.DeferredError.isDeferrable(e)) {
         throw e;
       }
       return new Candidate(new Object[0], key, digest, e);

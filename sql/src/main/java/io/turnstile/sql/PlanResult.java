@@ -2,6 +2,7 @@ package io.turnstile.sql;
 
 import io.turnstile.sql.executor.RowCursor;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.planner.StatementPlan;
@@ -133,8 +134,8 @@ final class PlanResult implements StatementResult {
         bufferRowsWhile(condition);
       }
     } catch (SqlException e) {
-      // Cardinality violations and data exceptions; a timeout, for one, belongs to the caller.
-      if (!e.getState().getCode().matches("2[12]...")) {
+      // A timeout, for one, belongs to the caller.
+      if (!Leaves.DeferredError.isDeferrable(e)) {
         throw e;
       }
     }

@@ -33,6 +33,18 @@ final class MemoryAccountingTest {
   }
 
   @Test
+  void releasesTheMemoryOfASubqueryWhoseErrorIsDeferred() {
+    database.query("CREATE TABLE items (id int PRIMARY KEY)");
+    database.query("INSERT INTO items SELECT generate_series(1, 100)");
+    database.query(
+        "CREATE VIEW counts AS SELECT id, (SELECT count(DISTINCT repeat('x', 10000) || i.id"
+            + " || 1 / (100 - i.id + o.id / 100)) FROM items i) AS n FROM items o");
+    database.query("CREATE VIEW outer_counts AS SELECT * FROM counts");
+    assertThat(database.tryExecute("SELECT sum(n) FROM outer_counts WHERE id + 0 > 99").sqlState())
+        .isEmpty();
+  }
+
+  @Test
   void dropsCachedPlansByTheirHeapSize() {
     var cache = new StatementCache();
     String text = "SELECT 1";

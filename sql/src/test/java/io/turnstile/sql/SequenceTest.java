@@ -150,6 +150,17 @@ class SequenceTest {
     assertThat(takeValues(database, 1)).containsExactly(100L);
   }
 
+  @Test
+  void secondSetvalCanMoveBelowAnUnusedFirstOne() {
+    database.query("CREATE SEQUENCE s");
+    try (var session = new TestSession(database)) {
+      session.execute("SELECT nextval('s')");
+      session.execute("SELECT setval('s', 1000, false)");
+      session.execute("SELECT setval('s', 500, false)");
+    }
+    assertThat(takeValues(database, 1)).containsExactly(500L);
+  }
+
   private List<Long> takeValuesAroundSetval(TestSession session, Runnable change) {
     database.query("CREATE SEQUENCE s");
     session.execute("SELECT nextval('s')");

@@ -108,7 +108,10 @@ public record Aggregation(
 
   @Override
   public RowCursor open(Frame frame) {
-    var memory = new MemoryReservation(frame);
+    return MemoryReservation.openOperator(frame, this::open);
+  }
+
+  private RowCursor open(Frame frame, MemoryReservation memory) {
     Group onlyGroup = keys.isEmpty() ? createGroup(frame) : null;
     Map<Object, Group> groups = new LinkedHashMap<>();
     try (RowCursor cursor = input.open(frame)) {

@@ -2,6 +2,7 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,18 @@ final class MemoryReservation implements AutoCloseable {
 
   MemoryReservation(Frame frame) {
     this.frame = frame;
+  }
+
+  /** Releases the memory if {@code opener} fails, because the statement can defer that error. */
+  static RowCursor openOperator(
+      Frame frame, BiFunction<Frame, MemoryReservation, RowCursor> opener) {
+    var memory = new MemoryReservation(frame);
+    try {
+      return opener.apply(frame, memory);
+    } catch (RuntimeException e) {
+      memory.close();
+      throw e;
+    }
   }
 
   long getSizeBytes() {

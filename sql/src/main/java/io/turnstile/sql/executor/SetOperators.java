@@ -56,7 +56,10 @@ public final class SetOperators {
       implements PlanNode {
     @Override
     public RowCursor open(Frame frame) {
-      var memory = new MemoryReservation(frame);
+      return MemoryReservation.openOperator(frame, this::open);
+    }
+
+    private RowCursor open(Frame frame, MemoryReservation memory) {
       Map<Object, long[]> remainingCounts = new HashMap<>();
       try (RowCursor cursor = right.open(frame)) {
         while (cursor.advance()) {

@@ -53,9 +53,12 @@ public record Sort(PlanNode input, List<Key> keys, int[] slots, int rowBoundSlot
 
   @Override
   public RowCursor open(Frame frame) {
+    return MemoryReservation.openOperator(frame, this::open);
+  }
+
+  private RowCursor open(Frame frame, MemoryReservation memory) {
     long rowBound = StreamingOperators.Limit.getRowBound(frame, rowBoundSlot);
     Comparator<@Nullable Object[]> comparator = createComparator(frame, keys, slots.length);
-    var memory = new MemoryReservation(frame);
     List<@Nullable Object[]> rows = new ArrayList<>();
     @Nullable Object[] lastKeptRow = null;
     try (RowCursor cursor = input.open(frame)) {

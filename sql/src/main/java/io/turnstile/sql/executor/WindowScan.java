@@ -73,7 +73,10 @@ public record WindowScan(
 
   @Override
   public RowCursor open(Frame frame) {
-    var memory = new MemoryReservation(frame);
+    return MemoryReservation.openOperator(frame, this::open);
+  }
+
+  private RowCursor open(Frame frame, MemoryReservation memory) {
     List<Boolean> areVolatile = calls.stream().map(Call::isVolatile).toList();
     List<@Nullable Object[]> rows = new ArrayList<>();
     try (RowCursor cursor = input.open(frame)) {

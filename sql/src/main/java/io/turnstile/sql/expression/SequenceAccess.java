@@ -131,7 +131,7 @@ public final class SequenceAccess {
               sequence,
               earlier.allocation,
               origin.counterId(),
-              isUsed ? value : earlier.allocation.value());
+              isUsed ? value : value - Long.signum(sequence.parameters().increment()));
     }
     long lastValue =
         sequence.getLastValue(counters.countUsedNumbers(counterId, transaction, context));
