@@ -17,9 +17,13 @@ import io.turnstile.replication.LogReader;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.RpcMethod;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,6 +188,19 @@ final class ArchiveWriterTest {
         path -> disk.writeAtomically(path, disk.readAllBytes(path)), "was replaced");
     archiveOnce(original);
     assertArchiveHas(original);
+  }
+
+  @Test
+  void reportsNoFurtherPositionAfterArchivedBytesAreOverwritten() {
+    Consumer<Path> fault =
+        path -> {
+          try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.write(new byte[16]);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    KnownIssue.expectFailure(() -> assertStopsAfterFault(fault, "00000000000000000000.log"));
   }
 
   /** Applies {@code fault} to the open segment once the archiver has reported ten batches. */
