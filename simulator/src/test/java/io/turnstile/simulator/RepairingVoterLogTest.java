@@ -130,37 +130,6 @@ final class RepairingVoterLogTest {
     cluster.getNodes().forEach(SimulatedNode::checkContents);
   }
 
-  @Test
-  void returningVoterKeepsTheShardsThatAnUnreachableVotersLogContinues() {
-    startThreeVoters();
-    SimulatedNode leader = cluster.findLeader().orElseThrow();
-    List<SimulatedNode> followers =
-        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
-    SimulatedNode repairing = followers.getFirst();
-    SimulatedNode absent = followers.getLast();
-    runUntilPurged(repairing);
-    followers.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1)));
-    absent.getProcess().setPaused(true);
-    List<Integer> shardIndexes = IntStream.range(0, SHARD_COUNT).boxed().toList();
-    var _ =
-        repairing.runCommand(
-            core -> core.getLifecycle().replaceShards(shardIndexes, "they are damaged"));
-    runUntilPurged(leader);
-    repairing.getProcess().setPaused(true);
-    absent.getProcess().setPaused(false);
-    var lifecycle = absent.getCore().getLifecycle();
-    simulation.runUntil(() -> lifecycle.getStatus().phase() == Phase.STARTING_TAIL, TIMEOUT);
-
-    repairing.getProcess().setPaused(false);
-    simulation.runUntil(() -> lifecycle.getStatus().phase() != Phase.STARTING_TAIL, TIMEOUT);
-
-    assertThat(countOpenShards(absent)).isEqualTo(SHARD_COUNT);
-    simulation.runUntil(absent::isServing, TIMEOUT);
-    followers.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty()));
-    waitUntilAllServeAndVote();
-    cluster.getNodes().forEach(SimulatedNode::checkContents);
-  }
-
   private void startThreeVoters() {
     cluster.markEstablishedNodeFaulted();
     cluster.addNodes(1, 2);

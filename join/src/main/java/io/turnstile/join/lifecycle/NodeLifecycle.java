@@ -117,9 +117,6 @@ public final class NodeLifecycle {
   /** The view's recovery count when the tail was lost; empty once the discard has begun. */
   private OptionalLong pendingLossRecoveryCount = OptionalLong.empty();
 
-  /** See {@link Tail.Loss#purgedPosition}; of the last loss. */
-  private Optional<LogPosition> purgedPosition = Optional.empty();
-
   private int canceledLossCount;
 
   private volatile boolean isRemoved;
@@ -419,7 +416,7 @@ public final class NodeLifecycle {
           () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId()),
           reason ->
               reason
-                  .map(text -> new Tail.Loss(text, /* hasDiverged= */ false, Optional.empty()))
+                  .map(text -> new Tail.Loss(text, /* hasDiverged= */ false))
                   .ifPresentOrElse(this::handleTailLost, this::startTail));
     }
     listener.onIdentityKnown(getIdentity().nodeId());
@@ -444,7 +441,6 @@ public final class NodeLifecycle {
         new Step("stop skipping the log", logSkipper::stop),
         new Step("check that the log may be discarded", this::checkLogMayBeDiscarded),
         new Step("find a current copy of every shard", this::checkCurrentCopiesExist),
-        new Step("check that no node continues the log", this::cancelTailLossIfContinued),
         new Step("stop the tail and discard the shards", this::stopLogReaders),
         new Step("start the change log", () -> resetLogUnlessVoter(state.isTailLost())));
   }
@@ -501,13 +497,12 @@ public final class NodeLifecycle {
             },
             loop)
         .thenCompose(_ -> checkCopiesExistForSkip(point))
-        .thenComposeAsync(_ -> cancelTailLossIfContinued(), loop)
         .thenComposeAsync(
             _ ->
                 canceledLossCount == expectedCanceledLossCount
                     ? stopLogReaders()
                     : CompletableFuture.failedFuture(
-                        new IllegalStateException("the loss of the tail has been canceled")),
+                        new IllegalStateException("a forced recovery has canceled the skip")),
             loop);
   }
 
@@ -705,7 +700,6 @@ public final class NodeLifecycle {
       planningSteps.cancelSteps();
       areAllShardsObsolete = true;
       pendingLossRecoveryCount = OptionalLong.of(Terms.getRecoveryCount(getMembership().term()));
-      purgedPosition = loss.purgedPosition();
       divergedRecoveryCount =
           loss.hasDiverged()
               ? OptionalLong.of(Terms.getRecoveryCount(node.changeLog().getCommitPoint().term()))
@@ -726,44 +720,14 @@ public final class NodeLifecycle {
         && Terms.getRecoveryCount(term) > pendingLossRecoveryCount.getAsLong()) {
       logger.info(
           "Keeping the log and the shards, because a forced recovery precedes term={}", term);
+      pendingLossRecoveryCount = OptionalLong.empty();
+      canceledLossCount++;
+      areAllShardsObsolete = false;
+      var _ = logSkipper.stop();
       getAnnouncer().cancelRequests();
-      cancelTailLoss();
+      startTail();
+      handleEvent(new Event.TailLossCanceled());
     }
-  }
-
-  /**
-   * The last check before a discard. A node that was unreachable when the tail was lost may have a
-   * log that, with this node's shards, is the second copy of the data.
-   */
-  private CompletableFuture<Void> cancelTailLossIfContinued() {
-    if (pendingLossRecoveryCount.isEmpty() || purgedPosition.isEmpty()) {
-      return CompletableFuture.allOf();
-    }
-    LogPosition position = purgedPosition.get();
-    int expectedCanceledLossCount = canceledLossCount;
-    return node.tail()
-        .probeContinuation(getIdentity().nodeId(), position)
-        .thenAcceptAsync(
-            canContinue -> {
-              if (canContinue
-                  && pendingLossRecoveryCount.isPresent()
-                  && canceledLossCount == expectedCanceledLossCount) {
-                logger.info(
-                    "Keeping the log and the shards, because a node continues the log after position={}",
-                    position);
-                cancelTailLoss();
-              }
-            },
-            loop);
-  }
-
-  private void cancelTailLoss() {
-    pendingLossRecoveryCount = OptionalLong.empty();
-    canceledLossCount++;
-    areAllShardsObsolete = false;
-    var _ = logSkipper.stop();
-    startTail();
-    handleEvent(new Event.TailLossCanceled());
   }
 
   private boolean handleFatalFailure(Throwable cause) {
@@ -804,9 +768,7 @@ public final class NodeLifecycle {
           if (lag.isEmpty()) {
             handleTailLost(
                 new Tail.Loss(
-                    "its log has commits that the sequencer lacks",
-                    /* hasDiverged= */ true,
-                    Optional.empty()));
+                    "its log has commits that the sequencer lacks", /* hasDiverged= */ true));
           } else if (lag.get().compareTo(MAX_READY_LAG) <= 0) {
             onDone.run();
           } else {
