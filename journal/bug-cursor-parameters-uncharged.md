@@ -6,4 +6,4 @@ Found during work on the connections' allowances. On a real node, three connecti
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** The expected failure `PortalTest.cursorIsChargedForItsParameters`.

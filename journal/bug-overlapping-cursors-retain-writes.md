@@ -13,4 +13,4 @@ every write. That releases their savepoints, and the writes are staged. A cursor
 
 **Cost.** A timeout of that write also ends the cursor. A cursor whose rows do not fit still counts as a savepoint.
 
-**Test.** `MemoryLimitTest.commitsLargeTransactionBesideOverlappingCursors`, `StagingTest.overlappingCursorsKeepNoWritesInMemory`
+**Test.** `MemoryLimitTest.commitsLargeTransactionBesideOverlappingCursors`, `StagingTest.bufferedCursorsKeepNoWritesInMemory`, and the expected failure `overlappingCursorsKeepNoWritesInMemory`

@@ -13,4 +13,4 @@ A diverged log is exempt, because log bounds cannot show that it continues.
 **Why it was reverted.** The change (9f233c9a) kept the data in the tester's script, and passed 20,000 simulator seeds. But two tests then failed, for causes that are not yet known:
 `HistorySimulationTest.nodeCopiesAgainAfterARecoveryFromTheUncommittedSuffixOfAFormerLeader` in its setup, and `RejoinSimulationTest.replicasThatReturnTogetherShareTheirSnapshots` with 1.58 copies against a limit of 1.5.
 
-**Test.** None yet. That commit has `RepairingVoterLogTest.returningVoterKeepsTheShardsThatAnUnreachableVotersLogContinues`.
+**Test.** The expected failure `RepairingVoterLogTest.returningVoterKeepsTheShardsThatAnUnreachableVotersLogContinues`.

@@ -2,6 +2,7 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,18 @@ final class PortalTest extends ServerTestBase {
     client.query("DECLARE c CURSOR FOR SELECT due::date FROM notes FOR UPDATE SKIP LOCKED");
     assertThat(client.query("FETCH 1 c")).isEqualTo("T D:2027-01-31 C:FETCH 1 Z:T");
     assertThat(client.query("FETCH 1 c")).endsWith("E:0A000 Z:E");
+  }
+
+  @Test
+  void cursorIsChargedForItsParameters() throws IOException {
+    // The binary value includes the string's terminator.
+    String value = "x".repeat(2 << 20);
+    client.addParse("", "DECLARE c CURSOR FOR SELECT $1::bytea");
+    client.addMessage(
+        'B', "", "", (short) 1, (short) 1, (short) 1, value.length() + 1, value, (short) 0);
+    assertThat(client.addMessage('E', "", 0).sync()).endsWith("C:DECLARE CURSOR Z:T");
+    assertThat(client.addStatement("SELECT 1").sync()).endsWith("Z:T");
+    KnownIssue.expectFailure(() -> assertThat(queryMemory.getUsedBytes()).isGreaterThan(1 << 20));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -75,6 +76,34 @@ final class PendingDiscardTest {
     assertThat(replica.isServing()).isFalse();
     assertThat(getEnd(replica).position().isBefore(end.position().plus(100))).isTrue();
     assertThat(replica.getCore().getStore().findShardCursor(0)).isPresent();
+  }
+
+  @Test
+  void voterSkipsNoLogWhileItsReplacementIsDown() {
+    startNodes(3);
+    List<SimulatedNode> lagging = List.of(nodes.get(2));
+    List<Integer> resetCounts = listResetCounts(lagging);
+    LogPosition position = getEnd(nodes.getFirst()).position();
+    lagging.getFirst().getProcess().setPaused(true);
+    purgeBeyond(nodes.getFirst(), position.plus(100));
+    purgeBeyond(nodes.get(1), position.plus(100));
+    cluster.addNodes(1, 0);
+    waitUntilServing(nodes.getLast());
+    nodes.getLast().getProcess().setPaused(true);
+    nodes.get(1).getProcess().setPaused(true);
+    lagging.getFirst().getProcess().setPaused(false);
+    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
+        .contains(lagging.getFirst().getHeldNodeId());
+
+    simulation.runFor(TIMEOUT);
+
+    KnownIssue.expectFailure(
+        () -> {
+          assertThat(listResetCounts(lagging)).isEqualTo(resetCounts);
+          assertThat(lagging.getFirst().getCore().getStore().findShardCursor(0)).isPresent();
+        });
+    nodes.getLast().getProcess().setPaused(false);
+    lagging.forEach(this::waitUntilServing);
   }
 
   /** Leaves the leader without a majority, so that the withdrawals of {@code lagging} wait. */

@@ -7,6 +7,7 @@ import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -126,6 +127,36 @@ final class RepairingVoterLogTest {
         .isGreaterThan(getLogStart(leader));
     lifecycle.setMaxCopyRate(OptionalLong.empty());
     simulation.runUntil(() -> getLogStart(repairing).isAfter(pausePosition), TIMEOUT);
+    waitUntilAllServeAndVote();
+    cluster.getNodes().forEach(SimulatedNode::checkContents);
+  }
+
+  @Test
+  void returningVoterKeepsTheShardsThatAnUnreachableVotersLogContinues() {
+    startThreeVoters();
+    SimulatedNode leader = cluster.findLeader().orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    SimulatedNode repairing = followers.getFirst();
+    SimulatedNode absent = followers.getLast();
+    runUntilPurged(repairing);
+    followers.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1)));
+    absent.getProcess().setPaused(true);
+    List<Integer> shardIndexes = IntStream.range(0, SHARD_COUNT).boxed().toList();
+    var _ =
+        repairing.runCommand(
+            core -> core.getLifecycle().replaceShards(shardIndexes, "they are damaged"));
+    runUntilPurged(leader);
+    repairing.getProcess().setPaused(true);
+    absent.getProcess().setPaused(false);
+    var lifecycle = absent.getCore().getLifecycle();
+    simulation.runUntil(() -> lifecycle.getStatus().phase() == Phase.STARTING_TAIL, TIMEOUT);
+
+    repairing.getProcess().setPaused(false);
+    simulation.runUntil(() -> lifecycle.getStatus().phase() != Phase.STARTING_TAIL, TIMEOUT);
+
+    KnownIssue.expectFailure(() -> assertThat(countOpenShards(absent)).isEqualTo(SHARD_COUNT));
+    followers.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty()));
     waitUntilAllServeAndVote();
     cluster.getNodes().forEach(SimulatedNode::checkContents);
   }

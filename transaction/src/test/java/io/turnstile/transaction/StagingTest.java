@@ -5,10 +5,12 @@ import static io.turnstile.transaction.TestKeys.decodeValue;
 import static io.turnstile.transaction.TestKeys.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogRecord;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.staging.Stage;
@@ -134,9 +136,31 @@ final class StagingTest {
     assertThat(TestKeys.countRows(cluster.beginStrict(2), 1)).isEqualTo(ROW_COUNT);
   }
 
-  /** Each cursor holds a savepoint until the next one has opened, or it has buffered its rows. */
+  /** Each cursor holds a savepoint, and closes after the next one has opened. */
   @Test
   void overlappingCursorsKeepNoWritesInMemory() {
+    Transaction load = cluster.beginStrict(1);
+    Throwable failure =
+        catchThrowable(
+            () -> {
+              Transaction.Savepoint previous = load.createSavepoint();
+              for (int i = 0; i < ROW_COUNT; i++) {
+                load.put(createKey(1, i), encodeValue(1));
+                simulation.await(load.stageWritesIfNeeded());
+                Transaction.Savepoint next = load.createSavepoint();
+                load.releaseSavepoint(previous);
+                previous = next;
+              }
+              simulation.await(load.commit());
+            });
+
+    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("savepoints keep in memory");
+  }
+
+  /** Each cursor holds a savepoint until the next one has opened, or it has buffered its rows. */
+  @Test
+  void bufferedCursorsKeepNoWritesInMemory() {
     Transaction load = cluster.beginStrict(1);
     Transaction.Savepoint previous = load.createSavepoint();
     for (int i = 0; i < ROW_COUNT; i++) {

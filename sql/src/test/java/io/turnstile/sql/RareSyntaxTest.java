@@ -1,0 +1,33 @@
+package io.turnstile.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+final class RareSyntaxTest {
+  private final TestDatabase database = new TestDatabase();
+
+  @Test
+  void castToUnknownRunsOrIsRefusedAsUnsupported() {
+    String sqlState = database.tryExecute("SELECT '1'::unknown").sqlState();
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isIn("", "0A000"));
+  }
+
+  @Test
+  void variadicArgumentRunsOrIsRefusedAsUnsupported() {
+    String sqlState =
+        database.tryExecute("SELECT jsonb_extract_path('{}', VARIADIC ARRAY[]::text[])").sqlState();
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isIn("", "0A000"));
+  }
+
+  @Test
+  void qualifierWithoutAnOperatorClassIsASyntaxError() {
+    database.query("CREATE TABLE items (name text PRIMARY KEY)");
+    String sqlState =
+        database
+            .tryExecute("INSERT INTO items VALUES ('a') ON CONFLICT (name pg_catalog.) DO NOTHING")
+            .sqlState();
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isEqualTo("42601"));
+  }
+}
