@@ -2,23 +2,22 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 final class RareSyntaxTest {
   private final TestDatabase database = new TestDatabase();
 
   @Test
-  void castToUnknownRunsOrIsRefusedAsUnsupported() {
+  void castToUnknownIsRefusedAsUnsupported() {
     String sqlState = database.tryExecute("SELECT '1'::unknown").sqlState();
-    KnownIssue.expectFailure(() -> assertThat(sqlState).isIn("", "0A000"));
+    assertThat(sqlState).isEqualTo("0A000");
   }
 
   @Test
-  void variadicArgumentRunsOrIsRefusedAsUnsupported() {
+  void variadicArgumentIsRefusedAsUnsupported() {
     String sqlState =
         database.tryExecute("SELECT jsonb_extract_path('{}', VARIADIC ARRAY[]::text[])").sqlState();
-    KnownIssue.expectFailure(() -> assertThat(sqlState).isIn("", "0A000"));
+    assertThat(sqlState).isEqualTo("0A000");
   }
 
   @Test
@@ -28,6 +27,6 @@ final class RareSyntaxTest {
         database
             .tryExecute("INSERT INTO items VALUES ('a') ON CONFLICT (name pg_catalog.) DO NOTHING")
             .sqlState();
-    KnownIssue.expectFailure(() -> assertThat(sqlState).isEqualTo("42601"));
+    assertThat(sqlState).isEqualTo("42601");
   }
 }

@@ -106,6 +106,9 @@ public final class Catalog {
     if (findEntry(name) instanceof EnumDefinition definition) {
       return definition;
     }
+    if (name.equals("unknown")) {
+      throw SqlException.createUnsupported("type unknown");
+    }
     throw findEntry(name) instanceof TableDefinition
         ? SqlException.createUnsupported("the row type of table \"" + name + "\"")
         : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");

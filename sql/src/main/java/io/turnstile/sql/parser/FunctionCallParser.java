@@ -138,8 +138,13 @@ final class FunctionCallParser {
     List<ExpressionSyntax> arguments = new ArrayList<>();
     while (arguments.isEmpty() ? !tokens.isAt(")") : tokens.accept(",")) {
       if (arguments.size() == 1 && tokens.accept("variadic", "array", "[")) {
-        arguments.addAll(tokens.parseList(expressions::parseExpression));
+        List<ExpressionSyntax> path =
+            tokens.isAt("]") ? List.of() : tokens.parseList(expressions::parseExpression);
         tokens.expect("]");
+        if (path.isEmpty() || tokens.isAtAny("::", "||")) {
+          throw SqlException.createUnsupported("VARIADIC with other than a list of path elements");
+        }
+        arguments.addAll(path);
         break;
       }
       arguments.add(parseArgument(name));

@@ -283,9 +283,11 @@ final class TableParser {
   }
 
   static @Nullable String parseOperatorClass(TokenStream tokens) {
-    tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA);
+    boolean isQualified = tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA);
     String operatorClass =
-        tokens.isAtIdentifier() && !tokens.isAt("nulls") ? tokens.parseIdentifier() : null;
+        isQualified || (tokens.isAtIdentifier() && !tokens.isAt("nulls"))
+            ? tokens.parseIdentifier()
+            : null;
     // With the C collation, these classes order values as the default ones do.
     if (operatorClass != null && !operatorClass.matches("(text|varchar|bpchar)_pattern_ops")) {
       throw SqlException.createUnsupported("operator class " + operatorClass);
