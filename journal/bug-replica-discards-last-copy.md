@@ -23,4 +23,4 @@ other history fills with the first entries of terms that never had a sequencer, 
 
 **Cost.** Views have version 3, and grow by about 20 bytes with each election, to about 90 KiB. A node that has missed 4,096 elections and their log must be emptied.
 
-**Tests.** `TermHistoryTest`, and the `replica...` tests of `HistorySimulationTest` with `staleReplicaRejoinsAfterManyElections`.
+**Tests.** `TermHistoryTest`, `DiscardCheckTest`, and the `replica...` tests of `HistorySimulationTest` with `staleReplicaRejoinsAfterManyElections`.
