@@ -136,7 +136,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A backup waits for a source whose disk hangs (open)](bug-backup-waits-for-hung-source.md)
 - [A continued backup kept a damaged file](bug-continued-backup-kept-damaged-file.md)
 - [A copied archive hid the lag of the original](bug-copied-archive-shared-id.md)
-- [A cursor's parameter values count toward no budget (open)](bug-cursor-parameters-uncharged.md)
+- [Cursors, portals and settings retained memory that no budget counted](bug-cursor-parameters-uncharged.md)
 - [A damaged log entry stalled the archive without an alert](bug-damaged-log-stalled-archive.md)
 - [A subquery kept its memory after a deferred error](bug-deferred-error-keeps-memory.md)
 - [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)

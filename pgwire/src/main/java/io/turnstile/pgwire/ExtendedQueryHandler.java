@@ -21,10 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles Parse, Bind, Describe, Execute and Close. Each method is a step that can be repeated. */
 final class ExtendedQueryHandler {
-  private static final class Statement {
+  private static final class Statement extends NamedObjects.Entry {
     final PreparedCommand command;
     final int[] parameterOids;
-    final long heapBytes;
 
     /**
      * Set if the reply to its Parse or Close was discarded. Some drivers then assume that the
@@ -33,17 +32,17 @@ final class ExtendedQueryHandler {
     boolean isReplaceable;
 
     Statement(PreparedCommand command, int[] parameterOids, long heapBytes) {
+      super(heapBytes);
       this.command = command;
       this.parameterOids = parameterOids;
-      this.heapBytes = heapBytes;
     }
   }
 
-  private static final class BoundStatement {
+  private final class BoundStatement extends NamedObjects.Entry {
+    final Statement statement;
     final PreparedCommand command;
     final @Nullable Object[] parameters;
     final FormatCodes resultFormats;
-    final long heapBytes;
     final long savepointNumber;
     @Nullable Portal portal;
     @Nullable WriteBoundary writeBoundary;
@@ -51,16 +50,22 @@ final class ExtendedQueryHandler {
     boolean isComplete;
 
     BoundStatement(
-        PreparedCommand command,
+        Statement statement,
         @Nullable Object[] parameters,
         FormatCodes resultFormats,
         long heapBytes,
         long savepointNumber) {
+      super(heapBytes);
       this.savepointNumber = savepointNumber;
-      this.command = command;
+      this.statement = statement;
+      command = statement.command;
       this.parameters = parameters;
       this.resultFormats = resultFormats;
-      this.heapBytes = heapBytes;
+    }
+
+    @Override
+    void onReleased() {
+      statements.release(statement);
     }
 
     void releaseWriteBoundary() {
@@ -96,10 +101,8 @@ final class ExtendedQueryHandler {
     this.executor = executor;
     this.budget = budget;
     rowSender = new RowSender(session, writer, executor);
-    statements =
-        new NamedObjects<>(
-            "prepared statement", MAX_STATEMENT_COUNT, budget, statement -> statement.heapBytes);
-    portals = new NamedObjects<>("portal", MAX_PORTAL_COUNT, budget, bound -> bound.heapBytes);
+    statements = new NamedObjects<>("prepared statement", MAX_STATEMENT_COUNT, budget);
+    portals = new NamedObjects<>("portal", MAX_PORTAL_COUNT, budget);
     portalCleanup = portals::clear;
   }
 
@@ -117,6 +120,7 @@ final class ExtendedQueryHandler {
     Statement existing = statements.find(name);
     if (existing != null && (name.isEmpty() || existing.isReplaceable)) {
       removeStatement(name);
+      removeFinishedPortalUnderPressure(existing);
     }
     PreparedCommand command = session.prepare(text, declaredTypes);
     int[] oids = ParameterTypes.mergeOids(declaredOids, command.getDescription().parameterTypes());
@@ -128,7 +132,7 @@ final class ExtendedQueryHandler {
                 + command.estimateHeapBytes()
                 + command.getDescription().estimateHeapBytes());
     addStatement(name, statement);
-    executor.addUndoAction(() -> statement.isReplaceable = true);
+    executor.addUndoAction(() -> markReplaceable(name));
     writer.writeEmpty(MessageWriter.Type.PARSE_COMPLETE);
   }
 
@@ -146,13 +150,14 @@ final class ExtendedQueryHandler {
     }
     var bound =
         new BoundStatement(
-            statement.command,
+            statement,
             parameters,
             resultFormats,
             message.estimateHeapBytes()
                 + Arrays.stream(parameters).mapToLong(MemoryPool::estimateExpansionBytes).sum(),
             session.getLastSavepointNumber());
     portals.add(portalName, bound, SqlState.DUPLICATE_CURSOR);
+    statements.retain(statement);
     executor.addUndoAction(portalCleanup);
     writer.writeEmpty(MessageWriter.Type.BIND_COMPLETE);
   }
@@ -387,12 +392,33 @@ final class ExtendedQueryHandler {
   private void removeStatement(String name) {
     Statement removed = statements.remove(name);
     if (removed != null) {
-      executor.addUndoAction(
+      executor.addRestoreAction(
+          name,
+          removed.heapBytes,
           () -> {
             statements.remove(name);
             removed.isReplaceable = true;
             addStatement(name, removed);
           });
+    }
+  }
+
+  private void markReplaceable(String name) {
+    Statement statement = statements.find(name);
+    if (statement != null) {
+      statement.isReplaceable = true;
+    }
+  }
+
+  /** The next Bind would release {@code replaced}, but its successor needs the memory first. */
+  private void removeFinishedPortalUnderPressure(Statement replaced) {
+    BoundStatement bound = portals.find("");
+    if (bound != null
+        && bound.isComplete
+        && bound.statement.equals(replaced)
+        && replaced.heapBytes > LargeAllocations.MIN_RESERVED_BYTES
+        && budget.isUnderPressure()) {
+      removePortal("");
     }
   }
 

@@ -6,11 +6,23 @@ import io.turnstile.sql.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's prepared statements or portals, limited in number and by the memory budget. */
-final class NamedObjects<T> {
+final class NamedObjects<T extends NamedObjects.Entry> {
+  /** An object that is charged while it has a name, or while another object retains it. */
+  abstract static class Entry {
+    final long heapBytes;
+    private int referenceCount;
+
+    Entry(long heapBytes) {
+      this.heapBytes = heapBytes;
+    }
+
+    /** Called when the object is no longer charged. */
+    void onReleased() {}
+  }
+
   /**
    * Each connection may hold this much without the shared budget, so that it always makes progress.
    */
@@ -19,15 +31,13 @@ final class NamedObjects<T> {
   private final String kind;
   private final int maxCount;
   private final MemoryBudget budget;
-  private final ToLongFunction<T> sizeEstimator;
   private final Map<String, T> objects = new HashMap<>();
   private long totalBytes;
 
-  NamedObjects(String kind, int maxCount, MemoryBudget budget, ToLongFunction<T> sizeEstimator) {
+  NamedObjects(String kind, int maxCount, MemoryBudget budget) {
     this.kind = kind;
     this.maxCount = maxCount;
     this.budget = budget;
-    this.sizeEstimator = sizeEstimator;
   }
 
   @Nullable T find(String name) {
@@ -55,27 +65,46 @@ final class NamedObjects<T> {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a connection has at most " + maxCount + " " + kind + "s");
     }
-    long sizeBytes = sizeEstimator.applyAsLong(object);
-    long growthBytes = getBudgetedBytes(totalBytes + sizeBytes) - getBudgetedBytes(totalBytes);
-    Reservations.reserve(budget, growthBytes, kind);
-    totalBytes += sizeBytes;
+    retain(object);
     objects.put(name, object);
   }
 
   @Nullable T remove(String name) {
     T object = objects.remove(name);
     if (object != null) {
-      long sizeBytes = sizeEstimator.applyAsLong(object);
-      budget.release(getBudgetedBytes(totalBytes) - getBudgetedBytes(totalBytes - sizeBytes));
-      totalBytes -= sizeBytes;
+      release(object);
     }
     return object;
   }
 
   void clear() {
-    budget.release(getBudgetedBytes(totalBytes));
-    totalBytes = 0;
+    objects.values().forEach(this::release);
     objects.clear();
+  }
+
+  /** Keeps {@code entry} charged until {@link #release}, even if its name is removed. */
+  void retain(Entry entry) {
+    if (entry.referenceCount == 0) {
+      setTotalBytes(totalBytes + entry.heapBytes);
+    }
+    entry.referenceCount++;
+  }
+
+  void release(Entry entry) {
+    if (--entry.referenceCount == 0) {
+      setTotalBytes(totalBytes - entry.heapBytes);
+      entry.onReleased();
+    }
+  }
+
+  private void setTotalBytes(long sizeBytes) {
+    long growthBytes = getBudgetedBytes(sizeBytes) - getBudgetedBytes(totalBytes);
+    if (growthBytes > 0) {
+      Reservations.reserve(budget, growthBytes, kind);
+    } else {
+      budget.release(-growthBytes);
+    }
+    totalBytes = sizeBytes;
   }
 
   private static long getBudgetedBytes(long sizeBytes) {

@@ -8,7 +8,9 @@ import io.turnstile.sql.session.SqlErrors;
 import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Runs the steps of a transaction, and repeats all of them after a conflict if none of their output
@@ -25,8 +27,14 @@ final class RetryingExecutor {
   private final Session session;
   private final MessageWriter writer;
   private final MemoryBudget budget;
-  private final List<Runnable> steps = new ArrayList<>();
-  private final List<Runnable> undoActions = new ArrayList<>();
+  private List<Runnable> steps = new ArrayList<>();
+  private List<Runnable> undoActions = new ArrayList<>();
+  private Set<String> restoredNames = new HashSet<>();
+
+  /** The heap that only {@link #undoActions} retain, and the part of it that is reserved. */
+  private long restoredBytes;
+
+  private long reservedRestoredBytes;
   private boolean isRetryable;
   private boolean canWriteFollow;
   private int initialOutputBytes;
@@ -88,6 +96,18 @@ final class RetryingExecutor {
     }
   }
 
+  /**
+   * Like {@link #addUndoAction}, for an action that retains {@code heapBytes} to give the statement
+   * {@code name} its former value. Only the first one for a name is kept, because it would run
+   * last.
+   */
+  void addRestoreAction(String name, long heapBytes, Runnable action) {
+    if (isRetryable && restoredNames.add(name)) {
+      undoActions.add(action);
+      restoredBytes += heapBytes;
+    }
+  }
+
   /** Declares that the steps so far must not be repeated. */
   void preventRetry() {
     session.validateReads();
@@ -107,6 +127,13 @@ final class RetryingExecutor {
   }
 
   void flushIfFull() {
+    if (restoredBytes > FLUSH_THRESHOLD_BYTES + reservedRestoredBytes) {
+      if (budget.tryReserve(restoredBytes - reservedRestoredBytes)) {
+        reservedRestoredBytes = restoredBytes;
+      } else {
+        flush();
+      }
+    }
     long sizeBytes = writer.getSizeBytes() + retainedInputBytes;
     if (sizeBytes <= FLUSH_THRESHOLD_BYTES + reservedBytes) {
       return;
@@ -164,14 +191,30 @@ final class RetryingExecutor {
 
   private void undoSteps() {
     writer.truncate(initialOutputBytes);
-    undoActions.reversed().forEach(Runnable::run);
-    undoActions.clear();
+    // The actions charge what they restore.
+    takeUndoActions().reversed().forEach(Runnable::run);
+  }
+
+  /** Replaces the collections, which would keep their capacity if they were cleared. */
+  private List<Runnable> takeUndoActions() {
+    if (undoActions.isEmpty()) {
+      return List.of();
+    }
+    List<Runnable> actions = undoActions;
+    undoActions = new ArrayList<>();
+    restoredNames = new HashSet<>();
+    budget.release(reservedRestoredBytes);
+    reservedRestoredBytes = 0;
+    restoredBytes = 0;
+    return actions;
   }
 
   private void stopRecording() {
     isRetryable = false;
-    steps.clear();
-    undoActions.clear();
+    if (!steps.isEmpty()) {
+      steps = new ArrayList<>();
+    }
+    var _ = takeUndoActions();
     retainedInputBytes = 0;
     // The output stays in memory for as long as the client does not read it.
     writer.adoptReservation(reservedBytes);

@@ -2,7 +2,6 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,7 +167,7 @@ final class PortalTest extends ServerTestBase {
         'B', "", "", (short) 1, (short) 1, (short) 1, value.length() + 1, value, (short) 0);
     assertThat(client.addMessage('E', "", 0).sync()).endsWith("C:DECLARE CURSOR Z:T");
     assertThat(client.addStatement("SELECT 1").sync()).endsWith("Z:T");
-    KnownIssue.expectFailure(() -> assertThat(queryMemory.getUsedBytes()).isGreaterThan(1 << 20));
+    assertThat(queryMemory.getUsedBytes()).isGreaterThan(1 << 20);
   }
 
   @Test

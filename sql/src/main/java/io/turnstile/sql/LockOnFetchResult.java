@@ -54,6 +54,8 @@ final class LockOnFetchResult implements StatementResult {
   private boolean canRepeat = true;
 
   private boolean isMaterialized;
+  private boolean hasAllowance = true;
+  private long parameterBytes;
   private long requestedCount = Long.MAX_VALUE;
   private long rowCount;
 
@@ -78,6 +80,10 @@ final class LockOnFetchResult implements StatementResult {
     frame = newFrame;
     newFrame.deferLocks(locks);
     try (RowCursor cursor = plan.query().root().open(newFrame)) {
+      newFrame.reserveMemory(parameterBytes);
+      if (!hasAllowance) {
+        endMemoryAllowance();
+      }
       while (cursor.advance()) {
         byte[] key = (byte[]) Objects.requireNonNull(newFrame.getSlots()[locks.keySlots()[0]]);
         Candidate candidate = createCandidate(newFrame, key);
@@ -231,9 +237,16 @@ final class LockOnFetchResult implements StatementResult {
 
   @Override
   public void endMemoryAllowance() {
+    hasAllowance = false;
     if (frame != null) {
       frame.endMemoryAllowance(Math.min(plan.heapBytes(), PlanResult.SHARED_PLAN_BYTES));
     }
+  }
+
+  @Override
+  public void reserveForParameters(long sizeBytes) {
+    parameterBytes += sizeBytes;
+    Objects.requireNonNull(frame).reserveMemory(sizeBytes);
   }
 
   @Override

@@ -159,6 +159,11 @@ final class PlanResult implements StatementResult {
     frame.endMemoryAllowance(Math.min(plan.heapBytes(), SHARED_PLAN_BYTES));
   }
 
+  @Override
+  public void reserveForParameters(long sizeBytes) {
+    frame.reserveMemory(sizeBytes);
+  }
+
   private void closeCursor() {
     isExhausted = true;
     if (visibleEnd != null) {

@@ -46,6 +46,12 @@ public interface StatementResult extends AutoCloseable {
   /** Charges what the result retains to the node's query memory, or fails with {@code 53200}. */
   default void endMemoryAllowance() {}
 
+  /**
+   * Charges the result for parameter values of {@code sizeBytes} that no message or portal is
+   * charged for, or fails with {@code 53200}.
+   */
+  default void reserveForParameters(long sizeBytes) {}
+
   @Override
   void close();
 }

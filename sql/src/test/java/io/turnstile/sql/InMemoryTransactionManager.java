@@ -12,6 +12,7 @@ import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
   public final AtomicInteger idlePeriodCount = new AtomicInteger();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
+  public volatile WeakReference<Transaction> lastTransaction = new WeakReference<>(null);
 
   /** The scans that were closed before their end, whose reads a real transaction cannot stage. */
   public final AtomicInteger partialScanCount = new AtomicInteger();
@@ -225,6 +227,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
       this.freshness = freshness;
       isStrict = freshness instanceof Freshness.Strict;
       openTransactionCount.incrementAndGet();
+      lastTransaction = new WeakReference<>(this);
     }
 
     @Override

@@ -15,11 +15,12 @@ public final class PoolAccount implements AutoCloseable {
 
   /** Accounts for memory until {@link #release} or {@link #close}; fails with 53200. */
   public void reserve(long byteCount) {
-    usedBytes += byteCount;
-    if (usedBytes > reservedBytes + allowanceBytes) {
-      pool.reserve(usedBytes - reservedBytes);
-      reservedBytes = usedBytes;
+    long newUsedBytes = usedBytes + byteCount;
+    if (newUsedBytes > reservedBytes + allowanceBytes) {
+      pool.reserve(newUsedBytes - reservedBytes);
+      reservedBytes = newUsedBytes;
     }
+    usedBytes = newUsedBytes;
   }
 
   /** Makes memory available to this owner again; the pool gets it back at {@link #close}. */

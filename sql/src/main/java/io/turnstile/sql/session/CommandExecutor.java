@@ -15,6 +15,7 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.copy.CopyFormatter;
 import io.turnstile.sql.copy.CopyLoader;
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
@@ -370,6 +371,7 @@ final class CommandExecutor {
             declare.name(),
             declare.isHoldable(),
             block.getLastSavepointNumber(),
+            MemoryPool.estimateSizeBytes(parameters),
             () ->
                 context.startForFetching(
                     () -> executeWithAdvisoryLocks(declare.query(), parameters, false)));
@@ -456,6 +458,8 @@ final class CommandExecutor {
       }
       query.add("CAST((" + execute.argumentTexts().get(i) + ") AS " + typeName + ")");
     }
+    StatementResult result;
+    long parameterBytes;
     try (StatementResult arguments =
         executeStatement(engine.prepare(query.toString(), List.of()), new Object[0], false)) {
       @Nullable Object[] parameters = arguments.nextRow();
@@ -463,15 +467,21 @@ final class CommandExecutor {
         throw SqlException.createUnsupported(
             "a set-returning function in the parameters of EXECUTE");
       }
-      StatementResult result =
-          execute(new Command.Engine(entry.statement()), parameters, isLastStatement);
-      if (entry.statement().returnsRows()
-          && !ResultColumn.haveSameDescription(
-              entry.description().columns(), result.getColumns())) {
-        result.close();
+      parameterBytes = MemoryPool.estimateSizeBytes(parameters);
+      result = execute(new Command.Engine(entry.statement()), parameters, isLastStatement);
+    }
+    if (!entry.statement().returnsRows()) {
+      return result;
+    }
+    try {
+      if (!ResultColumn.haveSameDescription(entry.description().columns(), result.getColumns())) {
         throw PreparedCommand.createResultTypeChanged();
       }
+      result.reserveForParameters(parameterBytes);
       return result;
+    } catch (SqlException e) {
+      result.close();
+      throw e;
     }
   }
 

@@ -37,7 +37,11 @@ final class Cursors {
   }
 
   void declare(
-      String name, boolean isHoldable, long savepointNumber, Supplier<StatementResult> query) {
+      String name,
+      boolean isHoldable,
+      long savepointNumber,
+      long parameterBytes,
+      Supplier<StatementResult> query) {
     if (cursorsByName.containsKey(name)) {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
@@ -49,6 +53,7 @@ final class Cursors {
     StatementResult result = query.get();
     cursorsByName.put(name, new Cursor(result, isHoldable, savepointNumber, null));
     result.endMemoryAllowance();
+    result.reserveForParameters(parameterBytes);
   }
 
   Optional<List<ResultColumn>> findColumns(String name) {
@@ -113,9 +118,18 @@ final class Cursors {
   }
 
   /** Reads the holdable cursors into memory and closes the others, before a commit. */
-  void prepareCommit() {
+  void prepareCommit(MemoryPool pool) {
     closeMatching(cursor -> !cursor.isHoldable);
-    cursorsByName.values().forEach(cursor -> cursor.result.prepareHold());
+    cursorsByName.replaceAll(
+        (_, cursor) -> cursor.savepointNumber == COMMITTED ? cursor : holdCursor(cursor, pool));
+  }
+
+  private static Cursor holdCursor(Cursor cursor, MemoryPool pool) {
+    cursor.result.prepareHold();
+    if (cursor.lastFetch != null) {
+      cursor.lastFetch.finishReading();
+    }
+    return new Cursor(new HeldResult(cursor.result, pool), true, cursor.savepointNumber, null);
   }
 
   void finishCommit() {

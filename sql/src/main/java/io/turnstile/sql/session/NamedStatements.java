@@ -38,7 +38,8 @@ final class NamedStatements {
     }
     long sizeBytes =
         ENTRY_BYTES
-            + MemoryPool.estimateSizeBytes(text)
+            // The text, and the copies of its literals.
+            + 2 * MemoryPool.estimateSizeBytes(text)
             + statement.estimateHeapBytes()
             + description.estimateHeapBytes();
     memory.reserve(sizeBytes);

@@ -1,5 +1,6 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.sql.FixedResult;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of a started statement. It is closed at the latest when its transaction ends. */
 public final class Portal implements AutoCloseable {
-  private final StatementResult result;
+  private StatementResult result;
   private final StatementContext context;
   private final Set<Portal> openPortals;
 
@@ -95,6 +96,8 @@ public final class Portal implements AutoCloseable {
   public void close() {
     if (openPortals.remove(this)) {
       result.close();
+      // A finished portal stays reachable until its transaction ends, and must not retain its plan.
+      result = new FixedResult(result.getCommandTag());
     }
   }
 }

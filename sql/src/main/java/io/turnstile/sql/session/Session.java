@@ -181,7 +181,9 @@ public final class Session implements AutoCloseable {
   public Portal startWithoutRows(PreparedCommand prepared, @Nullable Object[] parameters) {
     context.setCanComputeRows(false);
     try {
-      return startPortal(prepared, parameters, false);
+      Portal portal = startPortal(prepared, parameters, false);
+      portal.suspend();
+      return portal;
     } finally {
       context.setCanComputeRows(true);
     }
@@ -437,6 +439,7 @@ public final class Session implements AutoCloseable {
     namedStatements.clear();
     namedStatements.confirmChanges();
     block.rollback();
+    context.getSettings().close();
   }
 
   private void enterTransaction(Command command) {

@@ -76,7 +76,8 @@ public final class SessionFactory {
   /** Opens a session whose default settings are {@code startupSettings}. */
   public Session openSession(
       String userName, Role role, Map<String, String> startupSettings, ClientConnection client) {
-    var settings = new Settings(userName, role, minLoggedDuration, startupSettings);
+    var settings =
+        new Settings(userName, role, minLoggedDuration, startupSettings, engine.getMemoryPool());
     var context =
         new StatementContext(
             userName,

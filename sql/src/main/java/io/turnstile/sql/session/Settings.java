@@ -2,6 +2,8 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.expression.PoolAccount;
 import io.turnstile.sql.function.SettingErrors;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.Strings;
@@ -34,6 +36,11 @@ final class Settings {
 
   private static final int MAX_SETTING_COUNT = 256;
   private static final int MAX_TEXT_LENGTH = 1024;
+  private static final long ALLOWANCE_BYTES = 16 << 10;
+
+  /** The current state, and the one that a rollback restores. Savepoints have their own account. */
+  private static final int RETAINED_STATE_COUNT = 2;
+
   private static final String CONNECTION_LIFETIME = "turnstile.connection_lifetime";
   private static final String TRANSACTION_PREFIX = "transaction_";
   static final Set<String> TRANSACTION_MODES =
@@ -44,6 +51,11 @@ final class Settings {
       Pattern.compile(IDENTIFIER + "(?:\\." + IDENTIFIER + ")+");
 
   private final Map<String, String> startupValues;
+  private final PoolAccount memory;
+
+  /** {@link #memory} is charged for its growth since the start, until {@link #close}. */
+  private long largestStateBytes;
+
   private boolean canChangeLogging = true;
 
   /** Other threads read it in {@link #getValue}. */
@@ -63,7 +75,9 @@ final class Settings {
       String userName,
       Role role,
       Optional<Duration> minLoggedDuration,
-      Map<String, String> startupSettings) {
+      Map<String, String> startupSettings,
+      MemoryPool pool) {
+    memory = new PoolAccount(pool, ALLOWANCE_BYTES);
     Map<String, String> identity =
         Map.of(
             "session_authorization", userName, "is_superuser", role == Role.ADMIN ? "on" : "off");
@@ -74,6 +88,7 @@ final class Settings {
     canChangeLogging = role == Role.ADMIN;
     startupSettings.forEach((name, value) -> setValue(Strings.toLowerCase(name), value, false));
     startupValues = state.sessionValues;
+    largestStateBytes = state.estimateHeapBytes();
     idleLockTimeout = findTimeout("turnstile.idle_lock_timeout");
   }
 
@@ -116,8 +131,24 @@ final class Settings {
       String transactionKey = key.substring("default_".length());
       setValue(transactionKey, getValue(transactionKey), true);
     }
+    State previous = state;
     setValue(
         key, assignment.value().orElse(startupValues.getOrDefault(key, defaultValue)), isLocal);
+    long growthBytes = state.estimateHeapBytes() - largestStateBytes;
+    if (growthBytes > 0) {
+      try {
+        memory.reserve(RETAINED_STATE_COUNT * growthBytes);
+      } catch (SqlException e) {
+        restoreState(previous);
+        throw e;
+      }
+      largestStateBytes += growthBytes;
+    }
+  }
+
+  /** Ends the session. */
+  void close() {
+    memory.close();
   }
 
   /** Keeps the connection's lifetime, which a pooler declares once for all of its clients. */

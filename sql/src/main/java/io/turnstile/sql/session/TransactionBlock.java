@@ -37,7 +37,7 @@ final class TransactionBlock {
   private final StorageTransaction storage;
   private final Settings settings;
   private final StatementContext context;
-  private final List<Savepoint> savepoints = new ArrayList<>();
+  private List<Savepoint> savepoints = new ArrayList<>();
   private final PoolAccount savepointMemory;
   private final Set<Portal> openPortals = new HashSet<>();
   private TransactionStatus status = TransactionStatus.IDLE;
@@ -224,7 +224,7 @@ final class TransactionBlock {
     // A failed commit ends the transaction, as any failure of an implicit transaction does.
     status = TransactionStatus.IMPLICIT;
     closePortals();
-    cursors.prepareCommit();
+    cursors.prepareCommit(engine.getMemoryPool());
     if (context.getDeferredConstraints().hasPendingChecks()) {
       context.getDeferredConstraints().setMode(List.of(), false);
       checkDueConstraints();
@@ -354,7 +354,8 @@ final class TransactionBlock {
 
   private void clearTransactionState() {
     context.getDeferredConstraints().clear();
-    savepoints.clear();
+    // A cleared list would keep its capacity.
+    savepoints = new ArrayList<>();
     savepointMemory.close();
     status = TransactionStatus.IDLE;
   }
