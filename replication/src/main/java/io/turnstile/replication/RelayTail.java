@@ -67,6 +67,14 @@ public final class RelayTail implements Tail {
   }
 
   @Override
+  public CompletableFuture<Boolean> probeContinuation(int nodeId, LogPosition position) {
+    return CompletableFuture.allOf()
+        .thenComposeAsync(
+            _ -> new ContinuationProbe(context, nodeId, position).probeCandidates(),
+            context.eventLoop());
+  }
+
+  @Override
   public CompletableFuture<Void> stop() {
     return CompletableFuture.runAsync(
         () -> {

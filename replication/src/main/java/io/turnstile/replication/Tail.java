@@ -1,13 +1,19 @@
 package io.turnstile.replication;
 
 import io.turnstile.log.LogPosition;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Keeps the change log current from a subscription, unless consensus does so on a voter. */
 public interface Tail {
-  /** {@code hasDiverged} tells that the sequencer's log contradicts this node's committed log. */
-  record Loss(String reason, boolean hasDiverged) {}
+  /**
+   * Why the log does not continue.
+   *
+   * @param hasDiverged whether the sequencer's log contradicts this node's committed log
+   * @param purgedPosition the end of this node's log, if peers refused it only as purged
+   */
+  record Loss(String reason, boolean hasDiverged, Optional<LogPosition> purgedPosition) {}
 
   /**
    * Follows the log from the change log's end cursor. Can be called again after {@link #stop}.
@@ -16,6 +22,13 @@ public interface Tail {
    *     the subscription; unreachable nodes alone never cause this
    */
   void start(int nodeId, Consumer<Loss> onTailLost);
+
+  /**
+   * Probes all upstream candidates of {@code nodeId}, and completes with whether one can continue
+   * its log beyond {@code position}. Fails unless a majority of the voters answers or serves,
+   * because a voter that repairs its shards may have the only such log.
+   */
+  CompletableFuture<Boolean> probeContinuation(int nodeId, LogPosition position);
 
   /** Completes when no further batch will be appended, so that the change log can be reset. */
   CompletableFuture<Void> stop();

@@ -282,8 +282,15 @@ final class TailFollower implements Subscription.Listener {
       Membership view = Objects.requireNonNull(membership);
       Optional<Refusal> sequencerRefusal =
           view.findMember(view.sequencerNodeId()).flatMap(penalties::findRefusal);
+      boolean isContradicted =
+          view.members().stream()
+              .flatMap(member -> penalties.findRefusal(member).stream())
+              .anyMatch(Refusal.DIVERGED::equals);
       onTailLost.accept(
-          new Tail.Loss(refused.reason(), sequencerRefusal.equals(Optional.of(Refusal.DIVERGED))));
+          new Tail.Loss(
+              refused.reason(),
+              sequencerRefusal.equals(Optional.of(Refusal.DIVERGED)),
+              isContradicted ? Optional.empty() : Optional.of(refused.position())));
     }
   }
 

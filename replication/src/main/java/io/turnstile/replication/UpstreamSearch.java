@@ -35,7 +35,7 @@ final class UpstreamSearch {
     /**
      * No node can continue. {@code isUnanimous} tells that every voter and serving node refused.
      */
-    record Refused(String reason, boolean isUnanimous) implements Outcome {}
+    record Refused(LogPosition position, String reason, boolean isUnanimous) implements Outcome {}
   }
 
   /**
@@ -200,7 +200,8 @@ final class UpstreamSearch {
         probedMembers.values().stream()
             .filter(UpstreamSearch::isAuthoritative)
             .allMatch(this::hasRefused);
-    return new Outcome.Refused(reason + ", and no other node can continue from there", isUnanimous);
+    return new Outcome.Refused(
+        query.position, reason + ", and no other node can continue from there", isUnanimous);
   }
 
   /** Whether the node has the next batch, but is busy or is repairing it. */

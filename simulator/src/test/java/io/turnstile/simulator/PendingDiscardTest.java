@@ -9,7 +9,6 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -97,11 +96,8 @@ final class PendingDiscardTest {
 
     simulation.runFor(TIMEOUT);
 
-    KnownIssue.expectFailure(
-        () -> {
-          assertThat(listResetCounts(lagging)).isEqualTo(resetCounts);
-          assertThat(lagging.getFirst().getCore().getStore().findShardCursor(0)).isPresent();
-        });
+    assertThat(listResetCounts(lagging)).isEqualTo(resetCounts);
+    assertThat(lagging.getFirst().getCore().getStore().findShardCursor(0)).isPresent();
     nodes.getLast().getProcess().setPaused(false);
     lagging.forEach(this::waitUntilServing);
   }

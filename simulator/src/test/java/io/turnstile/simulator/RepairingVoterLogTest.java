@@ -7,7 +7,6 @@ import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -155,7 +154,7 @@ final class RepairingVoterLogTest {
     repairing.getProcess().setPaused(false);
     simulation.runUntil(() -> lifecycle.getStatus().phase() != Phase.STARTING_TAIL, TIMEOUT);
 
-    KnownIssue.expectFailure(() -> assertThat(countOpenShards(absent)).isEqualTo(SHARD_COUNT));
+    assertThat(countOpenShards(absent)).isEqualTo(SHARD_COUNT);
     followers.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty()));
     waitUntilAllServeAndVote();
     cluster.getNodes().forEach(SimulatedNode::checkContents);

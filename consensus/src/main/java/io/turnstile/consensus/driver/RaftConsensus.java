@@ -406,9 +406,7 @@ public final class RaftConsensus implements Consensus {
             node.getLeader()
                 .map(leader -> leader.commitFence().thenApply(FenceResponse::new))
                 .orElseGet(RaftConsensus::failAsFollower));
-    registerHandler(
-        ConsensusProtocol.SKIP,
-        request -> CompletableFuture.completedFuture(handleSkip(node, request)));
+    registerHandler(ConsensusProtocol.SKIP, request -> handleSkip(node, request));
     registerHandler(ConsensusProtocol.RECOVER, request -> handleRecover(node, request));
   }
 
@@ -464,26 +462,79 @@ public final class RaftConsensus implements Consensus {
         : delayUntilVoteIsSaved(response).exceptionally(_ -> response);
   }
 
-  private SkipResponse handleSkip(RaftNode node, SkipRequest request) {
-    boolean hasReplacement =
-        membershipView
-            .getCommittedMembership()
-            .filter(
+  private CompletableFuture<SkipResponse> handleSkip(RaftNode node, SkipRequest request) {
+    if (!isSkipRequired(node, request)) {
+      return CompletableFuture.completedFuture(new SkipResponse(Optional.empty()));
+    }
+    CompletableFuture<Boolean> demotionCheck =
+        node.getLeader().orElseThrow().hasAnsweringMajorityWithout(request.voterNodeId())
+            ? CompletableFuture.completedFuture(true)
+            : probeReplacements(node);
+    return demotionCheck.thenApply(
+        canDemote ->
+            new SkipResponse(
+                canDemote && isSkipRequired(node, request)
+                    ? Optional.of(log.getCommitPoint())
+                    : Optional.empty()));
+  }
+
+  private boolean isSkipRequired(RaftNode node, SkipRequest request) {
+    return node.getLeader().filter(Leader::isStalled).isPresent() && isPurged(request.position());
+  }
+
+  private boolean isPurged(LogPosition position) {
+    return log.getBounds()
+        .filter(bounds -> position.isBefore(bounds.start().position()))
+        .isPresent();
+  }
+
+  /**
+   * Completes with whether a replica that can become a voter answers now. The view is no evidence,
+   * because a stalled leader cannot commit a replica's failure or withdrawal.
+   */
+  private CompletableFuture<Boolean> probeReplacements(RaftNode node) {
+    List<Member> candidates =
+        membershipView.getCommittedMembership().stream()
+            .flatMap(
                 view ->
                     view.members().stream()
-                        .anyMatch(
+                        .filter(
                             member ->
                                 !member.isVoter() && VoterEligibility.isCandidate(view, member)))
-            .isPresent();
-    return new SkipResponse(
-        node.getLeader()
-            .filter(Leader::isStalled)
-            .filter(
-                leader ->
-                    hasReplacement || leader.hasAnsweringMajorityWithout(request.voterNodeId()))
-            .flatMap(_ -> log.getBounds())
-            .filter(bounds -> request.position().isBefore(bounds.start().position()))
-            .map(_ -> log.getCommitPoint()));
+            .toList();
+    var result = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] probes =
+        candidates.stream()
+            .map(
+                member ->
+                    probeReplacement(node, member)
+                        .thenAccept(
+                            canReplace -> {
+                              if (canReplace) {
+                                result.complete(true);
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(probes).thenRun(() -> result.complete(false));
+    return result;
+  }
+
+  private CompletableFuture<Boolean> probeReplacement(RaftNode node, Member member) {
+    var result = new CompletableFuture<Boolean>();
+    node.getIo()
+        .send(
+            Voter.of(member),
+            ConsensusProtocol.POLL,
+            new ConsensusProtocol.PollRequest(member.nodeId(), /* minimumTerm= */ 0),
+            ConsensusTuning.RPC,
+            response ->
+                result.complete(
+                    response
+                        .state()
+                        .filter(state -> !isPurged(state.committedPosition()))
+                        .isPresent()),
+            _ -> result.complete(false));
+    return result;
   }
 
   private CompletableFuture<Empty> handleRecover(RaftNode node, RecoverRequest request) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter that has lost its tail copies the data only after its demotion, which needs a commit. If
@@ -26,6 +28,7 @@ public final class LogSkipper {
     CompletableFuture<Void> skipLogTo(CommitPoint point);
   }
 
+  private static final Logger logger = LoggerFactory.getLogger(LogSkipper.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
   private final EventLoop loop;
@@ -61,13 +64,22 @@ public final class LogSkipper {
     return lastSkip.handle((_, _) -> true);
   }
 
+  /** A failed attempt is not repeated with {@code point}, because the leader's offer may end. */
   private void skipTo(CommitPoint point) {
     steps.runStep(
         "skip the purged batches",
         () -> {
           lastSkip = prepareSkip.apply(point).thenCompose(_ -> voterLog.skipLogTo(point));
-          return lastSkip;
+          return lastSkip.handle((_, failure) -> Optional.ofNullable(failure));
         },
-        _ -> start());
+        failure -> {
+          failure.ifPresent(
+              cause ->
+                  logger.info(
+                      "Not skipping to position={}: {}",
+                      point.cursor().position(),
+                      cause.toString()));
+          start();
+        });
   }
 }

@@ -117,6 +117,9 @@ public final class NodeLifecycle {
   /** The view's recovery count when the tail was lost; empty once the discard has begun. */
   private OptionalLong pendingLossRecoveryCount = OptionalLong.empty();
 
+  /** See {@link Tail.Loss#purgedPosition}; of the last loss. */
+  private Optional<LogPosition> purgedPosition = Optional.empty();
+
   private int canceledLossCount;
 
   private volatile boolean isRemoved;
@@ -416,7 +419,7 @@ public final class NodeLifecycle {
           () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId()),
           reason ->
               reason
-                  .map(text -> new Tail.Loss(text, /* hasDiverged= */ false))
+                  .map(text -> new Tail.Loss(text, /* hasDiverged= */ false, Optional.empty()))
                   .ifPresentOrElse(this::handleTailLost, this::startTail));
     }
     listener.onIdentityKnown(getIdentity().nodeId());
@@ -441,7 +444,7 @@ public final class NodeLifecycle {
         new Step("stop skipping the log", logSkipper::stop),
         new Step("check that the log may be discarded", this::checkLogMayBeDiscarded),
         new Step("find a current copy of every shard", this::checkCurrentCopiesExist),
-        new Step("stop the tail and discard the shards", this::stopLogReaders),
+        new Step("stop the tail and discard the shards", this::prepareReset),
         new Step("start the change log", () -> resetLogUnlessVoter(state.isTailLost())));
   }
 
@@ -476,6 +479,18 @@ public final class NodeLifecycle {
   }
 
   /**
+   * If all voters serve, each acknowledgment stands for a complete copy, so no commit depends on
+   * this node's shards. The view is current, because it came with the answer to the withdrawal.
+   */
+  private CompletableFuture<Void> prepareReset() {
+    return getMembership().members().stream()
+            .filter(Member::isVoter)
+            .allMatch(voter -> voter.servingSince().isPresent())
+        ? stopLogReaders()
+        : stopLogReadersUnlessContinued(canceledLossCount);
+  }
+
+  /**
    * Makes the same checks as a reset of the log: a refusal ends the process, and the skip fails
    * unless other members have every shard.
    */
@@ -497,12 +512,17 @@ public final class NodeLifecycle {
             },
             loop)
         .thenCompose(_ -> checkCopiesExistForSkip(point))
+        .thenComposeAsync(_ -> stopLogReadersUnlessContinued(expectedCanceledLossCount), loop);
+  }
+
+  private CompletableFuture<Void> stopLogReadersUnlessContinued(int expectedCanceledLossCount) {
+    return cancelTailLossIfContinued()
         .thenComposeAsync(
             _ ->
                 canceledLossCount == expectedCanceledLossCount
                     ? stopLogReaders()
                     : CompletableFuture.failedFuture(
-                        new IllegalStateException("a forced recovery has canceled the skip")),
+                        new IllegalStateException("the loss of the tail has been canceled")),
             loop);
   }
 
@@ -700,6 +720,7 @@ public final class NodeLifecycle {
       planningSteps.cancelSteps();
       areAllShardsObsolete = true;
       pendingLossRecoveryCount = OptionalLong.of(Terms.getRecoveryCount(getMembership().term()));
+      purgedPosition = loss.purgedPosition();
       divergedRecoveryCount =
           loss.hasDiverged()
               ? OptionalLong.of(Terms.getRecoveryCount(node.changeLog().getCommitPoint().term()))
@@ -720,14 +741,44 @@ public final class NodeLifecycle {
         && Terms.getRecoveryCount(term) > pendingLossRecoveryCount.getAsLong()) {
       logger.info(
           "Keeping the log and the shards, because a forced recovery precedes term={}", term);
-      pendingLossRecoveryCount = OptionalLong.empty();
-      canceledLossCount++;
-      areAllShardsObsolete = false;
-      var _ = logSkipper.stop();
       getAnnouncer().cancelRequests();
-      startTail();
-      handleEvent(new Event.TailLossCanceled());
+      cancelTailLoss();
     }
+  }
+
+  /**
+   * The last check before a discard. A node that was unreachable when the tail was lost may have a
+   * log that, with this node's shards, is the second copy of the data.
+   */
+  private CompletableFuture<Void> cancelTailLossIfContinued() {
+    if (pendingLossRecoveryCount.isEmpty() || purgedPosition.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    LogPosition position = purgedPosition.get();
+    int expectedCanceledLossCount = canceledLossCount;
+    return node.tail()
+        .probeContinuation(getIdentity().nodeId(), position)
+        .thenAcceptAsync(
+            canContinue -> {
+              if (canContinue
+                  && pendingLossRecoveryCount.isPresent()
+                  && canceledLossCount == expectedCanceledLossCount) {
+                logger.info(
+                    "Keeping the log and the shards, because a node continues the log after position={}",
+                    position);
+                cancelTailLoss();
+              }
+            },
+            loop);
+  }
+
+  private void cancelTailLoss() {
+    pendingLossRecoveryCount = OptionalLong.empty();
+    canceledLossCount++;
+    areAllShardsObsolete = false;
+    var _ = logSkipper.stop();
+    startTail();
+    handleEvent(new Event.TailLossCanceled());
   }
 
   private boolean handleFatalFailure(Throwable cause) {
@@ -768,7 +819,9 @@ public final class NodeLifecycle {
           if (lag.isEmpty()) {
             handleTailLost(
                 new Tail.Loss(
-                    "its log has commits that the sequencer lacks", /* hasDiverged= */ true));
+                    "its log has commits that the sequencer lacks",
+                    /* hasDiverged= */ true,
+                    Optional.empty()));
           } else if (lag.get().compareTo(MAX_READY_LAG) <= 0) {
             onDone.run();
           } else {
