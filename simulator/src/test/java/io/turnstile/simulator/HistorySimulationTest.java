@@ -407,18 +407,23 @@ final class HistorySimulationTest {
     SimulatedNode formerLeader = nodes.getFirst();
     SimulatedNode returning = nodes.getLast();
     cluster.separateNodes(List.of(formerLeader));
+    // The requests queue meanwhile, so that they fit into the few batches that may be in flight.
+    formerLeader.getProcess().hangThread("consensus");
     for (int i = 0; i < 50; i++) {
       var _ = formerLeader.runCommand(core -> core.getSequencerClient().appendBarrier(1, false));
     }
+    simulation.runFor(Duration.ofMillis(50));
+    formerLeader.getProcess().resumeThreads();
     commitBarriers(returning, 3);
     simulation.runFor(SETTLING_TIME);
     LogPosition discarded = getEnd(returning).position();
     nodes.subList(1, 3).forEach(SimulatedNode::killProcess);
-    cluster.getLinks().unblockAll();
     simulation.runFor(SETTLING_TIME);
     assertThat(planRecovery(formerLeader).keptPosition()).isGreaterThan(discarded.value());
     cluster.getRaftChecker().allowFork();
     recoverFrom(formerLeader);
+    // Before the recovery, an append that a blocked link still holds would replace the suffix.
+    cluster.getLinks().unblockAll();
     waitUntilServing(formerLeader);
     Cursor acknowledged = commitBarriers(formerLeader, 3);
 
