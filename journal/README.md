@@ -257,6 +257,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`ROLLBACK TO` kept the row locks of the statements that it undid](bug-savepoint-keeps-row-locks.md)
 - [`SKIP LOCKED` repeated without end after a failover](bug-skip-locked-spins.md)
 - [A transaction of 10 MB over 2,000 tables took minutes](bug-staging-many-tables.md)
+- [Clients of a leader that could not commit waited without an error](bug-stalled-leader-gives-no-error.md)
 - [Clients of a node whose apply had stalled waited without an error](bug-stalled-apply-gives-no-error.md)
 - [A client that stalled in `COPY FROM` kept its row locks](bug-stalled-copy-keeps-locks.md)
 - [A lock holder whose reads hung blocked other nodes for five minutes](bug-stalled-reads-keep-locks.md)

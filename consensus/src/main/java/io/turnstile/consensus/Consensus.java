@@ -74,6 +74,14 @@ public interface Consensus {
   CompletableFuture<Void> confirmLeadership(long term);
 
   /**
+   * Returns whether this node leads and has uncommitted batches, of which no majority has long
+   * taken any part. A slow transfer is no stall.
+   */
+  default boolean isCommitStalled() {
+    return false;
+  }
+
+  /**
    * On the leader, replaces or removes a voter. Completes when the node no longer votes, or when it
    * is one of two voters and keeps its vote because no operator has removed it. Fails with {@link
    * RefusedException} if it is the last voter.

@@ -226,6 +226,9 @@ final class LeaderTerm {
 
   /** Paces the origins, sends heartbeats, and ends the sessions and locks of silent origins. */
   void checkSessions() {
+    if (dependencies.consensus().isCommitStalled()) {
+      closeOpenSessions();
+    }
     blockingNodeIds = LockService.findBlockingNodeIds(sessions.values());
     pacing.setBusyOriginCount(
         (int) sessions.values().stream().filter(OriginSession::isBusy).count());
@@ -251,6 +254,18 @@ final class LeaderTerm {
     membershipEditor.close();
     sessions.values().forEach(OriginSession::close);
     openResponses.completeAll(new OpenResponse.Unavailable());
+  }
+
+  /**
+   * An origin has timeouts only while it has no session, and the next one opens with a commit.
+   * Until then it answers no strict read either, which could miss a commit with an unknown outcome.
+   */
+  private void closeOpenSessions() {
+    List<OriginSession> openSessions =
+        sessions.values().stream().filter(OriginSession::isOpen).toList();
+    // All are closed before any lock is passed on, which could let another of them commit.
+    openSessions.forEach(OriginSession::close);
+    openSessions.forEach(processor::closeSession);
   }
 
   private void fillBatch() {

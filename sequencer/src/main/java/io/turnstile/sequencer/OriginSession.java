@@ -130,6 +130,11 @@ final class OriginSession {
     return isClosed;
   }
 
+  /** Returns whether the session's start has committed, and it is not closed. */
+  boolean isOpen() {
+    return openResponse.isDone() && !isClosed;
+  }
+
   boolean isExpired() {
     return clock.getMonotonicNanos() - lastCallNanos > CommitProtocol.SESSION_TIMEOUT.toNanos();
   }

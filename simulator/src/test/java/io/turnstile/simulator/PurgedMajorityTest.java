@@ -8,9 +8,15 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.Freshness;
+import io.turnstile.transaction.Origin;
+import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
+import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +129,32 @@ final class PurgedMajorityTest {
     waitUntilAllServeAndVote();
     nodes.forEach(SimulatedNode::checkContents);
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
+  }
+
+  /** The lagging voter answers at once, so the leader keeps its term. */
+  @Test
+  void requestsFailWhileTheLeaderCannotCommit() {
+    List<SimulatedNode> nodes = startWithLaggingLastVoter();
+    Origin origin = nodes.getFirst().getCore().getOrigin();
+    Transaction transaction = simulation.await(origin.begin(new Freshness.Strict()));
+    transaction.put(WritePrograms.SEAT_RANGE.end(), new byte[] {7});
+    nodes.get(1).killProcess();
+    nodes.get(2).getProcess().setPaused(false);
+
+    CompletableFuture<LogPosition> commit = transaction.commit();
+
+    assertThat(waitForFailure(commit)).isEqualTo(Reason.OUTCOME_UNKNOWN);
+    // The commit can still take effect, so no read may suggest that it has not.
+    assertThat(waitForFailure(origin.begin(new Freshness.Strict()))).isEqualTo(Reason.NOT_SERVING);
+    nodes.get(1).startProcess();
+    waitUntilAllServeAndVote();
+    simulation.await(origin.begin(new Freshness.Strict())).close();
+    nodes.forEach(SimulatedNode::checkContents);
+  }
+
+  private Reason waitForFailure(CompletableFuture<?> future) {
+    assertThat(simulation.pollUntil(future::isDone, TIMEOUT)).as("has a result").isTrue();
+    return ((TransactionException) future.exceptionNow()).getReason();
   }
 
   private List<SimulatedNode> startWithLaggingLastVoter() {

@@ -221,6 +221,11 @@ public final class RaftConsensus implements Consensus {
     return isCommitOverdue;
   }
 
+  @Override
+  public boolean isCommitStalled() {
+    return isCommitOverdue && getParts().node().getLeader().filter(Leader::isStalled).isPresent();
+  }
+
   /** Returns why this node is waiting, such as a closed recovery gate, for operators. */
   public Optional<String> getWaitReason() {
     return status.waitReason();
