@@ -6,7 +6,6 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,7 +215,7 @@ final class LogRecovery {
               "no space for a copy of the last lengthBytes=" + lengthBytes + " of path=" + path));
     }
     if (lengthBytes > 0) {
-      Path temporaryPath = directory.resolve("partial" + COPY_SUFFIX);
+      Path temporaryPath = getTemporaryPath(directory);
       disk.deleteRecursively(temporaryPath);
       copyRange(path, offset, temporaryPath, 0, lengthBytes);
       disk.rename(temporaryPath, copyPath);
@@ -224,6 +223,11 @@ final class LogRecovery {
     }
     copyRange(path, offset, path, offset, lengthBytes);
     disk.deleteRecursively(copyPath);
+  }
+
+  /** Returns the path of an unfinished copy, which the next start deletes. */
+  static Path getTemporaryPath(Path directory) {
+    return directory.resolve("partial" + COPY_SUFFIX);
   }
 
   private boolean hasSpaceForCopy(long lengthBytes) {
@@ -236,12 +240,7 @@ final class LogRecovery {
       Path source, long sourceOffset, Path target, long targetOffset, long lengthBytes) {
     try (DiskFile input = disk.openForReading(source);
         DiskFile output = disk.openForWriting(target)) {
-      for (long offset = 0; offset < lengthBytes; offset += REWRITE_BUFFER_BYTES) {
-        var buffer =
-            ByteBuffer.allocate((int) Math.min(REWRITE_BUFFER_BYTES, lengthBytes - offset));
-        input.readFully(buffer, sourceOffset + offset);
-        output.writeFully(buffer.flip(), targetOffset + offset);
-      }
+      SegmentFile.copyBytes(input, sourceOffset, output, targetOffset, lengthBytes);
       output.sync();
     }
   }

@@ -135,6 +135,15 @@ final class SegmentFile {
     drainBuffer(file, offset, buffer);
   }
 
+  static void copyBytes(
+      DiskFile input, long inputOffset, DiskFile output, long outputOffset, long lengthBytes) {
+    for (long offset = 0; offset < lengthBytes; offset += WRITE_BUFFER_BYTES) {
+      var buffer = ByteBuffer.allocate((int) Math.min(WRITE_BUFFER_BYTES, lengthBytes - offset));
+      input.readFully(buffer, inputOffset + offset);
+      output.writeFully(buffer.flip(), outputOffset + offset);
+    }
+  }
+
   private static int drainBuffer(DiskFile file, long offset, ByteBuffer buffer) {
     int byteCount = buffer.position();
     if (byteCount > 0) {

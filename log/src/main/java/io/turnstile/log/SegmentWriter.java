@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Owns the segment files, and makes them follow the {@link BatchCache}. Thread-safe, except that
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * manifest is damaged.
  */
 final class SegmentWriter {
+  private static final Logger logger = LoggerFactory.getLogger(SegmentWriter.class);
   private static final int PREALLOCATION_BYTES = 256 << 10;
 
   private final Environment environment;
@@ -313,10 +316,43 @@ final class SegmentWriter {
       syncOrHalt(openFile()::sync, getPath(segments.getLast()));
       isFileDirty = false;
     }
+    if (file != null && verifier.isEmpty() && isDeleted(getPath(segments.getLast()))) {
+      restoreLastSegment(file);
+    }
     if (isDirectoryDirty) {
       syncDirectory();
       isDirectoryDirty = false;
     }
+  }
+
+  /** A failed lookup is no evidence of a deletion, and must not stop the writes. */
+  private boolean isDeleted(Path path) {
+    try {
+      return !disk.exists(path);
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  /** Copies a segment that another process has deleted from its open file back to its path. */
+  private void restoreLastSegment(DiskFile deletedFile) {
+    Segment segment = segments.getLast();
+    Path temporaryPath = LogRecovery.getTemporaryPath(directory);
+    try {
+      disk.deleteRecursively(temporaryPath);
+      try (DiskFile output = disk.openForWriting(temporaryPath)) {
+        SegmentFile.copyBytes(deletedFile, 0, output, 0, segment.sizeBytes());
+        output.sync();
+      }
+      disk.rename(temporaryPath, getPath(segment));
+    } catch (UncheckedIOException e) {
+      disk.deleteRecursively(temporaryPath);
+      throw e;
+    }
+    isDirectoryDirty = true;
+    closeFile();
+    var _ = openFile();
+    logger.warn("Restored the open log segment path={}, which was deleted", getPath(segment));
   }
 
   private void syncDirectory() {

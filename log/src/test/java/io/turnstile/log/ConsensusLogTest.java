@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The uncommitted suffix, its truncation, and preallocated and recycled segments. */
 final class ConsensusLogTest {
@@ -57,6 +59,27 @@ final class ConsensusLogTest {
       openLog();
       assertThat(log.getState().last()).as("seed=%d", seed).isEqualTo(getCursor(5));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 30})
+  void keepsSyncedBatchesAfterTheOpenSegmentIsDeleted(int laterBatchCount) {
+    createLog(1);
+    appendAfter(0, 1);
+    log.flush();
+    log.commit(getCursor(1).position());
+    disk.deleteRecursively(SegmentFile.listFiles(disk, DIRECTORY).getLast());
+    disk.syncDirectory(DIRECTORY);
+
+    for (int i = 1; i <= laterBatchCount; i++) {
+      appendAfter(i, 1);
+    }
+    log.flush();
+    process.kill();
+    disk.losePower();
+    openLog();
+
+    assertThat(log.getState().last()).isEqualTo(getCursor(1 + laterBatchCount));
   }
 
   @Test

@@ -221,7 +221,11 @@ class SegmentedChangeLogTest {
       switch (seed % 3) {
         case 0 -> disk.corruptByte(path, offset, simulation.getRandom().nextInt(1, 256));
         case 1 -> file.truncate(offset);
-        default -> disk.deleteRecursively(path);
+        default -> {
+          // An open log would restore its last segment.
+          log.close();
+          disk.deleteRecursively(path);
+        }
       }
       log.close();
       openLog();
