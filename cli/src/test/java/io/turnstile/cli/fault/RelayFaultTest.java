@@ -47,8 +47,23 @@ final class RelayFaultTest {
     for (ObservedJoin receiver : receivers) {
       receiver.waitForManifests();
     }
-    relay.advanceCopyTo(60);
-    while (cluster.getStatus(RELAY).snapshotBytesSent() == 0) {
+    if (fault == Fault.CORRUPTED) {
+      // A request that is held for long makes its receiver avoid the relay, so none may precede
+      // the corruption.
+      for (int nodeIndex : RECEIVERS) {
+        cluster.pause(nodeIndex);
+      }
+      relay.advanceCopyTo(60);
+      corruptEveryPartialChunk();
+      for (int nodeIndex : RECEIVERS) {
+        cluster.resume(nodeIndex);
+      }
+    } else {
+      relay.advanceCopyTo(60);
+    }
+    while (fault == Fault.CORRUPTED
+        ? countChecksumFailures() == 0
+        : cluster.getStatus(RELAY).snapshotBytesSent() == 0) {
       for (ObservedJoin receiver : receivers) {
         receiver.deliverBytes(512 << 10);
       }
@@ -61,8 +76,7 @@ final class RelayFaultTest {
     switch (fault) {
       case KILLED -> cluster.kill(RELAY);
       case PAUSED -> cluster.pause(RELAY);
-      case RATE_LIMITED -> {}
-      case CORRUPTED -> corruptEveryPartialChunk();
+      case RATE_LIMITED, CORRUPTED -> {}
     }
     receivers.forEach(ObservedJoin::releaseCopy);
     for (ObservedJoin receiver : receivers) {
@@ -74,14 +88,15 @@ final class RelayFaultTest {
       case KILLED -> cluster.startNode(RELAY);
       case PAUSED -> cluster.resume(RELAY);
       case RATE_LIMITED -> assertThat(cluster.getStatus(RELAY).phase()).isEqualTo(Phase.COPYING);
-      case CORRUPTED ->
-          assertThat(
-                  cluster.countLogLines(RECEIVERS.getFirst(), "fails its checksum")
-                      + cluster.countLogLines(RECEIVERS.getLast(), "fails its checksum"))
-              .isPositive();
+      case CORRUPTED -> {}
     }
     relay.finish();
     cluster.checkAllNodesAndNoFailedWrite();
+  }
+
+  private long countChecksumFailures() throws IOException {
+    return cluster.countLogLines(RECEIVERS.getFirst(), "fails its checksum")
+        + cluster.countLogLines(RECEIVERS.getLast(), "fails its checksum");
   }
 
   private void corruptEveryPartialChunk() throws IOException {
