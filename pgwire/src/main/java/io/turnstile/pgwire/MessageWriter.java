@@ -3,6 +3,7 @@ package io.turnstile.pgwire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.turnstile.runtime.LargeAllocations;
+import io.turnstile.runtime.MemoryAllowance;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
@@ -62,11 +63,15 @@ final class MessageWriter {
   private static final int MAX_ROW_BYTES = 64 << 20;
   private static final int UNBUDGETED_ROW_BYTES = 64 << 10;
 
+  /** The buffer's capacity with one such row after the output that precedes a flush. */
+  private static final int ALLOWANCE_BYTES = 128 << 10;
+
   /** An error can quote a value of any size. */
   private static final int MAX_ERROR_FIELD_LENGTH = 8192;
 
   private final MessageChannel channel;
   private final MemoryBudget budget;
+  private final MemoryAllowance allowance;
   private ByteBuf buffer = Unpooled.buffer(INITIAL_CAPACITY_BYTES);
 
   /** The end of the last complete message. A message that failed halfway is overwritten. */
@@ -78,6 +83,7 @@ final class MessageWriter {
   MessageWriter(MessageChannel channel, MemoryBudget budget) {
     this.budget = budget;
     this.channel = channel;
+    allowance = budget.createAllowance(ALLOWANCE_BYTES);
   }
 
   int getSizeBytes() {
@@ -92,6 +98,9 @@ final class MessageWriter {
     long excessBytes = Math.max(0, reservedBytes - sizeBytes);
     budget.release(excessBytes);
     reservedBytes -= excessBytes;
+    if (sizeBytes == 0) {
+      allowance.releaseAll();
+    }
   }
 
   /** Takes over a reservation for the buffer, and releases it once the socket has the bytes. */
@@ -284,6 +293,13 @@ final class MessageWriter {
       LargeAllocations.reserve(rowBytes);
       Reservations.reserve(budget, bytes.length, "a result row");
       reservedBytes += bytes.length;
+    } else {
+      // The capacity is up to twice the size.
+      long capacityBytes = Math.min(ALLOWANCE_BYTES, 2 * (sizeBytes + rowBytes));
+      long growthBytes =
+          Math.max(0, capacityBytes - allowance.coverBytes(capacityBytes) - reservedBytes);
+      Reservations.reserve(budget, growthBytes, "a result row");
+      reservedBytes += growthBytes;
     }
     buffer.writeBytes(bytes);
   }

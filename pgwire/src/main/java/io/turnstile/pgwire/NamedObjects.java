@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.runtime.MemoryAllowance;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -32,12 +33,15 @@ final class NamedObjects<T extends NamedObjects.Entry> {
   private final int maxCount;
   private final MemoryBudget budget;
   private final Map<String, T> objects = new HashMap<>();
+  private final MemoryAllowance allowance;
   private long totalBytes;
+  private long chargedBytes;
 
   NamedObjects(String kind, int maxCount, MemoryBudget budget) {
     this.kind = kind;
     this.maxCount = maxCount;
     this.budget = budget;
+    allowance = budget.createAllowance(UNBUDGETED_BYTES);
   }
 
   @Nullable T find(String name) {
@@ -98,16 +102,14 @@ final class NamedObjects<T extends NamedObjects.Entry> {
   }
 
   private void setTotalBytes(long sizeBytes) {
-    long growthBytes = getBudgetedBytes(sizeBytes) - getBudgetedBytes(totalBytes);
-    if (growthBytes > 0) {
-      Reservations.reserve(budget, growthBytes, kind);
-    } else {
+    long growthBytes = sizeBytes - allowance.coverBytes(sizeBytes) - chargedBytes;
+    if (growthBytes <= 0) {
       budget.release(-growthBytes);
+    } else if (!budget.tryReserve(growthBytes)) {
+      var _ = allowance.coverBytes(totalBytes - chargedBytes);
+      throw Reservations.createExhaustedError(budget, growthBytes, kind);
     }
+    chargedBytes += growthBytes;
     totalBytes = sizeBytes;
-  }
-
-  private static long getBudgetedBytes(long sizeBytes) {
-    return Math.max(0, sizeBytes - UNBUDGETED_BYTES);
   }
 }

@@ -10,9 +10,11 @@ import io.turnstile.sql.session.Role;
 import io.turnstile.sql.session.SessionFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,7 +23,10 @@ final class RetainedOutputTest {
   private static final String LARGE_QUERY =
       "SELECT repeat('x', 1000) FROM generate_series(1, 3000)";
 
-  private final MemoryBudget budget = new MemoryBudget(256 << 20);
+  private final MemoryBudget reserve = new MemoryBudget(1 << 20);
+  private final MemoryBudget budget = new MemoryBudget(256 << 20, reserve);
+  private final MemoryBudget queryBudget = new MemoryBudget(256 << 20, reserve);
+  private final StringBuilder output = new StringBuilder();
   private final List<Long> unbudgetedBytes = new ArrayList<>();
 
   private final ByteStream socket =
@@ -34,6 +39,7 @@ final class RetainedOutputTest {
         @Override
         public void write(ByteBuffer source) {
           unbudgetedBytes.add(source.remaining() - budget.getUsedBytes());
+          output.append(StandardCharsets.ISO_8859_1.decode(source));
         }
 
         @Override
@@ -46,8 +52,65 @@ final class RetainedOutputTest {
   @ParameterizedTest
   @ValueSource(strings = {LARGE_QUERY + "; SELECT 1", "CREATE TABLE t (a int); " + LARGE_QUERY})
   void blockedWriteHoldsItsReservation(String text) throws Exception {
+    QueryProtocol protocol = runQuery(text);
+    assertThat(unbudgetedBytes).isNotEmpty().allMatch(byteCount -> byteCount < 64 << 10);
+    protocol.close();
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT repeat('x', 10000), repeat('y', 10000)",
+        "SELECT count(DISTINCT n) FROM generate_series(1, 500) n"
+      })
+  void allowanceNeedsTheReserveOrTheBudget(String text) throws Exception {
+    List<MemoryBudget> budgets = List.of(budget, queryBudget);
+    budgets.forEach(RetainedOutputTest::fillBudget);
+    runQuery(text).close();
+    fillBudget(reserve);
+    budgets.forEach(each -> each.release(each.getLimitBytes()));
+    runQuery(text).close();
+    budgets.forEach(RetainedOutputTest::fillBudget);
+    runQuery("SELECT 1").close();
+    assertThat(output).doesNotContain("ERROR");
+    runQuery(text).close();
+    assertThat(output).contains("53200");
+  }
+
+  @Test
+  void cursorIsChargedForItsLiterals() throws Exception {
+    QueryProtocol protocol =
+        runQuery("BEGIN; DECLARE c CURSOR FOR SELECT '" + "x".repeat(1 << 20) + "'");
+    assertThat(queryBudget.getUsedBytes()).isGreaterThan(1 << 20);
+    protocol.close();
+    assertThat(queryBudget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void portalIsChargedForItsReplacedStatement() throws Exception {
+    QueryProtocol protocol = runQuery("BEGIN");
+    handleMessage(protocol, MessageType.PARSE, "\0SELECT '" + "x".repeat(1 << 20) + "'\0\0\0");
+    handleMessage(protocol, MessageType.BIND, "portal" + "\0".repeat(8));
+    handleMessage(protocol, MessageType.PARSE, "\0SELECT 1\0\0\0");
+    assertThat(budget.getUsedBytes()).isGreaterThan(3 << 20);
+    protocol.close();
+    assertThat(budget.getUsedBytes() + reserve.getUsedBytes()).isZero();
+  }
+
+  private static void handleMessage(QueryProtocol protocol, MessageType type, String body) {
+    protocol.handleMessage(new Message(type, body.getBytes(StandardCharsets.UTF_8), 0, null));
+    protocol.handleMessage(new Message(MessageType.SYNC, new byte[0], 0, null));
+  }
+
+  /** Fails if an earlier connection has leaked a reservation. */
+  private static void fillBudget(MemoryBudget target) {
+    assertThat(target.tryReserve(target.getLimitBytes())).isTrue();
+  }
+
+  private QueryProtocol runQuery(String text) throws Exception {
     var replica = new InMemoryTransactionManager();
-    var sessions = new SessionFactory(new SqlEngine(replica, new MemoryBudget(256 << 20)), replica);
+    var sessions = new SessionFactory(new SqlEngine(replica, queryBudget), replica);
     var decoder = new MessageDecoder(budget);
     decoder.endStartup();
     decoder.markAuthenticated();
@@ -65,9 +128,6 @@ final class RetainedOutputTest {
     protocol.handleMessage(
         decoder.decodeMessage(
             ByteBuffer.wrap(WireClient.encodeFields('Q', text.length() + 5, text))));
-
-    assertThat(unbudgetedBytes).isNotEmpty().allMatch(byteCount -> byteCount < 64 << 10);
-    protocol.close();
-    assertThat(budget.getUsedBytes()).isZero();
+    return protocol;
   }
 }

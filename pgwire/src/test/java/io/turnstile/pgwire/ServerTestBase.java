@@ -25,7 +25,8 @@ abstract class ServerTestBase {
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
 
   final InMemoryTransactionManager replica = new InMemoryTransactionManager();
-  final MemoryBudget queryMemory = new MemoryBudget(256 << 20);
+  private final MemoryBudget allowanceReserve = new MemoryBudget(64 << 20);
+  final MemoryBudget queryMemory = new MemoryBudget(256 << 20, allowanceReserve);
   final SessionFactory sessions = new SessionFactory(new SqlEngine(replica, queryMemory), replica);
   private final List<WireClient> clients = new CopyOnWriteArrayList<>();
   PgServer server;
@@ -40,7 +41,7 @@ abstract class ServerTestBase {
                 address,
                 Optional.empty(),
                 getMaxConnectionCount(),
-                new MemoryBudget(MEMORY_LIMIT_BYTES)),
+                new MemoryBudget(MEMORY_LIMIT_BYTES, allowanceReserve)),
             sessions);
     client = connect();
     assertThat(
@@ -57,6 +58,7 @@ abstract class ServerTestBase {
       }
       waitUntil("all sessions end", () -> server.getConnectionCount() == 0);
       waitUntil("all memory is released", () -> server.getUsedMemoryBytes() == 0);
+      waitUntil("the allowances' reserve is empty", () -> allowanceReserve.getUsedBytes() == 0);
       assertThat(replica.openTransactionCount).hasValue(0);
     } finally {
       server.close();

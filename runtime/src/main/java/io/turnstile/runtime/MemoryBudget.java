@@ -10,19 +10,31 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryBudget {
   private final long limitBytes;
   private final @Nullable MemoryBudget parent;
+  private final @Nullable MemoryBudget allowanceReserve;
   private final AtomicLong usedBytes = new AtomicLong();
 
   public MemoryBudget(long limitBytes) {
-    this(limitBytes, null);
+    this(limitBytes, null, null);
   }
 
-  private MemoryBudget(long limitBytes, @Nullable MemoryBudget parent) {
+  /** The allowances of this budget and of its shares draw on {@code allowanceReserve}. */
+  public MemoryBudget(long limitBytes, MemoryBudget allowanceReserve) {
+    this(limitBytes, null, allowanceReserve);
+  }
+
+  private MemoryBudget(
+      long limitBytes, @Nullable MemoryBudget parent, @Nullable MemoryBudget allowanceReserve) {
     this.limitBytes = limitBytes;
     this.parent = parent;
+    this.allowanceReserve = allowanceReserve;
   }
 
   public MemoryBudget createShare(long shareLimitBytes) {
-    return new MemoryBudget(shareLimitBytes, this);
+    return new MemoryBudget(shareLimitBytes, this, allowanceReserve);
+  }
+
+  public MemoryAllowance createAllowance(long maxBytes) {
+    return new MemoryAllowance(allowanceReserve, maxBytes);
   }
 
   /** Reserves {@code sizeBytes}, or returns false and reserves nothing. */

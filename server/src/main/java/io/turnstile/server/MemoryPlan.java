@@ -66,7 +66,10 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
         Math.min(MAX_WRITE_BUFFER_BYTES, Math.min(getStorageBytes(), heapBytes) / 5));
   }
 
-  /** Leaves a quarter of the heap for garbage, and for each connection's small allowances. */
+  /**
+   * Leaves a quarter of the heap for garbage, for each connection's buffers, and for the reserve of
+   * their allowances.
+   */
   long getClientBytes() {
     long cacheBytes =
         getWriteBufferBytes()
@@ -76,7 +79,7 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   }
 
   ClientBudgets createClientBudgets() {
-    var clients = new MemoryBudget(getClientBytes());
+    var clients = new MemoryBudget(getClientBytes(), new MemoryBudget(heapBytes / 8));
     long shareBytes = getClientBytes() / 4 * 3;
     return new ClientBudgets(
         clients.createShare(shareBytes),

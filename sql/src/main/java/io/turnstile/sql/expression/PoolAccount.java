@@ -1,24 +1,30 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.runtime.MemoryAllowance;
+
 /** One owner's use of a {@link MemoryPool}, above a small allowance. Not thread-safe. */
 public final class PoolAccount implements AutoCloseable {
   private final MemoryPool pool;
-  private long allowanceBytes;
+  private final MemoryAllowance allowance;
+  private boolean hasAllowance;
   private long usedBytes;
   private long reservedBytes;
 
-  /** Creates an owner that does not touch the pool while it uses at most {@code allowanceBytes}. */
+  /** Creates an owner with a {@link MemoryAllowance} of at most {@code allowanceBytes}. */
   public PoolAccount(MemoryPool pool, long allowanceBytes) {
     this.pool = pool;
-    this.allowanceBytes = allowanceBytes;
+    allowance = pool.getBudget().createAllowance(allowanceBytes);
+    hasAllowance = allowanceBytes > 0;
   }
 
   /** Accounts for memory until {@link #release} or {@link #close}; fails with 53200. */
   public void reserve(long byteCount) {
     long newUsedBytes = usedBytes + byteCount;
-    if (newUsedBytes > reservedBytes + allowanceBytes) {
-      pool.reserve(newUsedBytes - reservedBytes);
+    long excessBytes = newUsedBytes - reservedBytes;
+    if (excessBytes > 0 && (!hasAllowance || allowance.coverBytes(excessBytes) < excessBytes)) {
+      pool.reserve(excessBytes);
       reservedBytes = newUsedBytes;
+      allowance.releaseAll();
     }
     usedBytes = newUsedBytes;
   }
@@ -30,8 +36,8 @@ public final class PoolAccount implements AutoCloseable {
 
   /** Charges all present and later use to the pool, and {@code fixedBytes} once. */
   public void endAllowance(long fixedBytes) {
-    if (allowanceBytes > 0) {
-      allowanceBytes = 0;
+    if (hasAllowance) {
+      hasAllowance = false;
       reserve(fixedBytes);
     }
   }
@@ -41,6 +47,7 @@ public final class PoolAccount implements AutoCloseable {
     if (reservedBytes > 0) {
       pool.release(reservedBytes);
     }
+    allowance.releaseAll();
     reservedBytes = 0;
     usedBytes = 0;
   }

@@ -1,5 +1,6 @@
 package io.turnstile.transaction.attempt;
 
+import io.turnstile.runtime.MemoryAllowance;
 import io.turnstile.runtime.MemoryBudget;
 
 /**
@@ -8,32 +9,39 @@ import io.turnstile.runtime.MemoryBudget;
  */
 final class MemoryAccount {
   /** Most transactions stay below this, and never touch the shared budget. */
-  private static final long GRANULARITY_BYTES = 64 << 10;
+  private static final long ALLOWANCE_BYTES = 60 << 10;
+
+  private static final long GRANULARITY_BYTES = 4 << 10;
 
   private final MemoryBudget budget;
+  private final MemoryAllowance allowance;
   private volatile long chargedBytes;
+  private volatile long recordedBytes;
   private boolean isClosed;
 
   MemoryAccount(MemoryBudget budget) {
     this.budget = budget;
+    allowance = budget.createAllowance(ALLOWANCE_BYTES);
   }
 
   /** Records the current use, and returns false if the budget refuses its growth. */
   boolean tryResize(long heapBytes) {
     long roundedBytes = heapBytes / GRANULARITY_BYTES * GRANULARITY_BYTES;
-    if (roundedBytes == chargedBytes) {
+    if (roundedBytes == recordedBytes) {
       return true;
     }
     synchronized (this) {
       if (isClosed) {
         return true;
       }
-      if (roundedBytes < chargedBytes) {
-        budget.release(chargedBytes - roundedBytes);
-      } else if (!budget.tryReserve(roundedBytes - chargedBytes)) {
+      long requiredBytes = roundedBytes - allowance.coverBytes(roundedBytes);
+      if (requiredBytes <= chargedBytes) {
+        budget.release(chargedBytes - requiredBytes);
+      } else if (!budget.tryReserve(requiredBytes - chargedBytes)) {
         return false;
       }
-      chargedBytes = roundedBytes;
+      chargedBytes = requiredBytes;
+      recordedBytes = roundedBytes;
       return true;
     }
   }
@@ -49,6 +57,7 @@ final class MemoryAccount {
 
   synchronized void close() {
     isClosed = true;
+    allowance.releaseAll();
     budget.release(chargedBytes);
     chargedBytes = 0;
   }
