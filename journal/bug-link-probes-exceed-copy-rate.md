@@ -8,7 +8,7 @@ Found by an independent tester (a model). It was a regression from [replacing a 
 **Cause.** Probes bypassed the upload limiter, and every joiner began with the same node, which could be the sequencer.
 
 **Fix.** A probe is charged like a chunk, and refused while the rate is exhausted or uploads yield to commits. The sequencer is
-probed only if no other node serves.
+probed only if no other node serves, or [as a last resort](bug-probes-skipped-only-healthy-source.md).
 
 **Cost.** If the other nodes' copy rate is below about 170 KiB/s or fully used, a joiner keeps a hung source until that changes.
 

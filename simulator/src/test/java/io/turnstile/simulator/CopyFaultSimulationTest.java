@@ -135,6 +135,22 @@ final class CopyFaultSimulationTest {
   }
 
   @Test
+  void copiesFromTheSequencerIfNoOtherSourceCanSend() {
+    List<SimulatedNode> sources = startSources(3, 0);
+    for (SimulatedNode source : sources) {
+      if (!source.equals(cluster.findLeader().orElseThrow())) {
+        withholdChunks(source);
+        source
+            .getNetwork()
+            .register(SnapshotProtocol.PROBE_LINK, Runnable::run, _ -> new CompletableFuture<>());
+      }
+    }
+    SimulatedNode joiner = addJoiners(1).getFirst();
+
+    waitUntil(joiner::isServing, 900);
+  }
+
+  @Test
   void probesCountTowardTheCopyRate() {
     List<SimulatedNode> nodes = startSources(2, 0);
     limitCopyRate(nodes.getFirst(), CHUNK_BYTES / 5);

@@ -336,6 +336,16 @@ public final class SnapshotCopier {
     }
 
     @Override
+    public Optional<Address> findFallbackSourceAddress(int sourceNodeId) {
+      int sequencerNodeId = context.getMembership().sequencerNodeId();
+      return context
+          .listOtherServingMembers()
+          .filter(member -> member.nodeId() == sequencerNodeId && member.nodeId() != sourceNodeId)
+          .map(Member::getPeerAddress)
+          .findFirst();
+    }
+
+    @Override
     public long countJoinersOnSharedDisk() {
       List<Member> localMembers =
           context.getMembership().members().stream()

@@ -27,6 +27,11 @@ public final class ChunkScheduler {
       return Optional.empty();
     }
 
+    /** Returns a source that is tried only after all others have long failed. */
+    default Optional<Address> findFallbackSourceAddress(int sourceNodeId) {
+      return Optional.empty();
+    }
+
     /** Returns the nodes that could replace {@code sourceNodeId}. */
     default List<Address> listOtherSourceAddresses(int sourceNodeId) {
       return List.of();

@@ -185,7 +185,9 @@ final class SourceSession {
     Link link = links.getLink(sourceNodeId);
     LinkProbe probe = links.getProbe(sourceNodeId);
     if (!isSourceFailing && link.needsProbe(context.getNowNanos()) && probe.isDue()) {
-      probe.sendProbe(receiver.listOtherSourceAddresses(sourceNodeId));
+      probe.sendProbe(
+          receiver.listOtherSourceAddresses(sourceNodeId),
+          receiver.findFallbackSourceAddress(sourceNodeId));
     }
     long sinceNanos = download.getLastProgressNanos();
     download.setUndeliverable(
