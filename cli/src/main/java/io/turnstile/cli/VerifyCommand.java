@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.server.NodeStatus;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyReport.NodeResult;
 import io.turnstile.server.verify.VerifyReport.Outcome;
@@ -37,9 +38,10 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     VerifyReport report;
+    boolean areEndpointsIdentified;
     try (NodeClient client = endpoints.createClient()) {
       Address endpoint = endpoints.selectEndpoint(client);
-      checkSameCluster(client, endpoint);
+      areEndpointsIdentified = checkSameCluster(client, endpoint);
       report = new ClusterVerifier(client).verify(endpoint, timeout);
     }
     spec.commandLine()
@@ -51,17 +53,26 @@ final class VerifyCommand implements Callable<Integer> {
     if (report.countNodes(Outcome.DIFFERS) > 0) {
       return ExitCode.MISMATCH;
     }
-    return report.isConsistent() ? ExitCode.SUCCESS : ExitCode.CONNECTION_FAILURE;
+    return report.isConsistent() && areEndpointsIdentified
+        ? ExitCode.SUCCESS
+        : ExitCode.CONNECTION_FAILURE;
   }
 
-  /** Otherwise an endpoint of another cluster would appear to have been verified. */
-  private void checkSameCluster(NodeClient client, Address coordinator) {
+  /**
+   * Otherwise an endpoint of another cluster would appear to have been verified. Returns false if
+   * one has no cluster yet.
+   */
+  private boolean checkSameCluster(NodeClient client, Address coordinator) {
     String clusterId = client.getStatus(coordinator).clusterId();
+    boolean areEndpointsIdentified = true;
     for (Address endpoint : endpoints.getEndpoints()) {
-      if (client
-          .findStatus(endpoint)
-          .filter(status -> !status.clusterId().equals(clusterId))
-          .isPresent()) {
+      String otherId = client.findStatus(endpoint).map(NodeStatus::clusterId).orElse(clusterId);
+      if (otherId.isEmpty()) {
+        spec.commandLine()
+            .getErr()
+            .println("endpoint=" + endpoint + " has no cluster yet, and is not verified");
+        areEndpointsIdentified = false;
+      } else if (!clusterId.isEmpty() && !otherId.equals(clusterId)) {
         throw new CommandException(
             ExitCode.MISMATCH,
             "endpoint="
@@ -72,6 +83,7 @@ final class VerifyCommand implements Callable<Integer> {
                 + coordinator);
       }
     }
+    return areEndpointsIdentified;
   }
 
   private static String render(VerifyReport report) {

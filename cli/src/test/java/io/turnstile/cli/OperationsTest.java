@@ -8,6 +8,7 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.workload.Queries;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
@@ -58,6 +59,24 @@ final class OperationsTest {
     new SystemDisk().deleteRecursively(node.getDataDirectory());
     testCluster.restart(node);
     assertThat(testCluster.runClientCommand("verify").output()).contains("3 of 3 nodes match");
+  }
+
+  @Test
+  void verifyTakesNoStartingEndpointForAnotherCluster() throws Exception {
+    LocalCluster cluster = testCluster.start(1);
+    String unusedAddress = cluster.planNode(2).getPeerAddress().toString();
+    LocalNode joiner =
+        cluster
+            .addNodes(1, new LocalCluster.NodeOptions(List.of("--join", unusedAddress), List.of()))
+            .getFirst();
+    waitUntil(
+        "the joiner answers",
+        () -> cluster.getClient().findStatus(joiner.getHttpAddress()).isPresent());
+
+    CommandResult verify = testCluster.runClientCommand("verify");
+
+    assertThat(verify.exitCode()).as(verify.output()).isEqualTo(ExitCode.CONNECTION_FAILURE);
+    assertThat(verify.output()).contains("1 of 1 nodes match", joiner.getHttpAddress().toString());
   }
 
   /** Changes stored data without a checksum error, which no digest of applied writes detects. */
