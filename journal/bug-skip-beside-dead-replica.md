@@ -10,6 +10,7 @@ it used to retry with the old offer indefinitely.
 
 **Cost.** Writes wait in this case, [as they do without a replica](bug-purged-voter-stops-writes.md).
 
-**Limit.** A replacement that fails between its answer and its promotion still leaves a voter without shards in the majority.
+**Limit.** A replacement that fails between its answer and its promotion still leaves a voter without shards in the majority. That voter keeps its whole log, which starts within the absent voter's,
+and the absent voter [keeps its shards for it](bug-returning-voter-discards-second-copy.md). Together they are the second copy, as during a repair.
 
-**Test.** `PendingDiscardTest.voterSkipsNoLogWhileItsReplacementIsDown`.
+**Test.** `PendingDiscardTest.voterSkipsNoLogWhileItsReplacementIsDown` and `secondCopyRemainsIfTheReplacementFailsAfterTheSkip`.

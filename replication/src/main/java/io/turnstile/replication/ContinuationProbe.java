@@ -1,8 +1,11 @@
 package io.turnstile.replication;
 
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,17 +16,18 @@ import java.util.stream.Stream;
 final class ContinuationProbe {
   private final TailContext context;
   private final int nodeId;
-  private final LogPosition position;
   private final Membership view;
+  private final Tail.Loss loss;
   private final Set<Integer> unreachableNodeIds = new HashSet<>();
+  private final List<ChangeLog.Bounds> servingLogBounds = new ArrayList<>();
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private int pendingProbeCount;
 
-  ContinuationProbe(TailContext context, int nodeId, LogPosition position) {
+  ContinuationProbe(TailContext context, int nodeId, Membership view, Tail.Loss loss) {
     this.context = context;
     this.nodeId = nodeId;
-    this.position = position;
-    view = context.membershipView().getMembership().orElseThrow();
+    this.view = view;
+    this.loss = loss;
   }
 
   CompletableFuture<Boolean> probeCandidates() {
@@ -37,9 +41,10 @@ final class ContinuationProbe {
           .onCompletion(
               TailProtocol.sendProbe(context.network(), member),
               status -> {
-                if (canContinue(status)) {
-                  result.complete(true);
-                }
+                status
+                    .bounds()
+                    .filter(_ -> status.recoveryCount() >= context.changeLog().getRecoveryCount())
+                    .ifPresent(bounds -> recordAnswer(member, bounds));
                 pendingProbeCount--;
                 completeIfDone();
               },
@@ -53,15 +58,23 @@ final class ContinuationProbe {
     return result;
   }
 
-  /** Consensus may have extended this node's log beyond {@code position}. */
-  private boolean canContinue(TailProtocol.Status status) {
+  private void recordAnswer(Member member, ChangeLog.Bounds bounds) {
+    // After the result, the caller may be replacing the log.
+    if (result.isDone()) {
+      return;
+    }
+    if (member.servingSince().isPresent()) {
+      servingLogBounds.add(bounds);
+    }
+    // The peer's log can start in this node's uncommitted suffix, as it does after a skip.
+    context.changeLog().confirmCommitted(bounds.start());
+    // Consensus may have extended this node's log since the loss.
     LogPosition endPosition = context.changeLog().getLastBounds().end().position();
-    return status.recoveryCount() >= context.changeLog().getRecoveryCount()
-        && status
-            .bounds()
-            .filter(bounds -> !bounds.start().position().isAfter(endPosition))
-            .filter(bounds -> bounds.end().position().isAfter(position))
-            .isPresent();
+    if (!loss.contradictingNodeIds().contains(member.nodeId())
+        && !bounds.start().position().isAfter(endPosition)
+        && bounds.end().position().isAfter(loss.position())) {
+      result.complete(true);
+    }
   }
 
   private void completeIfDone() {
@@ -75,7 +88,7 @@ final class ContinuationProbe {
             .map(Member::nodeId)
             .filter(unreachableNodeIds::contains)
             .toList();
-    if (unknownNodeIds.isEmpty() || 2 * unknownNodeIds.size() < voters.size()) {
+    if (unknownNodeIds.isEmpty() || 2 * countCompleteCopies() > voters.size()) {
       result.complete(false);
     } else {
       result.completeExceptionally(
@@ -83,7 +96,19 @@ final class ContinuationProbe {
               "the voters with nodeIds="
                   + unknownNodeIds
                   + " do not answer, and may have the log after position="
-                  + position));
+                  + loss.position()));
     }
+  }
+
+  /** The view also lists nodes as serving that are behind another one's retention. */
+  private long countCompleteCopies() {
+    LogPosition latestStart =
+        servingLogBounds.stream()
+            .map(bounds -> bounds.start().position())
+            .max(Comparator.naturalOrder())
+            .orElse(LogPosition.ZERO);
+    return servingLogBounds.stream()
+        .filter(bounds -> !bounds.end().position().isBefore(latestStart))
+        .count();
   }
 }

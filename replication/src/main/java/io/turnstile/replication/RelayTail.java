@@ -2,6 +2,7 @@ package io.turnstile.replication;
 
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Membership;
 import io.turnstile.runtime.Environment;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.TrafficClass;
@@ -67,10 +68,10 @@ public final class RelayTail implements Tail {
   }
 
   @Override
-  public CompletableFuture<Boolean> probeContinuation(int nodeId, LogPosition position) {
+  public CompletableFuture<Boolean> probeContinuation(int nodeId, Membership view, Loss loss) {
     return CompletableFuture.allOf()
         .thenComposeAsync(
-            _ -> new ContinuationProbe(context, nodeId, position).probeCandidates(),
+            _ -> new ContinuationProbe(context, nodeId, view, loss).probeCandidates(),
             context.eventLoop());
   }
 

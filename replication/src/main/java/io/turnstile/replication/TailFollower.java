@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -280,17 +282,17 @@ final class TailFollower implements Subscription.Listener {
     if (tickCount - firstRefusalTick
         >= (refused.isUnanimous() ? UNANIMOUS_REFUSAL_TICKS : PARTIAL_REFUSAL_TICKS)) {
       Membership view = Objects.requireNonNull(membership);
-      Optional<Refusal> sequencerRefusal =
-          view.findMember(view.sequencerNodeId()).flatMap(penalties::findRefusal);
-      boolean isContradicted =
+      Set<Integer> contradictingNodeIds =
           view.members().stream()
-              .flatMap(member -> penalties.findRefusal(member).stream())
-              .anyMatch(Refusal.DIVERGED::equals);
+              .filter(member -> penalties.findRefusal(member).equals(Optional.of(Refusal.DIVERGED)))
+              .map(Member::nodeId)
+              .collect(Collectors.toUnmodifiableSet());
       onTailLost.accept(
           new Tail.Loss(
               refused.reason(),
-              sequencerRefusal.equals(Optional.of(Refusal.DIVERGED)),
-              isContradicted ? Optional.empty() : Optional.of(refused.position())));
+              contradictingNodeIds.contains(view.sequencerNodeId()),
+              refused.position(),
+              contradictingNodeIds));
     }
   }
 

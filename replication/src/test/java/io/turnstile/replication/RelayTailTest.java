@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.Membership;
 import io.turnstile.replication.TestCluster.Node;
 import io.turnstile.runtime.Disk;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -174,6 +176,41 @@ class RelayTailTest {
     for (Node node : replicas) {
       assertThat(node.lostReason.orTimeout(30, TimeUnit.SECONDS).join()).contains("diverged");
     }
+  }
+
+  @Test
+  void probeFindsAContinuationBesideAPeerThatContradictsTheLog() {
+    cluster.start(2, 2, 0);
+    cluster.waitUntilCurrent(cluster.nodes);
+    Node diverged = cluster.getNode(3);
+    Node returning = cluster.getNode(4);
+    diverged.tail.stop().join();
+    returning.tail.stop().join();
+    for (int i = 0; i < 50; i++) {
+      diverged.log.append(cluster.createBatch(diverged.getEnd(), 10));
+    }
+    cluster.commitBatches(1, 100);
+    assertThat(cluster.getNode(1).log.read(returning.getEnd(), Integer.MAX_VALUE))
+        .isInstanceOfSatisfying(
+            ChangeLog.ReadResult.Batches.class,
+            result -> result.batches().forEach(returning.log::append));
+    cluster.commitBatches(10, 100);
+    cluster.getNode(1).log.reset(cluster.end);
+    Node logHolder = cluster.getNode(2);
+    logHolder.pause();
+    var lossReport = new CompletableFuture<Tail.Loss>();
+    returning.tail.start(returning.nodeId, lossReport::complete);
+    Tail.Loss loss = lossReport.orTimeout(2, TimeUnit.MINUTES).join();
+    assertThat(loss.hasDiverged()).isFalse();
+    assertThat(loss.contradictingNodeIds()).containsExactly(diverged.nodeId);
+    Membership view = returning.view.getMembership().orElseThrow();
+    assertThat(returning.tail.probeContinuation(returning.nodeId, view, loss).join()).isFalse();
+
+    logHolder.network.resumption().get().complete(null);
+
+    waitUntil(
+        "the probe finds the continuation",
+        () -> returning.tail.probeContinuation(returning.nodeId, view, loss).join());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
@@ -13,6 +14,7 @@ import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +104,125 @@ final class PendingDiscardTest {
     lagging.forEach(this::waitUntilServing);
   }
 
+  /** Of five voters, only the leader would have data, although three have acknowledged it. */
+  @Test
+  void laggingVotersKeepTheirShardsWhileOneRepairingVoterOfFiveIsUnreachable() {
+    startNodes(5);
+    SimulatedNode leader = nodes.getFirst();
+    SimulatedNode logHolder = nodes.get(1);
+    List<SimulatedNode> lagging = List.copyOf(nodes.subList(3, 5));
+    List<Integer> resetCounts = listResetCounts(lagging);
+    LogPosition position = getEnd(leader).position();
+    lagging.forEach(node -> node.getProcess().setPaused(true));
+    startEndlessRepair(logHolder);
+    purgeBeyond(leader, position.plus(100));
+    purgeBeyond(nodes.get(2), position.plus(100));
+    startEndlessRepair(nodes.get(2));
+    logHolder.getProcess().setPaused(true);
+
+    lagging.forEach(node -> node.getProcess().setPaused(false));
+    simulation.runFor(TIMEOUT);
+
+    assertThat(listResetCounts(lagging)).isEqualTo(resetCounts);
+    assertThat(lagging).allMatch(node -> node.getCore().getStore().findShardCursor(0).isPresent());
+    logHolder.getProcess().setPaused(false);
+    nodes.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty()));
+    nodes.forEach(this::waitUntilServing);
+    nodes.forEach(SimulatedNode::checkContents);
+  }
+
+  /** The absent voter's shards and the skipping voter's log are then the second copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondCopyRemainsIfTheReplacementFailsAfterTheSkip(boolean isAbsentVoterRestarted) {
+    startNodes(3);
+    SimulatedNode leader = nodes.getFirst();
+    SimulatedNode absent = nodes.get(1);
+    SimulatedNode skipping = nodes.get(2);
+    List<Integer> resetCounts = listResetCounts(List.of(skipping));
+    SimulatedNode replica = addReplicaWhileLagging(skipping, List.of(leader, absent));
+    // After a restart, the absent voter no longer knows that its last batches have committed.
+    if (isAbsentVoterRestarted) {
+      absent.killProcess();
+    } else {
+      absent.getProcess().setPaused(true);
+    }
+    skipping.getProcess().setPaused(false);
+    simulation.runUntil(() -> !listResetCounts(List.of(skipping)).equals(resetCounts), TIMEOUT);
+    replica.killProcess();
+    purgeBeyond(leader, getEnd(leader).position().plus(100));
+    Cursor acknowledged = commitBarriers(leader, 3);
+    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
+        .hasSize(3)
+        .contains(skipping.getHeldNodeId());
+
+    if (isAbsentVoterRestarted) {
+      skipping.getProcess().setPaused(true);
+      absent.startProcess();
+      List<Integer> absentResetCounts = listResetCounts(List.of(absent));
+      simulation.runFor(TIMEOUT);
+      skipping.getProcess().setPaused(false);
+      waitUntilServing(absent);
+      assertThat(listResetCounts(List.of(absent))).isEqualTo(absentResetCounts);
+    } else {
+      leader.killProcess();
+      absent.getProcess().setPaused(false);
+    }
+
+    simulation.runUntil(
+        () -> !absent.getCore().getStore().getAppliedPosition().isBefore(acknowledged.position()),
+        TIMEOUT);
+    waitUntilServing(absent);
+    absent.checkContents();
+  }
+
+  @Test
+  void voterServesAgainAfterACanceledSkipAlthoughItCannotBeDemoted() {
+    startNodes(3);
+    SimulatedNode leader = nodes.getFirst();
+    SimulatedNode logHolder = nodes.get(1);
+    SimulatedNode lagging = nodes.get(2);
+    var _ = logHolder.getCore().getChangeLog().createPin(LogPosition.ZERO);
+    List<Integer> resetCounts = listResetCounts(List.of(lagging));
+    SimulatedNode replica = addReplicaWhileLagging(lagging, List.of(leader));
+    cluster.separateNodes(List.of(logHolder));
+    lagging.getProcess().setPaused(false);
+    simulation.runUntil(() -> getPhase(lagging) == Phase.STARTING_TAIL, TIMEOUT);
+
+    cluster.getLinks().unblockAll();
+    cluster.getLinks().blockDirection(leader.getHost(), logHolder.getHost());
+    cluster.getLinks().blockDirection(logHolder.getHost(), leader.getHost());
+    simulation.runUntil(() -> getPhase(lagging) != Phase.STARTING_TAIL, TIMEOUT);
+    replica.killProcess();
+
+    waitUntilServing(lagging);
+    assertThat(listResetCounts(List.of(lagging))).isEqualTo(resetCounts);
+  }
+
+  /** Pauses {@code lagging}, and returns before the new replica could replace it as a voter. */
+  private SimulatedNode addReplicaWhileLagging(SimulatedNode lagging, List<SimulatedNode> purging) {
+    LogPosition position = getEnd(nodes.getFirst()).position();
+    lagging.getProcess().setPaused(true);
+    purging.forEach(node -> purgeBeyond(node, position.plus(100)));
+    cluster.addNodes(1, 0);
+    waitUntilServing(nodes.getLast());
+    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
+        .contains(lagging.getHeldNodeId());
+    return nodes.getLast();
+  }
+
+  private void startEndlessRepair(SimulatedNode voter) {
+    voter.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1));
+    simulation.await(
+        voter.runCommand(
+            core -> core.getLifecycle().replaceShards(List.of(0, 1, 2), "they are damaged")));
+    simulation.runFor(SETTLING_TIME);
+  }
+
+  private static Phase getPhase(SimulatedNode node) {
+    return node.getStatus().orElseThrow().phase();
+  }
+
   /** Leaves the leader without a majority, so that the withdrawals of {@code lagging} wait. */
   private void loseTailsWithoutQuorum(List<SimulatedNode> lagging) {
     LogPosition position = getEnd(nodes.getFirst()).position();
@@ -127,7 +248,7 @@ final class PendingDiscardTest {
             node ->
                 node.isServing()
                     && cluster.getRaftChecker().getCommittedVoterNodeIds().size()
-                        == (nodeCount == 3 ? 3 : 1),
+                        == (nodeCount >= 3 ? nodeCount : 1),
             "serve");
     simulation.runFor(SETTLING_TIME);
   }

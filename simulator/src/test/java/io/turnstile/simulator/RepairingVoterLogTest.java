@@ -3,7 +3,9 @@ package io.turnstile.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
@@ -158,6 +160,38 @@ final class RepairingVoterLogTest {
     followers.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty()));
     waitUntilAllServeAndVote();
     cluster.getNodes().forEach(SimulatedNode::checkContents);
+  }
+
+  /** Its shards and the repairing voter's log are the only reachable copy beside the leader's. */
+  @Test
+  void returningReplicaReplaysALongBacklogInsteadOfDiscardingItsShards() {
+    startThreeVoters();
+    SimulatedNode leader = cluster.findLeader().orElseThrow();
+    List<SimulatedNode> followers =
+        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    cluster.addNodes(1, 0);
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    SimulatedNode replica = cluster.getNodes().getLast();
+    ChangeLog leaderLog = leader.getCore().getChangeLog();
+    var _ = leaderLog.createPin(LogPosition.ZERO);
+    replica.markFaulted();
+    replica.killProcess();
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    followers.getLast().getProcess().setPaused(true);
+    followers.getFirst().getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1));
+    var _ =
+        followers
+            .getFirst()
+            .runCommand(core -> core.getLifecycle().replaceShards(List.of(0), "it is damaged"));
+    simulation.runUntil(() -> leaderLog.estimateBytesAfter(position) > 100_000, TIMEOUT);
+
+    replica.startProcess();
+    simulation.runUntil(replica::isServing, TIMEOUT);
+
+    JoinStatus status = replica.getStatus().orElseThrow();
+    assertThat(status.lastRestartReason()).contains("copying is faster than replay");
+    assertThat(status.snapshotBytesReceived() + status.reusedBytes()).isZero();
+    replica.checkContents();
   }
 
   private void startThreeVoters() {

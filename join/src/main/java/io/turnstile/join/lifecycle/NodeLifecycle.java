@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
@@ -117,8 +118,7 @@ public final class NodeLifecycle {
   /** The view's recovery count when the tail was lost; empty once the discard has begun. */
   private OptionalLong pendingLossRecoveryCount = OptionalLong.empty();
 
-  /** See {@link Tail.Loss#purgedPosition}; of the last loss. */
-  private Optional<LogPosition> purgedPosition = Optional.empty();
+  private Tail.@Nullable Loss lastLoss;
 
   private int canceledLossCount;
 
@@ -419,7 +419,7 @@ public final class NodeLifecycle {
           () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId()),
           reason ->
               reason
-                  .map(text -> new Tail.Loss(text, /* hasDiverged= */ false, Optional.empty()))
+                  .map(text -> createLoss(text, /* hasDiverged= */ false))
                   .ifPresentOrElse(this::handleTailLost, this::startTail));
     }
     listener.onIdentityKnown(getIdentity().nodeId());
@@ -483,11 +483,18 @@ public final class NodeLifecycle {
    * this node's shards. The view is current, because it came with the answer to the withdrawal.
    */
   private CompletableFuture<Void> prepareReset() {
-    return getMembership().members().stream()
+    if (pendingLossRecoveryCount.isEmpty()
+        || getMembership().members().stream()
             .filter(Member::isVoter)
-            .allMatch(voter -> voter.servingSince().isPresent())
-        ? stopLogReaders()
-        : stopLogReadersUnlessContinued(canceledLossCount);
+            .allMatch(voter -> voter.servingSince().isPresent())) {
+      return stopLogReaders();
+    }
+    int expectedCanceledLossCount = canceledLossCount;
+    // The probe can fail for hours, so each attempt needs a new view and a new check of the copies.
+    return checkLogMayBeDiscarded()
+        .thenComposeAsync(_ -> checkCurrentCopiesExist(), loop)
+        .thenComposeAsync(
+            _ -> stopLogReadersUnlessContinued(getMembership(), expectedCanceledLossCount), loop);
   }
 
   /**
@@ -512,11 +519,16 @@ public final class NodeLifecycle {
             },
             loop)
         .thenCompose(_ -> checkCopiesExistForSkip(point))
-        .thenComposeAsync(_ -> stopLogReadersUnlessContinued(expectedCanceledLossCount), loop);
+        .thenComposeAsync(
+            _ ->
+                stopLogReadersUnlessContinued(
+                    point.membership().orElseGet(this::getMembership), expectedCanceledLossCount),
+            loop);
   }
 
-  private CompletableFuture<Void> stopLogReadersUnlessContinued(int expectedCanceledLossCount) {
-    return cancelTailLossIfContinued()
+  private CompletableFuture<Void> stopLogReadersUnlessContinued(
+      Membership view, int expectedCanceledLossCount) {
+    return cancelTailLossIfContinued(view)
         .thenComposeAsync(
             _ ->
                 canceledLossCount == expectedCanceledLossCount
@@ -715,12 +727,17 @@ public final class NodeLifecycle {
     handleEvent(new Event.ShardLost(shardIndex));
   }
 
+  private Tail.Loss createLoss(String reason, boolean hasDiverged) {
+    return new Tail.Loss(
+        reason, hasDiverged, node.changeLog().getLastBounds().end().position(), Set.of());
+  }
+
   private void handleTailLost(Tail.Loss loss) {
     if (!machine.isTailLost()) {
       planningSteps.cancelSteps();
       areAllShardsObsolete = true;
       pendingLossRecoveryCount = OptionalLong.of(Terms.getRecoveryCount(getMembership().term()));
-      purgedPosition = loss.purgedPosition();
+      lastLoss = loss;
       divergedRecoveryCount =
           loss.hasDiverged()
               ? OptionalLong.of(Terms.getRecoveryCount(node.changeLog().getCommitPoint().term()))
@@ -741,23 +758,23 @@ public final class NodeLifecycle {
         && Terms.getRecoveryCount(term) > pendingLossRecoveryCount.getAsLong()) {
       logger.info(
           "Keeping the log and the shards, because a forced recovery precedes term={}", term);
-      getAnnouncer().cancelRequests();
       cancelTailLoss();
     }
   }
 
   /**
    * The last check before a discard. A node that was unreachable when the tail was lost may have a
-   * log that, with this node's shards, is the second copy of the data.
+   * log that, with this node's shards, is the second copy of the data. No log of the cluster's
+   * history continues one that the sequencer contradicts.
    */
-  private CompletableFuture<Void> cancelTailLossIfContinued() {
-    if (pendingLossRecoveryCount.isEmpty() || purgedPosition.isEmpty()) {
+  private CompletableFuture<Void> cancelTailLossIfContinued(Membership view) {
+    Tail.Loss loss = lastLoss;
+    if (pendingLossRecoveryCount.isEmpty() || loss == null || loss.hasDiverged()) {
       return CompletableFuture.allOf();
     }
-    LogPosition position = purgedPosition.get();
     int expectedCanceledLossCount = canceledLossCount;
     return node.tail()
-        .probeContinuation(getIdentity().nodeId(), position)
+        .probeContinuation(getIdentity().nodeId(), view, loss)
         .thenAcceptAsync(
             canContinue -> {
               if (canContinue
@@ -765,7 +782,7 @@ public final class NodeLifecycle {
                   && canceledLossCount == expectedCanceledLossCount) {
                 logger.info(
                     "Keeping the log and the shards, because a node continues the log after position={}",
-                    position);
+                    loss.position());
                 cancelTailLoss();
               }
             },
@@ -773,6 +790,10 @@ public final class NodeLifecycle {
   }
 
   private void cancelTailLoss() {
+    // The withdrawal may wait for a demotion indefinitely, and an announcement would wait for it.
+    if (announcer != null) {
+      announcer.cancelRequests();
+    }
     pendingLossRecoveryCount = OptionalLong.empty();
     canceledLossCount++;
     areAllShardsObsolete = false;
@@ -818,10 +839,8 @@ public final class NodeLifecycle {
         lag -> {
           if (lag.isEmpty()) {
             handleTailLost(
-                new Tail.Loss(
-                    "its log has commits that the sequencer lacks",
-                    /* hasDiverged= */ true,
-                    Optional.empty()));
+                createLoss(
+                    "its log has commits that the sequencer lacks", /* hasDiverged= */ true));
           } else if (lag.get().compareTo(MAX_READY_LAG) <= 0) {
             onDone.run();
           } else {
