@@ -235,6 +235,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 ### Transactions and locks
 
 - [A wrong clock gave an advisory lock two holders](bug-advisory-lock-compared-clocks.md)
+- [A `WITH` query took advisory locks for rows that nobody read](bug-advisory-locks-of-unread-rows.md)
 - [A clock that steps back stalls compaction](bug-clock-step-stalls-compaction.md)
 - [A cursor escaped validation after an interrupted statement](bug-cursor-reads-not-validated.md)
 - [A block got `40P01` although all clients updated in key order](bug-deadlock-despite-key-order.md)
@@ -243,6 +244,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The commit of a block that added a foreign key never returned](bug-foreign-key-commit-starves.md)
 - [An implicit transaction was retried without end](bug-implicit-transaction-starves.md)
 - [A timeout left a row or a table locked by no session](bug-lock-outlives-transaction.md)
+- [A subquery locked rows that the enclosing `WHERE` excludes](bug-locks-of-excluded-rows.md)
 - [`FOR UPDATE` locked rows that nobody fetched](bug-locks-of-unfetched-rows.md)
 - [Row locks outlived an acknowledged `ROLLBACK`](bug-locks-outlive-rollback.md)
 - [A large `CREATE INDEX` in a block lost its table lock](bug-long-validation-yields-locks.md)

@@ -142,6 +142,33 @@ SELECT sum(nextval('s') % 2 + id), max(nextval('s') % 2), count(*) FILTER (WHERE
 SELECT nextval('s'), setval('s', 1, false)
 SELECT array_agg(id ORDER BY nextval('s') % 2, id DESC) FROM o GROUP BY nextval('s') % 2
 SELECT nextval('s'), setval('s', 1, false)
+-- A condition of the enclosing query precedes the volatile calls of a subquery without LIMIT.
+SELECT * FROM (SELECT id, nextval('s') n FROM o) q WHERE id = 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT id, nextval('s') n FROM o) q WHERE n = 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT id + k total, nextval('s') n FROM o ORDER BY -id) q WHERE total <> 4 AND n > 0
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT id, nextval('s') n FROM o ORDER BY n DESC) q WHERE id > 1 AND n > 1
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT id, nextval('s') n FROM o ORDER BY id, nextval('s')) q WHERE id = 1 OR id = 3
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT id, nextval('s') n FROM o ORDER BY id LIMIT 3) q WHERE id = 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT id, nextval('s') n FROM o) q WHERE id IN (SELECT k FROM o)
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT id, nextval('s') n FROM o GROUP BY id) q WHERE id = 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT * FROM (SELECT 6 / (id - 1) ratio, id, nextval('s') n FROM o) q WHERE id > 1 AND ratio = 3
+SELECT nextval('s'), setval('s', 1, false)
+SELECT o.id, n FROM o JOIN (SELECT id, nextval('s') n FROM o) q USING (id) WHERE o.id = 3
+SELECT nextval('s'), setval('s', 1, false)
+SELECT o.id, n FROM o LEFT JOIN (SELECT id, nextval('s') n FROM o) q ON q.id = o.k WHERE o.k = 2
+SELECT nextval('s'), setval('s', 1, false)
+SELECT id, (SELECT n FROM (SELECT id, nextval('s') n FROM o) q WHERE q.id = p.k) FROM o p
+SELECT nextval('s'), setval('s', 1, false)
+WITH q AS (SELECT id FROM o WHERE nextval('s') > 0) SELECT id FROM q LIMIT 1
+SELECT nextval('s'), setval('s', 1, false)
 -- A filter ends NOT IN at a null, and a WITH query computes only the rows that are read.
 SELECT id FROM o WHERE nextval('s') NOT IN (n1, k + 100)
 WITH q AS (SELECT nextval('s') n FROM o) SELECT n, (SELECT n FROM q LIMIT 1) FROM q LIMIT 2

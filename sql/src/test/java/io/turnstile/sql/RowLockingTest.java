@@ -65,8 +65,10 @@ SELECT EXISTS (%s)                                                             |
 WITH free AS (%s) SELECT (TABLE free LIMIT 1), (SELECT count(*) FROM free)     | 1,1000 | ''
 WITH free AS (%s) SELECT (SELECT max(id) FROM (TABLE free LIMIT g) f) FROM generate_series(1, 2) g | 1;2 | 3
 SELECT id FROM (%s) free ORDER BY -id LIMIT 1                                  | 1000 | ''
-SELECT id FROM (%s) free WHERE id = 1000 LIMIT 1                               | 1000 | ''
-SELECT id FROM (%s) free WHERE id > 2 LIMIT 1                                  | 3    | 4
+SELECT id FROM (%s) free WHERE id = 1000 LIMIT 1                               | 1000 | 1
+SELECT id FROM (%s) free WHERE id > 2 LIMIT 1                                  | 3    | 1
+SELECT id FROM (%s OFFSET 0) free WHERE id = 1000 LIMIT 1                      | 1000 | ''
+SELECT id FROM (%s OFFSET 0) free WHERE id > 2 LIMIT 1                         | 3    | 4
 SELECT id FROM (SELECT id FROM (%s) free LIMIT 100) first_free LIMIT 1         | 1    | 2
 WITH free AS (%s) SELECT id FROM free WHERE id > 2 LIMIT 2                     | 3;4  | 5
 WITH free AS (%s) SELECT f.id FROM free f JOIN seats s ON s.id = f.id + 1 LIMIT 2 | 1;2 | 3

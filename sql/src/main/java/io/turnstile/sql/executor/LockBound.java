@@ -91,6 +91,8 @@ public record LockBound(
           Filter _,
           Distinct _,
           NestedLoop _,
+          SetOperators.Append _,
+          RecursiveUnion _,
           NullExtension _ -> {
         boolean hasLocks = false;
         for (PlanNode child : node.getInputs()) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators that pass on each row as it arrives. */
@@ -121,17 +122,23 @@ public final class StreamingOperators {
           cursor,
           () -> {
             boolean hasRow = cursor.advance();
-            for (int i = 0; hasRow && i < slots.length; i++) {
-              Object value = evaluateOrDefer(frame, expressions.get(i));
-              frame.getSlots()[slots[i]] = value;
-              frame.reserveForValue(
-                  slots[i],
-                  value instanceof String text
-                      ? text.length()
-                      : value instanceof byte[] bytes ? bytes.length : 0);
+            if (hasRow) {
+              evaluateOutputs(frame);
             }
             return hasRow;
           });
+    }
+
+    private void evaluateOutputs(Frame frame) {
+      for (int i = 0; i < slots.length; i++) {
+        Object value = evaluateOrDefer(frame, expressions.get(i));
+        frame.getSlots()[slots[i]] = value;
+        frame.reserveForValue(
+            slots[i],
+            value instanceof String text
+                ? text.length()
+                : value instanceof byte[] bytes ? bytes.length : 0);
+      }
     }
 
     /**
@@ -217,6 +224,65 @@ public final class StreamingOperators {
     @Override
     public List<Expression> getExpressions() {
       return expressions;
+    }
+  }
+
+  /**
+   * A {@code condition} on the {@code outputs} of a subquery, for use inside that subquery. It
+   * passes a row with invalid data, which a later condition or join may yet exclude, so the
+   * enclosing query must repeat {@code condition}.
+   */
+  public record PushedCondition(Expression condition, Projection outputs)
+      implements Predicates.BooleanExpression {
+    /** Keeps only the outputs of {@code projection} that {@code condition} reads. */
+    public static PushedCondition of(Expression condition, Projection projection) {
+      BitSet readSlots = condition.getSlots();
+      int[] indexes =
+          IntStream.range(0, projection.slots.length)
+              .filter(i -> readSlots.get(projection.slots[i]))
+              .toArray();
+      return new PushedCondition(
+          condition,
+          new Projection(
+              ValuesScan.SINGLE_ROW,
+              Arrays.stream(indexes).mapToObj(projection.expressions::get).toList(),
+              Arrays.stream(indexes).map(i -> projection.slots[i]).toArray()));
+    }
+
+    @Override
+    public Object evaluate(Frame frame) {
+      try {
+        outputs.evaluateOutputs(frame);
+        return condition.isTrue(frame);
+      } catch (SqlException e) {
+        if (!Leaves.DeferredError.isDeferrable(e) || Projection.containsVolatileSubquery(this)) {
+          throw e;
+        }
+        return true;
+      }
+    }
+
+    @Override
+    public String getLabel() {
+      return "pushed";
+    }
+
+    @Override
+    public List<Expression> operands() {
+      return Stream.concat(Stream.of(condition), outputs.expressions.stream()).toList();
+    }
+
+    @Override
+    public void collectSlots(BitSet slots) {
+      BitSet otherSlots = condition.getSlots();
+      Arrays.stream(outputs.slots).forEach(otherSlots::clear);
+      slots.or(otherSlots);
+      outputs.expressions.forEach(output -> output.collectSlots(slots));
+    }
+
+    @Override
+    public String format() {
+      return condition.format();
     }
   }
 

@@ -1,9 +1,10 @@
 package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.executor.CommonTableScan;
+import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.ResultCache;
-import io.turnstile.sql.expression.Expression;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the name of a {@code WITH} query stands for. */
@@ -29,7 +30,13 @@ sealed interface CommonTable {
     boolean isLazy() {
       return !isModification
           && query.outerSlots().isEmpty()
-          && query.outputs().stream().anyMatch(Expression::isVolatile);
+          && (query.isVolatile() || readsLazyTable(query.root()));
+    }
+
+    private static boolean readsLazyTable(PlanNode node) {
+      return node instanceof CommonTableScan scan
+          ? scan.isLazy()
+          : node.getInputs().stream().anyMatch(Planned::readsLazyTable);
     }
 
     /** Returns whether the only scan can run the query itself, as often as it is opened. */

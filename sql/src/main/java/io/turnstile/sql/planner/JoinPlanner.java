@@ -72,11 +72,11 @@ final class JoinPlanner {
       boolean hasLimit,
       @Nullable JoinPlanner parent) {
     this.state = state;
-    this.tree = new JoinRewriter(state).rewriteTree(tree);
     this.order = order;
     this.hasLimit = hasLimit;
     this.isInnerSide = parent != null;
     this.fromSlots = parent == null ? tree.getSlots() : parent.fromSlots;
+    this.tree = new JoinRewriter(state, fromSlots).rewriteTree(tree);
     this.volatileCaches = parent == null ? new ArrayList<>() : parent.volatileCaches;
   }
 

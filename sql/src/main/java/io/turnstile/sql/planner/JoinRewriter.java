@@ -1,11 +1,17 @@
 package io.turnstile.sql.planner;
 
+import io.turnstile.sql.executor.CacheReset;
+import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.RowSource;
+import io.turnstile.sql.executor.SharedScan;
+import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
+import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.SubqueryExpressions.CachedRows;
 import io.turnstile.sql.executor.SubqueryExpressions.Membership;
+import io.turnstile.sql.executor.SubqueryExpressions.Quantification;
 import io.turnstile.sql.executor.SubqueryExpressions.Subplan;
 import io.turnstile.sql.executor.SubqueryExpressions.SubplanKind;
 import io.turnstile.sql.expression.Expression;
@@ -14,9 +20,13 @@ import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.expression.Predicates.Comparison;
 import io.turnstile.sql.planner.Relation.JoinTree;
+import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,15 +36,23 @@ final class JoinRewriter {
 
   private final PlanningState state;
 
-  JoinRewriter(PlanningState state) {
+  /** The slots of the whole {@code FROM} clause. Any other slot is constant while it runs. */
+  private final BitSet fromSlots;
+
+  JoinRewriter(PlanningState state, BitSet fromSlots) {
     this.state = state;
+    this.fromSlots = fromSlots;
   }
 
   JoinTree rewriteTree(JoinTree writtenTree) {
     JoinTree tree = reduceOuterJoins(writtenTree);
     return new JoinTree(
         tree.relations().stream()
-            .map(relation -> pushConditions(relation, tree.conjuncts()))
+            .map(
+                relation ->
+                    containsVolatileQuery(relation)
+                        ? pushBelowEffects(relation, tree.conjuncts())
+                        : pushConditions(relation, tree.conjuncts()))
             .toList(),
         tree.conjuncts().stream().map(this::decorrelateExists).toList());
   }
@@ -99,13 +117,7 @@ final class JoinRewriter {
     List<Expression> pushedConditions =
         conjuncts.stream()
             .filter(conjunct -> !conjunct.isVolatile())
-            .flatMap(
-                conjunct ->
-                    conjunct instanceof Comparison comparison
-                        ? Stream.of(conjunct, comparison.commute())
-                        : Stream.of(conjunct))
-            .flatMap(conjunct -> translateCondition(conjunct, projection).stream())
-            .map(this::passDeferredErrors)
+            .flatMap(conjunct -> translateComparison(conjunct, projection).stream())
             .toList();
     return pushedConditions.isEmpty()
         ? relation
@@ -117,6 +129,185 @@ final class JoinRewriter {
             derived.columns(),
             derived.requiredSlots(),
             derived.isVolatile());
+  }
+
+  private static boolean containsVolatileQuery(Relation relation) {
+    return switch (relation) {
+      case Relation.Derived derived -> derived.isVolatile();
+      case Relation.OuterJoined(JoinTree inner) ->
+          inner.relations().stream().anyMatch(JoinRewriter::containsVolatileQuery);
+      case TableSource _ -> false;
+    };
+  }
+
+  /**
+   * Applies {@code conjuncts} inside a view or subquery, before its row locks and volatile calls,
+   * so that an excluded row has no effect. The enclosing query still applies all of them.
+   */
+  private Relation pushBelowEffects(Relation relation, List<Expression> conjuncts) {
+    if (relation instanceof Relation.OuterJoined(JoinTree inner)) {
+      return new Relation.OuterJoined(
+          inner.filter(deriveEqualities(inner.filter(conjuncts).conjuncts(), inner.getSlots())));
+    }
+    if (!(relation instanceof Relation.Derived derived)
+        || !(derived.node() instanceof Projection projection)) {
+      return relation;
+    }
+    BitSet otherSlots = (BitSet) fromSlots.clone();
+    otherSlots.andNot(derived.getSlots());
+    BitSet requiredSlots = (BitSet) derived.requiredSlots().clone();
+    boolean isPlainJoin = state.findJoinTree(projection.input()).isPresent();
+    List<Expression> conditions = new ArrayList<>();
+    for (Expression conjunct :
+        Stream.concat(conjuncts.stream(), deriveEqualities(conjuncts, derived.getSlots()).stream())
+            .toList()) {
+      if (conjunct.isVolatile() || conjunct.getSlots().intersects(otherSlots)) {
+        continue;
+      }
+      Optional<Expression> comparison = translateComparison(conjunct, projection);
+      Expression condition = comparison.orElseGet(() -> PushedCondition.of(conjunct, projection));
+      if (!condition.isVolatile()
+          && (!containsRowSubquery(conjunct) || (isPlainJoin && comparison.isPresent()))) {
+        conditions.add(condition);
+        conjunct.collectSlots(requiredSlots);
+      }
+    }
+    requiredSlots.andNot(derived.getSlots());
+    return filterBelowEffects(projection.input(), conditions)
+        .<Relation>map(
+            input ->
+                new Relation.Derived(
+                    new Projection(input, projection.expressions(), projection.slots()),
+                    derived.columns(),
+                    requiredSlots,
+                    derived.isVolatile()))
+        .orElse(relation);
+  }
+
+  /** PostgreSQL runs such a subquery as a join or for each row, and does not push it down. */
+  private boolean containsRowSubquery(Expression expression) {
+    boolean isRowSubquery =
+        switch (expression) {
+          case Subplan subplan -> subplan.query().outerSlots().intersects(fromSlots);
+          case Membership membership -> membership.right().source() instanceof RowSource.OfQuery;
+          case Quantification quantification ->
+              quantification.right().source() instanceof RowSource.OfQuery;
+          default -> false;
+        };
+    return isRowSubquery || expression.operands().stream().anyMatch(this::containsRowSubquery);
+  }
+
+  /** Returns empty if {@code node} has a {@code LIMIT} or another operator that needs all rows. */
+  private Optional<PlanNode> filterBelowEffects(PlanNode node, List<Expression> conditions) {
+    if (conditions.isEmpty()) {
+      return Optional.empty();
+    }
+    var planner = state.findFilterPlanner(node);
+    if (planner.isPresent()) {
+      return Optional.of(planner.get().apply(conditions));
+    }
+    return switch (node) {
+      case LockRows locks ->
+          filterBelowEffects(locks.input(), conditions).map(input -> replaceInput(locks, input));
+      case Sort sort ->
+          filterBelowEffects(sort.input(), conditions)
+              .map(input -> new Sort(input, sort.keys(), sort.slots(), sort.rowBoundSlot()));
+      case CacheReset reset ->
+          filterBelowEffects(reset.input(), conditions)
+              .map(input -> new CacheReset(input, reset.caches()));
+      // The volatile sort keys.
+      case Projection keys ->
+          filterBelowEffects(
+                  keys.input(),
+                  conditions.stream()
+                      .filter(
+                          condition ->
+                              Arrays.stream(keys.slots()).noneMatch(condition.getSlots()::get))
+                      .toList())
+              .map(input -> new Projection(input, keys.expressions(), keys.slots()));
+      default -> Optional.empty();
+    };
+  }
+
+  private static LockRows replaceInput(LockRows locks, PlanNode input) {
+    return new LockRows(
+        input,
+        locks.waitPolicy(),
+        locks.keySlots(),
+        locks.slots(),
+        locks.rowBoundSlot(),
+        locks.outerBoundSlot(),
+        locks.skippedCountEstimate(),
+        // A shared condition may read no columns but those of the scan.
+        SharedScan.tryCreate(
+            input,
+            condition ->
+                !(condition instanceof PushedCondition) && Immutability.isImmutable(condition)));
+  }
+
+  /**
+   * Returns {@code b = constant} for each column {@code b} among {@code slots} that {@code
+   * conjuncts} equate with a column {@code a} for which they imply {@code a = constant}.
+   */
+  private List<Expression> deriveEqualities(List<Expression> conjuncts, BitSet slots) {
+    Map<Integer, List<Comparison>> columnEqualities = new HashMap<>();
+    List<Comparison> constantEqualities = new ArrayList<>();
+    var fixedSlots = new BitSet();
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Comparison written
+          && written.operator() == Predicates.ComparisonOperator.EQUAL
+          && written.left().size() == 1
+          && !written.isVolatile()) {
+        for (Comparison equality : List.of(written, written.commute())) {
+          int slot = findColumnSlot(equality.left());
+          if (slot >= 0 && !equality.right().getFirst().getSlots().intersects(fromSlots)) {
+            constantEqualities.add(equality);
+            fixedSlots.set(slot);
+          } else if (slot >= 0 && findColumnSlot(equality.right()) >= 0) {
+            columnEqualities.computeIfAbsent(slot, _ -> new ArrayList<>()).add(equality);
+          }
+        }
+      }
+    }
+    List<Expression> derivedEqualities = new ArrayList<>();
+    for (int i = 0; i < constantEqualities.size(); i++) {
+      Comparison known = constantEqualities.get(i);
+      SqlType type = known.left().getFirst().type();
+      for (Comparison link :
+          columnEqualities.getOrDefault(findColumnSlot(known.left()), List.of())) {
+        int slot = findColumnSlot(link.right());
+        if (!fixedSlots.get(slot)
+            && link.operands().stream()
+                .map(Expression::type)
+                .allMatch(other -> other == type || (other.isInteger() && type.isInteger()))) {
+          fixedSlots.set(slot);
+          constantEqualities.add(new Comparison(known.operator(), link.right(), known.right()));
+          if (slots.get(slot)) {
+            derivedEqualities.add(constantEqualities.getLast());
+          }
+        }
+      }
+    }
+    return derivedEqualities;
+  }
+
+  /** Returns -1 unless the first of {@code operands} is a column of the {@code FROM} clause. */
+  private int findColumnSlot(List<Expression> operands) {
+    return operands.getFirst().stripRelabeling() instanceof Leaves.Column column
+            && fromSlots.get(column.slot())
+        ? column.slot()
+        : -1;
+  }
+
+  /** Translates a comparison of a column with constants, in either order of its operands. */
+  private Optional<Expression> translateComparison(Expression conjunct, Projection projection) {
+    return translateCondition(conjunct, projection)
+        .or(
+            () ->
+                conjunct instanceof Comparison comparison
+                    ? translateCondition(comparison.commute(), projection)
+                    : Optional.empty())
+        .map(this::passDeferredErrors);
   }
 
   /** Leaves a row with a deferred error to the enclosing query, which may yet exclude it. */

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -90,6 +91,8 @@ final class PlanningState {
   private final Set<String> sequenceNames = new HashSet<>();
   private final SequencedMap<Integer, Expression> foldedConstants = new LinkedHashMap<>();
   private final IdentityHashMap<PlanNode, Relation.JoinTree> joinTrees = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Function<List<Expression>, PlanNode>> filterPlanners =
+      new IdentityHashMap<>();
   private final IdentityHashMap<Scope, List<VolatileKey>> volatileGroupKeys =
       new IdentityHashMap<>();
   private final IdentityHashMap<Scope, List<VolatileKey>> volatileSortKeys =
@@ -306,6 +309,15 @@ final class PlanningState {
 
   Optional<Relation.JoinTree> findJoinTree(PlanNode node) {
     return Optional.ofNullable(joinTrees.get(node));
+  }
+
+  /** Records how to plan the rows of {@code node} that satisfy further conditions, in its order. */
+  void putFilterPlanner(PlanNode node, Function<List<Expression>, PlanNode> planner) {
+    filterPlanners.put(node, planner);
+  }
+
+  Optional<Function<List<Expression>, PlanNode>> findFilterPlanner(PlanNode node) {
+    return Optional.ofNullable(filterPlanners.get(node));
   }
 
   int getSlotCount() {

@@ -332,7 +332,13 @@ final class SelectPlanner {
     PlanNode node;
     boolean isOrdered = false;
     if (isGrouped()) {
-      node = Filter.of(buildAggregation(), having);
+      boolean hasVolatileKey =
+          !sharedGroupKeys.isEmpty() || groupKeys.stream().anyMatch(Expression::isVolatile);
+      PlanNode groups = Filter.of(buildAggregation(), having);
+      if (!hasVolatileKey) {
+        state.putFilterPlanner(groups, conditions -> Filter.of(groups, conditions));
+      }
+      node = groups;
     } else {
       JoinPlanner.Result joins =
           JoinPlanner.planJoins(
@@ -344,6 +350,12 @@ final class SelectPlanner {
         state.putJoinTree(node, tree);
       }
       isOrdered = joins.isOrdered() && setFunctions.isEmpty() && windows.isEmpty();
+      // If the rows are ordered without a sort, the keys before a volatile one are unique.
+      List<Sort.Key> order =
+          isOrdered
+              ? sortKeys.stream().takeWhile(key -> !key.expression().isVolatile()).toList()
+              : List.of();
+      state.putFilterPlanner(node, conditions -> planFilteredJoins(conditions, order));
     }
     if (!windows.isEmpty()) {
       node = projectVolatileKeys(node, windows.listKeys());
@@ -414,6 +426,14 @@ final class SelectPlanner {
       node = LockBound.of(node, new Leaves.Temporary(rowBoundSlot, SqlType.INT8), isConstant);
     }
     return rowBoundSlot < 0 ? node : new Limit(node, limit, offset, rowBoundSlot);
+  }
+
+  /** Sorts the rows if {@code conditions} select an index that does not have the {@code order}. */
+  private PlanNode planFilteredJoins(List<Expression> conditions, List<Sort.Key> order) {
+    JoinPlanner.Result joins = JoinPlanner.planJoins(state, tree.filter(conditions), order, false);
+    return order.isEmpty() || joins.isOrdered()
+        ? joins.node()
+        : new Sort(joins.node(), order, state.retainUsed(tree.getSlots()), -1);
   }
 
   private List<Expression> getKeys() {

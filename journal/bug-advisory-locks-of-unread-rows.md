@@ -1,0 +1,17 @@
+# A `WITH` query took advisory locks for rows that nobody read
+
+Found by an independent tester (a model). `WITH c AS (SELECT id FROM job WHERE pg_try_advisory_lock(id)) SELECT id FROM c LIMIT 1` locked every job
+until the session ended. So did the recursive form of that query, and one whose recursive term has a `FOR UPDATE` subquery locked every row.
+
+**Cause.** A `WITH` query was computed row by row only if its select list was volatile.
+
+**Fix.** That now applies if any part of it is volatile or locks rows, or if its `FROM` reads such a query. `LockBound` also passes `UNION ALL` and recursion.
+
+**Still open.** Neither was attempted:
+
+- A correlated `WITH` query computes all its rows, because its cursor would have to close whenever the outer row changes.
+- A cursor or portal computes all rows of a statement with effects on the session before it returns the first.
+
+**Cost.** None is known.
+
+**Test.** `ExcludedRowEffectsTest.takesTheAdvisoryLocksThatPostgresTakes`, and `someQueriesStillTakeAdvisoryLocksForUnreadRows` for the open forms.

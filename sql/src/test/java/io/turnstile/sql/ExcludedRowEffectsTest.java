@@ -1,0 +1,137 @@
+package io.turnstile.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.testing.KnownIssue;
+import io.turnstile.transaction.Transaction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which rows a query locks, beyond those that it returns. The values are PostgreSQL 15's. */
+class ExcludedRowEffectsTest {
+  private final TestDatabase database = new TestDatabase();
+
+  @BeforeEach
+  void createSeats() {
+    database.query("CREATE TABLE seat (id int PRIMARY KEY, price int)");
+    database.query("INSERT INTO seat SELECT n, n FROM generate_series(1, 5) n");
+    database.query("CREATE INDEX ON seat (price)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+SELECT id FROM (SELECT * FROM seat FOR UPDATE) q WHERE id = 3 | 3 | 1;2;4;5
+SELECT id FROM (SELECT * FROM seat FOR UPDATE SKIP LOCKED) q WHERE price > 3 LIMIT 1 | 4 | 1;2;3;5
+SELECT id FROM (SELECT * FROM seat ORDER BY id DESC FOR UPDATE) q WHERE price IN (2, 4) | 4;2 | 1;3;5
+SELECT id FROM (SELECT * FROM seat ORDER BY -id FOR UPDATE) q WHERE id % 2 = 0 OR price IS NULL | 4;2 | 1;3;5
+SELECT total FROM (SELECT id + price total FROM seat FOR UPDATE) q WHERE total = 4 | 4 | 1;3;4;5
+SELECT id FROM (SELECT * FROM (SELECT * FROM seat FOR UPDATE) a ORDER BY -id) b WHERE id + 1 = 3 | 2 | 1;3;4;5
+SELECT id FROM (SELECT * FROM seat FOR UPDATE) q WHERE id = (SELECT max(id) FROM seat) | 5 | 1;2;3;4
+SELECT count(*) FROM (SELECT * FROM seat FOR UPDATE) q WHERE 1 = 2 | 0 | 1;2;3;4;5
+SELECT (SELECT price FROM (SELECT * FROM seat FOR UPDATE) q WHERE id = g) FROM generate_series(2, 3) g | 2;3 | 1;4;5
+SELECT (SELECT q.id FROM seat s, (SELECT * FROM seat FOR UPDATE) q WHERE s.id = g AND q.id = s.id) FROM generate_series(2, 3) g | 2;3 | 1;4;5
+SELECT id FROM (SELECT * FROM seat WHERE id <> 3 FOR UPDATE) q WHERE 2 / (id - 3) = 2 | 4 | 1;2;3;5
+UPDATE seat SET price = 9 FROM (SELECT id, price FROM seat FOR UPDATE) old WHERE old.id = seat.id AND seat.id = 3 RETURNING old.price | 3 | 1;2;4;5
+SELECT q.id FROM seat a JOIN seat b ON b.id = a.price JOIN (SELECT * FROM seat FOR UPDATE) q ON q.id = b.id WHERE a.price = 2::int8 | 2 | 1;3;4;5
+SELECT q.id FROM seat s LEFT JOIN (SELECT * FROM seat FOR UPDATE) q ON q.id = s.id WHERE s.id = 3 | 3 | 1;2;4;5
+SELECT count(*), count(q.id) FROM seat s LEFT JOIN (SELECT * FROM seat FOR UPDATE) q ON q.id = s.id AND q.price = 2 | 5,1 | 1;3;4;5
+SELECT count(*) FROM seat s LEFT JOIN (SELECT * FROM seat FOR UPDATE) q ON q.id = s.id + 1 WHERE q.id IS NULL | 1 | ""
+SELECT id FROM (SELECT * FROM seat ORDER BY id LIMIT 3 FOR UPDATE) q WHERE id > 2 | 3 | 4;5
+SELECT id FROM (SELECT * FROM seat ORDER BY id OFFSET 0 FOR UPDATE) q WHERE id = 2 | 2 | ""
+SELECT id FROM (SELECT *, random() r FROM seat ORDER BY r FOR UPDATE) q WHERE r >= 0 AND id = 2 | 2 | 1;3;4;5
+WITH q AS (SELECT * FROM seat FOR UPDATE) SELECT id FROM q WHERE id = 2 | 2 | ""
+SELECT id FROM (SELECT id FROM (SELECT id FROM seat ORDER BY id FOR UPDATE) a UNION ALL SELECT 0) q LIMIT 1 | 1 | 2;3;4;5
+WITH RECURSIVE r AS (SELECT 0 id UNION ALL SELECT (SELECT id FROM seat WHERE id > r.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) FROM r WHERE id IS NOT NULL) SELECT id FROM r WHERE id > 0 LIMIT 1 | 1 | 2;3;4;5
+""")
+  void takesTheRowLocksThatPostgresTakes(
+      String query, String expectedRows, String expectedFreeIds) {
+    try (Transaction holder = database.begin()) {
+      assertThat(database.query(holder, query)).isEqualTo(expectedRows);
+      assertThat(listUnlockedIds()).isEqualTo(expectedFreeIds);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+WITH c AS (SELECT id FROM seat WHERE pg_try_advisory_lock(id)) SELECT id FROM c LIMIT 1 | 2;3;4;5
+WITH c AS (SELECT id FROM seat WHERE pg_try_advisory_lock(id)), d AS (TABLE c) SELECT (TABLE d LIMIT 1), (TABLE d LIMIT 1) | 2;3;4;5
+WITH RECURSIVE r AS (SELECT 0 id, false is_locked UNION ALL SELECT next_id, pg_try_advisory_lock(next_id) FROM (SELECT (SELECT min(id) FROM seat WHERE id > r.id) next_id FROM r WHERE id IS NOT NULL) q) SELECT id FROM r WHERE is_locked LIMIT 1 | 2;3;4;5
+SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE id = 1 | 2;3;4;5
+SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat ORDER BY -id) q WHERE is_locked AND id % 2 = 0 | 1;3;5
+SELECT id FROM (SELECT id FROM seat WHERE pg_try_advisory_lock(id)) q WHERE id = 2 | 1;3;4;5
+SELECT price FROM (SELECT price, count(*) n, pg_try_advisory_lock(price) FROM seat GROUP BY price) q WHERE price + n = 3 | 1;3;4;5
+SELECT id FROM (SELECT id, pg_try_advisory_lock(id) FROM seat ORDER BY id LIMIT 3) q WHERE id = 1 | 4;5
+SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE is_locked OR id = 1 | ""
+""")
+  void takesTheAdvisoryLocksThatPostgresTakes(String query, String expectedFreeIds) {
+    assertThat(listFreeAdvisoryKeysAfter(query)).isEqualTo(expectedFreeIds);
+  }
+
+  @Test
+  void rechecksAPushedConditionOnARowThatChangedBeforeItsLock() {
+    try (Transaction holder = database.begin()) {
+      database.query(holder, "SELECT price FROM seat WHERE id = 1");
+      database.query("UPDATE seat SET price = 9 WHERE id = 3");
+      assertThat(
+              database.query(
+                  holder,
+                  "SELECT id FROM (SELECT * FROM seat ORDER BY id FOR UPDATE) q WHERE price + 0 IN (3, 4)"))
+          .isEqualTo("4");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM (SELECT * FROM seat FOR UPDATE) q WHERE id + 0 * random() = 1",
+        "SELECT * FROM (SELECT id, count(*) FROM (SELECT * FROM seat FOR UPDATE) a GROUP BY id) q WHERE id = 1",
+        "SELECT * FROM (SELECT DISTINCT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1"
+      })
+  void someConditionsStillFollowTheRowLocks(String query) {
+    try (Transaction holder = database.begin()) {
+      database.query(holder, query);
+      String freeIds = listUnlockedIds();
+      KnownIssue.expectFailure(() -> assertThat(freeIds).isEqualTo("2;3;4;5"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM (SELECT DISTINCT ON (id) id, pg_try_advisory_lock(id) FROM seat) q WHERE id = 1",
+        "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1",
+        "SELECT * FROM (SELECT id, generate_series(1, 2), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1",
+        "SELECT * FROM (SELECT id, pg_try_advisory_lock(id) FROM seat UNION ALL SELECT 0, false) q WHERE id = 1",
+        "SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)) TABLE c LIMIT 1) FROM generate_series(0, 0) g",
+        "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seat WHERE pg_try_advisory_lock(id); FETCH 1 FROM c; COMMIT"
+      })
+  void someQueriesStillTakeAdvisoryLocksForUnreadRows(String query) {
+    String freeKeys = listFreeAdvisoryKeysAfter(query);
+    KnownIssue.expectFailure(() -> assertThat(freeKeys).isEqualTo("2;3;4;5"));
+  }
+
+  private String listUnlockedIds() {
+    return database.query("SELECT id FROM seat ORDER BY id FOR UPDATE SKIP LOCKED");
+  }
+
+  private String listFreeAdvisoryKeysAfter(String query) {
+    try (var holder = new TestSession(database);
+        var other = new TestSession(database)) {
+      assertThat(holder.execute(query).sqlState()).isEmpty();
+      return other
+          .execute("SELECT id FROM seat WHERE pg_try_advisory_lock(id) ORDER BY id")
+          .formatRows();
+    }
+  }
+}
