@@ -138,3 +138,15 @@ SELECT extract(timezone FROM now())
 SET TIME ZONE 'EST'
 SELECT extract(timezone FROM now()), current_setting('TimeZone')
 SET TIME ZONE 'UTC'
+SELECT current_setting('kept.local', true), set_config('kept.local', '7', true)
+SELECT current_setting('kept.local'), current_setting('KEPT.local', true), current_setting('kept.never', true)
+BEGIN
+SAVEPOINT before_setting
+SET kept.savepoint = 1
+ROLLBACK TO before_setting
+SHOW kept.savepoint
+SET kept.rollback = 1
+ROLLBACK
+SET kept.reset = 1
+RESET ALL
+SELECT current_setting('kept.savepoint'), current_setting('kept.rollback'), current_setting('kept.reset')

@@ -10,8 +10,10 @@ import io.turnstile.sql.type.Strings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -52,6 +54,12 @@ final class Settings {
 
   private final Map<String, String> startupValues;
   private final PoolAccount memory;
+
+  /**
+   * The custom names that were ever assigned, oldest first. As in PostgreSQL, such a setting is
+   * empty after a rollback or a reset. Only the session's thread reads them.
+   */
+  private final SequencedSet<String> customNames = new LinkedHashSet<>();
 
   /** {@link #memory} is charged for its growth since the start, until {@link #close}. */
   private long largestStateBytes;
@@ -102,7 +110,7 @@ final class Settings {
         ? value
         : SettingDefinitions.findByKey(key)
             .map(SettingDefinitions.Definition::defaultValue)
-            .orElse(null);
+            .orElseGet(() -> customNames.contains(key) ? "" : null);
   }
 
   Map<String, String> listValues() {
@@ -134,16 +142,34 @@ final class Settings {
     State previous = state;
     setValue(
         key, assignment.value().orElse(startupValues.getOrDefault(key, defaultValue)), isLocal);
-    long growthBytes = state.estimateHeapBytes() - largestStateBytes;
-    if (growthBytes > 0) {
-      try {
-        memory.reserve(RETAINED_STATE_COUNT * growthBytes);
-      } catch (SqlException e) {
-        restoreState(previous);
-        throw e;
-      }
-      largestStateBytes += growthBytes;
+    long growthBytes = Math.max(0, state.estimateHeapBytes() - largestStateBytes);
+    boolean isNewName = SettingDefinitions.findByKey(key).isEmpty() && !customNames.contains(key);
+    try {
+      memory.reserve(RETAINED_STATE_COUNT * growthBytes + (isNewName ? estimateNameBytes(key) : 0));
+    } catch (SqlException e) {
+      restoreState(previous);
+      throw e;
     }
+    largestStateBytes += growthBytes;
+    if (isNewName) {
+      customNames.add(key);
+    }
+  }
+
+  private static long estimateNameBytes(String name) {
+    return 96L + name.length();
+  }
+
+  /** Returns an action that restores the values and custom names, for a retry. */
+  Runnable saveForRetry() {
+    State savedState = state;
+    int savedNameCount = customNames.size();
+    return () -> {
+      restoreState(savedState);
+      while (customNames.size() > savedNameCount) {
+        memory.release(estimateNameBytes(customNames.removeLast()));
+      }
+    };
   }
 
   /** Ends the session. */

@@ -179,11 +179,11 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   public Runnable saveSessionState() {
     Runnable restoreSequenceValues = sequenceValues.saveValues();
     Runnable restoreAdvisoryLocks = advisoryLocks.saveState();
-    Settings.State savedSettings = settings.getState();
+    Runnable restoreSettings = settings.saveForRetry();
     return () -> {
       restoreAdvisoryLocks.run();
       restoreSequenceValues.run();
-      settings.restoreState(savedSettings);
+      restoreSettings.run();
     };
   }
 
