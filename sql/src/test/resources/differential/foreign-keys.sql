@@ -50,3 +50,52 @@ UPDATE node SET id = 1, next_id = 1
 ALTER TABLE node ADD COLUMN number serial
 TRUNCATE node
 DROP TABLE node
+CREATE TABLE pending_parent (id int PRIMARY KEY)
+CREATE TABLE pending_child (a int CONSTRAINT pending_key REFERENCES pending_parent DEFERRABLE INITIALLY DEFERRED)
+INSERT INTO pending_parent VALUES (1)
+INSERT INTO pending_child VALUES (1)
+BEGIN
+INSERT INTO pending_child VALUES (2)
+ALTER TABLE pending_child RENAME a TO b
+ALTER TABLE pending_parent RENAME id TO code
+ALTER TABLE pending_child RENAME CONSTRAINT pending_key TO renamed_key
+ALTER TABLE pending_child RENAME TO renamed_child
+ALTER TABLE pending_parent RENAME TO renamed_parent
+COMMIT
+BEGIN
+DELETE FROM pending_parent
+ALTER TABLE pending_child RENAME a TO b
+ALTER TABLE pending_parent RENAME id TO code
+ALTER TABLE pending_child RENAME CONSTRAINT pending_key TO renamed_key
+ALTER TABLE pending_child RENAME TO renamed_child
+ALTER TABLE pending_parent RENAME TO renamed_parent
+SET CONSTRAINTS renamed_key IMMEDIATE
+ROLLBACK
+BEGIN
+INSERT INTO pending_child VALUES (2)
+SAVEPOINT before_rename
+ALTER TABLE pending_child RENAME CONSTRAINT pending_key TO renamed_key
+ALTER TABLE pending_child RENAME TO renamed_child
+ALTER TABLE pending_parent RENAME TO renamed_parent
+ROLLBACK TO before_rename
+COMMIT
+BEGIN
+INSERT INTO pending_child VALUES (2)
+ALTER TABLE pending_child RENAME TO renamed_child
+TRUNCATE renamed_child
+ROLLBACK
+BEGIN
+INSERT INTO pending_child VALUES (2)
+ALTER TABLE pending_child RENAME a TO b
+ALTER TABLE pending_parent RENAME id TO code
+ALTER TABLE pending_child RENAME CONSTRAINT pending_key TO renamed_key
+ALTER TABLE pending_child RENAME TO renamed_child
+ALTER TABLE pending_parent RENAME TO renamed_parent
+INSERT INTO renamed_parent VALUES (2)
+COMMIT
+SELECT b FROM renamed_child ORDER BY b
+CREATE TABLE pending_tree (id int PRIMARY KEY, parent int REFERENCES pending_tree DEFERRABLE INITIALLY DEFERRED)
+BEGIN
+INSERT INTO pending_tree VALUES (1, 2)
+ALTER TABLE pending_tree RENAME TO renamed_tree
+COMMIT

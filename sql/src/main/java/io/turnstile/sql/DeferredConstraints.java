@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,46 @@ public final class DeferredConstraints {
     if (isDeferred != null) {
       setMode(List.of(newName), isDeferred);
     }
+  }
+
+  /** Makes the violations follow a renamed table. */
+  public void renameTable(String oldName, String newName) {
+    UnaryOperator<String> rename = name -> name.equals(oldName) ? newName : name;
+    replaceViolations(
+        violation ->
+            new Violation(
+                rename.apply(violation.tableName),
+                violation.foreignKey.withNames(
+                    violation.foreignKey.name(),
+                    rename.apply(violation.foreignKey.referencedTableName())),
+                violation.values,
+                rename.apply(violation.writtenTableName)));
+  }
+
+  /** Makes the violations follow a renamed foreign key of {@code tableName}. */
+  public void renameForeignKey(String tableName, String oldName, String newName) {
+    replaceViolations(
+        violation ->
+            violation.tableName.equals(tableName) && violation.foreignKey.name().equals(oldName)
+                ? new Violation(
+                    tableName,
+                    violation.foreignKey.withNames(
+                        newName, violation.foreignKey.referencedTableName()),
+                    violation.values,
+                    violation.writtenTableName)
+                : violation);
+  }
+
+  private void replaceViolations(UnaryOperator<Violation> change) {
+    List<Violation> violations = listViolations();
+    if (violations.stream().allMatch(violation -> change.apply(violation).equals(violation))) {
+      return;
+    }
+    // A savepoint can retain the old list, with which the new one shares only the values.
+    memory.reserve(2 * VIOLATION_BYTES * violations.size());
+    lastViolation = null;
+    violations.forEach(
+        violation -> lastViolation = new Node(change.apply(violation), lastViolation));
   }
 
   public void addViolation(Violation violation) {

@@ -64,7 +64,7 @@ final class Renaming {
   }
 
   private void renameTable(String name, String newName) {
-    editor.requireNoPendingChecks(name);
+    editor.renameTableOfPendingChecks(name, newName);
     new IndexChanges(editor).dropUnfinishedIndexes(name);
     TableDefinition table =
         editor.modifyTable(
@@ -153,6 +153,7 @@ final class Renaming {
     }
     ConstraintChanges.requireFreeName(table, newName);
     editor.copyConstraintMode(name, newName);
+    editor.renameConstraintOfPendingChecks(table.name(), name, newName);
     editor.modifyTable(
         table.name(),
         builder -> {

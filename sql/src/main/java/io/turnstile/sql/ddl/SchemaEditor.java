@@ -94,6 +94,14 @@ public final class SchemaEditor {
     context.getDeferredConstraints().copyMode(oldName, newName);
   }
 
+  void renameTableOfPendingChecks(String oldName, String newName) {
+    context.getDeferredConstraints().renameTable(oldName, newName);
+  }
+
+  void renameConstraintOfPendingChecks(String tableName, String oldName, String newName) {
+    context.getDeferredConstraints().renameForeignKey(tableName, oldName, newName);
+  }
+
   void sendNotice(String message) {
     context.sendNotice(message);
   }

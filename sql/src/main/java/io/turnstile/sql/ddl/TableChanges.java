@@ -124,7 +124,8 @@ final class TableChanges {
     }
     if (alter.actions().stream().allMatch(TableChanges::keepsForeignKeys)) {
       editor.requireNoPendingChecksOfWrites(alter.name());
-    } else {
+    } else if (!alter.actions().stream()
+        .allMatch(action -> action instanceof RenameColumn || action instanceof RenameConstraint)) {
       editor.requireNoPendingChecks(alter.name());
     }
     Runnable change = () -> applyActions(alter.name(), alter.actions());
