@@ -313,6 +313,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A canceled schema change committed half of its work](bug-canceled-schema-change-commits.md)
 - [A condition on a view's computed column lost its index](bug-computed-column-loses-index.md)
 - [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
+- [A custom setting became unknown after its transaction](bug-custom-setting-forgotten.md)
 - [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)
 - [SQLAlchemy reflected enum labels in a scrambled order](bug-enum-label-oids.md)
@@ -323,6 +324,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [psycopg's `executemany(returning=True)` got `40001`](bug-flushed-pipeline-conflicts.md)
 - [A foreign key depended on the wrong one of two equal keys](bug-foreign-key-dropped-with-later-key.md)
 - [A validated foreign key had an orphan](bug-foreign-key-validated-across-type-change.md)
+- [An `IN` list with a column selected wrong rows](bug-in-list-with-column.md)
 - [Two clients ended each other's index builds](bug-index-builds-end-each-other.md)
 - [Index keys depend on the JDK's data](bug-index-keys-depend-on-jdk.md)
 - [A node acknowledged commits into a deleted log segment](bug-node-wrote-to-deleted-segment.md)
@@ -348,6 +350,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [One writer made an online primary key fail](bug-primary-key-build-staged-conflict.md)
 - [A regular expression misread a count with a leading zero](bug-regex-count-with-leading-zero.md)
 - [A rename ended another table's primary key build](bug-rename-ends-primary-key-build.md)
+- [`RENAME` failed beside a pending deferred check](bug-rename-with-pending-check.md)
 - [A renamed foreign key lost its `SET CONSTRAINTS` mode](bug-renamed-constraint-loses-mode.md)
 - [A repeated subquery did not match itself](bug-repeated-subquery-refused.md)
 - [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)
@@ -371,6 +374,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [An unfinished primary key could be neither seen nor dropped](bug-unfinished-primary-key-invisible.md)
 - [Unlisted functions of PostgreSQL got `42883`](bug-unlisted-function-code.md)
 - [A change to an unrelated object failed a block](bug-unrelated-schema-change-conflicts.md)
+- [An upgrade changed the values of indexed expressions](bug-upgrade-changes-indexed-values.md)
 - [A large load failed under a unique `lower(email)` from 0.2.0](bug-upgraded-index-fails-large-load.md)
 - [A unique `lower(email)` from 0.2.0 admitted `É` and `é`](bug-upsert-after-upgrade.md)
 - [An upsert used an unfinished index](bug-upsert-on-unfinished-index.md)

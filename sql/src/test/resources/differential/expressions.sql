@@ -62,3 +62,12 @@ SELECT (0.1::real, 1) IN ((0.1, 1), (0.2, 2)), (0.5::real, 1) IN ((0.5, 1), (0.2
 SELECT '{}'::json IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM NULL::json
 SELECT timestamp '2020-01-01' AT TIME ZONE interval '2 hours', timestamptz '2020-01-01 00:00+00' AT TIME ZONE interval '-90 minutes'
 SELECT timestamp '2020-01-01' AT TIME ZONE interval '1 day'
+CREATE TABLE mixed_lists (rate real, wide float8, other int, created timestamp, code varchar, fixed char(3), CHECK (rate IN (0.1, 0.2, other)))
+CREATE INDEX ON mixed_lists ((rate IN (0.1, 0.2, other)))
+INSERT INTO mixed_lists VALUES (0.1, 7, 5, '2021-01-01', 'a ', 'z'), (5, 7, 5, NULL, 'z', 'z'), (0.3, NULL, NULL, NULL, NULL, NULL)
+SELECT rate IN (0.1, 0.2, other), rate NOT IN (other, 0.1, 0.2), rate IN (0.1, other), rate IN (0.1, NULL, other), abs(rate + rate - rate) IN (0.1, 0.2, other) FROM mixed_lists ORDER BY rate
+SELECT rate IN ('0.1', '0.2', wide), rate IN ('0.1', wide), '05' IN ('5', 6, other), code IN ('a'::char(3), 'b'::char(3), fixed) FROM mixed_lists ORDER BY rate
+SELECT created IN ('2021-01-01 00:00+05', now(), created + interval '1 day') FROM mixed_lists ORDER BY rate
+SELECT (SELECT rate IN (0.1, other)), (SELECT rate IN (0.1, other, n) FROM generate_series(1, 1) n) FROM mixed_lists ORDER BY rate
+SELECT rate IN (0.1, 0.2, max(other)), rate IN (0.1, max(other)), rate IN (0.1, max(max(other)) OVER ()) FROM mixed_lists GROUP BY rate ORDER BY rate
+SELECT rate FROM mixed_lists WHERE (rate IN (0.1, 0.2, other)) = true ORDER BY rate

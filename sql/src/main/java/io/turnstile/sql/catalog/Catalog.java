@@ -10,6 +10,7 @@ import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.parser.ChangedExpressions;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.StoredText;
@@ -358,17 +359,53 @@ public final class Catalog {
     int version = input.readUnsignedByte();
     if (version == 1 || version == 2) {
       return upgradeChecks(
-          keepAsciiCaseMapping(
-              version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodePadded(value, 3)));
+          markChangedExpressions(
+              keepAsciiCaseMapping(
+                  version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodePadded(value, 4))));
     }
     if (version == 3) {
-      return upgradeChecks(decodePadded(value, 1));
+      return upgradeChecks(markChangedExpressions(decodePadded(value, 2)));
     }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);
     }
     return ENTRY_CODEC.read(input);
+  }
+
+  /**
+   * Marks an index as stale, and a check as not validated, if an earlier release can have computed
+   * other values for its expressions.
+   */
+  private static CatalogEntry markChangedExpressions(CatalogEntry entry) {
+    if (!(entry instanceof TableDefinition table)) {
+      return entry;
+    }
+    Map<String, SqlType> typesByColumnName = new HashMap<>();
+    table.columns().stream()
+        .filter(ColumnDefinition::isVisible)
+        .forEach(column -> typesByColumnName.put(column.name(), column.getType()));
+    var changes = new ChangedExpressions(typesByColumnName);
+    return TableBuilder.modify(
+            table,
+            builder -> {
+              Stream.concat(table.indexes().stream(), table.pendingIndexes().stream())
+                  .filter(index -> table.listExpressions(index).anyMatch(changes::canDiffer))
+                  .forEach(index -> builder.staleIndexIds().add(index.relationId()));
+              for (int i = 0; i < table.checks().size(); i++) {
+                TableDefinition.Check check = table.checks().get(i);
+                if (table.isValidated(check.name()) && changes.canDiffer(check.expression())) {
+                  builder
+                      .unvalidatedConstraints()
+                      .add(TableDefinition.UnvalidatedConstraint.createUpgraded(check.name(), i));
+                }
+              }
+              builder.replaceExpressions(changes::castNestedArrays);
+            })
+        .withPendingIndexes(
+            table.pendingIndexes().stream()
+                .map(index -> index.withPredicate(index.predicate().map(changes::castNestedArrays)))
+                .toList());
   }
 
   /**

@@ -14,7 +14,8 @@ public record TableBuilder(
     List<String> referencingTableNames,
     List<Comment> comments,
     List<TableDefinition.UnvalidatedConstraint> unvalidatedConstraints,
-    List<TableDefinition.KeyUse> keyUses) {
+    List<TableDefinition.KeyUse> keyUses,
+    List<Long> staleIndexIds) {
 
   /**
    * Returns {@code table} after {@code change}, without the comments on what that removed, and
@@ -30,7 +31,8 @@ public record TableBuilder(
             new ArrayList<>(table.referencingTableNames()),
             new ArrayList<>(table.comments()),
             new ArrayList<>(table.unvalidatedConstraints()),
-            new ArrayList<>(table.keyUses()));
+            new ArrayList<>(table.keyUses()),
+            new ArrayList<>(table.staleIndexIds()));
     change.accept(builder);
     var result =
         new TableDefinition(
@@ -46,7 +48,8 @@ public record TableBuilder(
                 .filter(constraint -> builder.hasCheckOrForeignKey(constraint.name()))
                 .toList(),
             List.of(),
-            builder.keyUses.stream().filter(builder::hasKey).toList());
+            builder.keyUses.stream().filter(builder::hasKey).toList(),
+            List.copyOf(builder.staleIndexIds));
     return result.withComments(
         builder.comments.stream().filter(comment -> hasTarget(result, comment)).toList());
   }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table.
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
  * @param pendingIndexes while a primary key is added online, what will replace {@code indexes}
  * @param keyUses for foreign keys, and for unique indexes beside a primary key, since catalog
  *     version 4
+ * @param staleIndexIds the relation IDs of the indexes in which an earlier release can have stored
+ *     other values than their expressions have now. A rebuilt index gets a new ID.
  */
 public record TableDefinition(
     String name,
@@ -33,7 +36,8 @@ public record TableDefinition(
     List<Comment> comments,
     List<UnvalidatedConstraint> unvalidatedConstraints,
     List<IndexDefinition> pendingIndexes,
-    List<KeyUse> keyUses)
+    List<KeyUse> keyUses,
+    List<Long> staleIndexIds)
     implements CatalogEntry, SchemaObject {
   /** A {@code CHECK} constraint; {@code expression} is SQL text. */
   public record Check(String name, String expression) {
@@ -112,7 +116,7 @@ public record TableDefinition(
   public static TableDefinition createEmpty(String name, long id) {
     return new TableDefinition(
         name, id, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-        List.of(), List.of());
+        List.of(), List.of(), List.of());
   }
 
   public TableDefinition withName(String newName) {
@@ -127,7 +131,8 @@ public record TableDefinition(
         comments,
         unvalidatedConstraints,
         pendingIndexes,
-        keyUses);
+        keyUses,
+        staleIndexIds);
   }
 
   @Override
@@ -143,7 +148,8 @@ public record TableDefinition(
         newComments,
         unvalidatedConstraints,
         pendingIndexes,
-        keyUses);
+        keyUses,
+        staleIndexIds);
   }
 
   public TableDefinition withPendingIndexes(List<IndexDefinition> newIndexes) {
@@ -158,7 +164,8 @@ public record TableDefinition(
         comments,
         unvalidatedConstraints,
         newIndexes,
-        keyUses);
+        keyUses,
+        staleIndexIds);
   }
 
   /** Returns the table as it will be with its {@link #pendingIndexes}, which must not be empty. */
@@ -170,6 +177,21 @@ public record TableDefinition(
           builder.indexes().clear();
           builder.indexes().addAll(pendingIndexes);
         });
+  }
+
+  /** Returns whether {@code index} can lack the entries of rows, and have entries without a row. */
+  public boolean isStale(IndexDefinition index) {
+    return staleIndexIds.contains(index.relationId());
+  }
+
+  /** Returns the text of the expressions and the predicate of {@code index}. */
+  public Stream<String> listExpressions(IndexDefinition index) {
+    return Stream.concat(
+        index.columnIndexes().stream()
+            .map(columns::get)
+            .filter(column -> column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION)
+            .flatMap(column -> column.expression().stream()),
+        index.predicate().stream());
   }
 
   public boolean isValidated(String constraintName) {

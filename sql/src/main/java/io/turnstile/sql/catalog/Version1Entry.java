@@ -34,6 +34,7 @@ public sealed interface Version1Entry
           List.of(),
           List.of(),
           List.of(),
+          List.of(),
           List.of());
     }
   }

@@ -220,8 +220,7 @@ final class ColumnChanges {
 
   static boolean isColumnUsed(TableDefinition table, IndexDefinition index, int columnIndex) {
     return index.columnIndexes().contains(columnIndex)
-        || IndexChanges.listExpressions(table, index)
-            .anyMatch(text -> isColumnUsed(table, text, columnIndex));
+        || table.listExpressions(index).anyMatch(text -> isColumnUsed(table, text, columnIndex));
   }
 
   static boolean isColumnUsed(TableDefinition table, String expression, int columnIndex) {

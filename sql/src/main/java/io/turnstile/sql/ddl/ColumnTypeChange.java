@@ -102,7 +102,7 @@ final class ColumnTypeChange {
             .anyMatch(
                 index ->
                     ColumnChanges.isColumnUsed(oldTable, index, columnIndex)
-                        && IndexChanges.listExpressions(oldTable, index).findAny().isPresent());
+                        && oldTable.listExpressions(index).findAny().isPresent());
   }
 
   private boolean isCheckAffected(

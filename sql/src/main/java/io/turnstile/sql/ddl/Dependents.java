@@ -49,7 +49,7 @@ final class Dependents {
         }
       }
       for (IndexDefinition index : table.indexes()) {
-        if (IndexChanges.listExpressions(table, index).anyMatch(usesName)) {
+        if (table.listExpressions(index).anyMatch(usesName)) {
           editor.requireCascade(isCascade, description, "index " + index.name());
           new IndexChanges(editor).dropIndex(table.name(), index, true);
         }

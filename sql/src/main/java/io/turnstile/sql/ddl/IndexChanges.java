@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Declares, builds and drops indexes within one transaction. */
@@ -77,16 +76,6 @@ final class IndexChanges {
     if (!KeyCodec.isIndexable(type)) {
       throw SqlException.createUnsupported("an index on type " + type);
     }
-  }
-
-  /** Returns the text of the expressions and the predicate of {@code index}. */
-  static Stream<String> listExpressions(TableDefinition table, IndexDefinition index) {
-    return Stream.concat(
-        index.columnIndexes().stream()
-            .map(table.columns()::get)
-            .filter(column -> column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION)
-            .flatMap(column -> column.expression().stream()),
-        index.predicate().stream());
   }
 
   /** Validates the predicate of an index, and returns the text to store. */
@@ -203,6 +192,7 @@ final class IndexChanges {
     IndexDefinition existing = table.findIndex(name).orElse(null);
     if (existing != null
         && !existing.isPublished()
+        && !table.isStale(existing)
         && existing.kind() == kind
         && existing.predicate().equals(predicate)
         && existing.columnOptions().equals(columnOptions)

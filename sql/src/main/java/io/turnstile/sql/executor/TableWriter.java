@@ -35,7 +35,7 @@ public final class TableWriter {
    * @param dependsOnIntervalStyle whether an earlier release can have written entries in any style,
    *     and left some without a row. New entries have the default style.
    * @param unicodeKey what must be unique besides the entries, if an upgrade has kept their ASCII
-   *     case mapping
+   *     case mapping; or instead of them, if the index is stale
    */
   public record BoundIndex(
       IndexCodec codec,
@@ -192,6 +192,7 @@ public final class TableWriter {
   private void addIndexEntry(Frame frame, BoundIndex index, @Nullable Object[] row) {
     IndexDefinition definition = index.codec.getDefinition();
     if (definition.isUnique()
+        && !table.isStale(definition)
         && (index.dependsOnIntervalStyle
                 ? findRowInAnyStyle(frame, index, row, codec.getPrimaryIndex().encodeKey(row))
                 : findRowByEntry(frame, index, row))
@@ -256,7 +257,8 @@ public final class TableWriter {
 
   /** Returns the key of the row that {@code row} would duplicate in a unique index, or null. */
   byte @Nullable [] findConflictingRow(Frame frame, BoundIndex index, @Nullable Object[] row) {
-    byte[] key = findRowByEntry(frame, index, row);
+    byte[] key =
+        table.isStale(index.codec.getDefinition()) ? null : findRowByEntry(frame, index, row);
     return key != null || index.unicodeKey == null
         ? key
         : index.unicodeKey.findRow(frame, firstConstraintSlot, codec, row, null);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The key of a unique index from before 0.3.0, with the case mapping of Unicode. The entries of
- * that index have the mapping of ASCII, so rows with equal keys can have different entries.
+ * that index have the mapping of ASCII, so rows with equal keys can have different entries. Also
+ * the key of a stale index, whose entries are not searched.
  *
  * @param components one for each declared component of {@code codec}, over the constraint slots
  * @param canSearchIndex whether the entry of a row differs from its key only in the case of

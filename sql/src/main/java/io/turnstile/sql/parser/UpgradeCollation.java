@@ -40,6 +40,10 @@ public final class UpgradeCollation {
     return rewriter.applyEdits();
   }
 
+  static boolean hasClauses(String expression) {
+    return !listClauses(expression).isEmpty();
+  }
+
   /** Returns whether the clause restricts a case mapping in {@code expression} to ASCII. */
   public static boolean restrictsCaseMapping(String expression) {
     return listClauses(expression).stream().anyMatch(Clause::isCaseMapping);

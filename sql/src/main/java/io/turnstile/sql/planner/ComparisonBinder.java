@@ -160,7 +160,7 @@ final class ComparisonBinder {
     }
     if (Stream.concat(left.stream(), rows.stream().flatMap(List::stream))
         .noneMatch(Expression::isVolatile)) {
-      return compareWithList(left, rows);
+      return compareWithStableList(left, rows);
     }
     // PostgreSQL compares with the single values that read no column of this query at once, and
     // first. It evaluates the left side again for each other element, until one is equal.
@@ -179,16 +179,57 @@ final class ComparisonBinder {
     if (otherRows.size() < 2) {
       return compareWithEach(left, rows);
     }
-    Expression membership = compareWithList(left, otherRows);
+    Expression membership = compareWithList(left, otherRows, false);
     return localRows.isEmpty()
         ? membership
         : Junction.of(false, List.of(membership, compareWithEach(left, localRows)));
   }
 
-  private Expression compareWithList(List<Expression> left, List<List<Expression>> rows) {
+  /**
+   * As in PostgreSQL, two or more single values that read no column of this query get their common
+   * type with {@code left}. The list is split only if its columns do not fit that type.
+   */
+  private Expression compareWithStableList(List<Expression> left, List<List<Expression>> rows) {
+    if (left.size() > 1) {
+      return compareWithList(left, rows, true);
+    }
+    Map<Boolean, List<List<Expression>>> rowsByIsLocal =
+        rows.stream().collect(Collectors.partitioningBy(row -> readsLocalSlots(row.getFirst())));
+    List<List<Expression>> otherRows = Objects.requireNonNull(rowsByIsLocal.get(false));
+    List<List<Expression>> localRows = Objects.requireNonNull(rowsByIsLocal.get(true));
+    if (localRows.isEmpty()
+        || otherRows.size() < 2
+        || findElementType(left.getFirst(), rows, 0, true) != SqlType.UNKNOWN) {
+      return compareWithList(left, rows, !localRows.isEmpty());
+    }
+    return binder.shareValue(
+        left.getFirst(),
+        value ->
+            Junction.of(
+                false,
+                List.of(
+                    compareWithList(List.of(value), otherRows, false),
+                    compareWithEach(List.of(value), localRows))));
+  }
+
+  /** Returns whether {@code element} reads more than the columns of enclosing queries. */
+  private boolean readsLocalSlots(Expression element) {
+    var slots = new BitSet();
+    element.collectSlots(slots);
+    if (!slots.isEmpty() && !slots.intersects(binder.scope().namespace().getSlots())) {
+      for (Scope outer = binder.scope().parent(); outer != null; outer = outer.parent()) {
+        slots.andNot(outer.namespace().getSlots());
+      }
+    }
+    return !slots.isEmpty();
+  }
+
+  /** {@code canHaveColumns} is false if {@code rows} read no column of this query. */
+  private Expression compareWithList(
+      List<Expression> left, List<List<Expression>> rows, boolean canHaveColumns) {
     List<SqlType> elementTypes = new ArrayList<>();
     for (int i = 0; i < left.size(); i++) {
-      elementTypes.add(findElementType(left.get(i), rows, i));
+      elementTypes.add(findElementType(left.get(i), rows, i, canHaveColumns));
     }
     if (rows.size() == 1 || elementTypes.contains(SqlType.UNKNOWN)) {
       return left.size() == 1
@@ -217,15 +258,18 @@ final class ComparisonBinder {
   /**
    * Returns the common type of one field of an {@code IN} list, or {@code UNKNOWN} if none fits.
    */
-  private SqlType findElementType(Expression left, List<List<Expression>> rows, int fieldIndex) {
+  private SqlType findElementType(
+      Expression left, List<List<Expression>> rows, int fieldIndex, boolean canHaveColumns) {
     List<SqlType> types = new ArrayList<>(List.of(left.type()));
     rows.forEach(row -> types.add(row.get(fieldIndex).type()));
-    boolean hasColumns = rows.stream().anyMatch(row -> !row.get(fieldIndex).getSlots().isEmpty());
+    boolean hasColumns =
+        canHaveColumns && rows.stream().anyMatch(row -> !row.get(fieldIndex).getSlots().isEmpty());
     List<SqlType> knownTypes =
         types.stream().filter(type -> type != SqlType.UNKNOWN).distinct().toList();
-    // PostgreSQL compares rows one by one, where a real and an exact number meet as double
+    // PostgreSQL compares rows and columns one by one, where a real and an exact number meet as
+    // double
     // precision.
-    if (rows.getFirst().size() > 1
+    if ((rows.getFirst().size() > 1 || hasColumns)
         && knownTypes.size() > 1
         && knownTypes.contains(SqlType.FLOAT4)) {
       return SqlType.UNKNOWN;

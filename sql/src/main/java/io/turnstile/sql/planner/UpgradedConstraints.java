@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Binds and reports the constraints from before 0.3.0, which mapped only the case of ASCII. */
+/** Binds and reports the constraints whose expressions had other values in an earlier release. */
 final class UpgradedConstraints {
   private static final Logger LOGGER = LoggerFactory.getLogger(UpgradedConstraints.class);
   private static final Set<String> LOGGED_MESSAGES = ConcurrentHashMap.newKeySet();
@@ -44,20 +44,30 @@ final class UpgradedConstraints {
     }
   }
 
-  /** Returns null unless {@code index} is unique, and an upgrade has kept its ASCII entries. */
+  /** Returns null unless {@code index} is unique, and is stale or has ASCII entries. */
   static @Nullable UnicodeUniqueKey bindUniqueKey(TableSource source, IndexDefinition index) {
     TableDefinition table = source.getTable();
     List<Integer> columnIndexes = index.columnIndexes().stream().distinct().toList();
     boolean isPredicateAffected =
         index.predicate().filter(UpgradeCollation::restrictsCaseMapping).isPresent();
+    boolean isStale = table.isStale(index);
+    if (isStale) {
+      logOnce(
+          "index \"%s\" of table \"%s\" can have entries that an earlier release computed differently; until it is created again, queries ignore it%s"
+              .formatted(
+                  index.name(),
+                  table.name(),
+                  index.isUnique() ? " and each new key scans the table" : ""));
+    }
     if (!index.isUnique()
-        || (!isPredicateAffected
+        || (!isStale
+            && !isPredicateAffected
             && columnIndexes.stream().noneMatch(i -> isAffected(table.columns().get(i))))) {
       return null;
     }
     logIndex(table, index);
     List<UnicodeUniqueKey.Component> components = new ArrayList<>();
-    boolean canSearchIndex = !isPredicateAffected;
+    boolean canSearchIndex = !isStale && !isPredicateAffected;
     for (int i : columnIndexes) {
       boolean isAffected = isAffected(table.columns().get(i));
       components.add(
@@ -132,9 +142,12 @@ final class UpgradedConstraints {
   }
 
   private static void logOnce(String kind, String name, TableDefinition table, String statement) {
-    String message =
-        "%s \"%s\" of table \"%s\" ignored the case of characters outside ASCII before an upgrade, so stored rows can violate it; find them with: %s"
-            .formatted(kind, name, table.name(), statement);
+    logOnce(
+        "%s \"%s\" of table \"%s\" was evaluated differently before an upgrade, so stored rows can violate it; find them with: %s"
+            .formatted(kind, name, table.name(), statement));
+  }
+
+  private static void logOnce(String message) {
     if (LOGGED_MESSAGES.size() < MAX_LOGGED_MESSAGE_COUNT && LOGGED_MESSAGES.add(message)) {
       LOGGER.warn("{}", message);
     }

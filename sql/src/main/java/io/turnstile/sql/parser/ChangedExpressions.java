@@ -1,0 +1,218 @@
+package io.turnstile.sql.parser;
+
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.parser.ExpressionSyntax.ArrayConstructor;
+import io.turnstile.sql.parser.ExpressionSyntax.Collate;
+import io.turnstile.sql.parser.ExpressionSyntax.ColumnReference;
+import io.turnstile.sql.parser.ExpressionSyntax.FunctionCall;
+import io.turnstile.sql.parser.ExpressionSyntax.InList;
+import io.turnstile.sql.parser.ExpressionSyntax.Literal;
+import io.turnstile.sql.parser.ExpressionSyntax.NullLiteral;
+import io.turnstile.sql.parser.ExpressionSyntax.Operator;
+import io.turnstile.sql.parser.ExpressionSyntax.Quantified;
+import io.turnstile.sql.parser.ExpressionSyntax.Row;
+import io.turnstile.sql.parser.ExpressionSyntax.TypeCast;
+import io.turnstile.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the expressions of one table that can have had other values before catalog version 4.
+ * It reads only the syntax and the column types, and reports a change if those leave it open.
+ */
+public final class ChangedExpressions {
+  /** Avoids parsing most expressions each time that their table is decoded. */
+  private static final Pattern CANDIDATE = Pattern.compile("(?i)~|regexp_replace|in\\b");
+
+  private static final Pattern ARRAY_KEYWORD = Pattern.compile("(?i)array\\b");
+  private static final Pattern REGEX_OPERATOR = Pattern.compile("!?~\\*?");
+  private static final Pattern COUNT_WITH_LEADING_ZERO = Pattern.compile("\\{(?:[0-9]+,)?0[0-9]");
+  private static final Set<String> EXACT_OPERATORS = Set.of("+", "-", "*", "/", "%", "||");
+
+  /** The implicit casts among these types do not change the result of a comparison. */
+  private static final Set<SqlType> EXACT_TYPES =
+      Set.of(
+          SqlType.BOOL,
+          SqlType.INT2,
+          SqlType.INT4,
+          SqlType.INT8,
+          SqlType.NUMERIC,
+          SqlType.TEXT,
+          SqlType.VARCHAR,
+          SqlType.UUID);
+
+  private final Map<String, SqlType> typesByColumnName;
+
+  public ChangedExpressions(Map<String, SqlType> typesByColumnName) {
+    this.typesByColumnName = typesByColumnName;
+  }
+
+  /** Returns whether an earlier release can have computed another value for {@code expression}. */
+  public boolean canDiffer(String expression) {
+    if (!CANDIDATE.matcher(expression).find()) {
+      return false;
+    }
+    boolean hasAsciiClasses = UpgradeCollation.hasClauses(expression);
+    return listNodes(parseIfValid(new TextRewriter(expression)))
+        .anyMatch(
+            node ->
+                node instanceof InList list
+                    ? canListDiffer(list)
+                    : listNodes(findPattern(node))
+                        .anyMatch(part -> canPatternDiffer(part, hasAsciiClasses)));
+  }
+
+  /**
+   * Writes the cast to text that earlier releases applied to an array within {@code
+   * ARRAY[...]::text[]}, which is now refused without it.
+   */
+  public String castNestedArrays(String expression) {
+    if (!ARRAY_KEYWORD.matcher(expression).find()) {
+      return expression;
+    }
+    var rewriter = new TextRewriter(expression);
+    for (ExpressionSyntax node : listNodes(parseIfValid(rewriter)).toList()) {
+      if (node instanceof TypeCast cast
+          && cast.type().isArray()
+          && cast.operand() instanceof ArrayConstructor array) {
+        array.elements().stream()
+            .filter(element -> isArray(element) && rewriter.containsNode(element))
+            .forEach(element -> rewriter.encloseNode(element, "(", ")::text"));
+      }
+    }
+    return rewriter.applyEdits();
+  }
+
+  private boolean isArray(ExpressionSyntax node) {
+    SqlType type = findDeclaredType(node);
+    return node instanceof ArrayConstructor
+        || (node instanceof TypeCast cast ? cast.type().isArray() : type != null && type.isArray());
+  }
+
+  private static @Nullable ExpressionSyntax parseIfValid(TextRewriter rewriter) {
+    try {
+      return Parser.parseExpression(rewriter);
+    } catch (SqlException e) {
+      // The statements that evaluate the text report its error.
+      e.rethrowIfTransient();
+      return null;
+    }
+  }
+
+  private static @Nullable ExpressionSyntax findPattern(ExpressionSyntax node) {
+    return switch (node) {
+      case Operator operator
+          when operator.operands().size() == 2
+              && REGEX_OPERATOR.matcher(operator.name()).matches() ->
+          operator.operands().getLast();
+      case Quantified quantified when REGEX_OPERATOR.matcher(quantified.operator()).matches() ->
+          quantified.right();
+      case FunctionCall call
+          when call.name().equals("regexp_replace") && call.arguments().size() > 1 ->
+          call.arguments().get(1);
+      default -> null;
+    };
+  }
+
+  /**
+   * A count with a leading zero was literal text. Before version 3, {@code [:cntrl:]} ended at
+   * U+007F. A computed pattern can contain either.
+   */
+  private static boolean canPatternDiffer(ExpressionSyntax part, boolean hasAsciiClasses) {
+    return switch (part) {
+      case Literal literal ->
+          COUNT_WITH_LEADING_ZERO.matcher(literal.text()).find()
+              || (hasAsciiClasses && literal.text().contains("cntrl:]"));
+      case TypeCast _, Collate _, ArrayConstructor _, NullLiteral _ -> false;
+      default -> true;
+    };
+  }
+
+  /**
+   * Rows with a {@code real} were converted to a common type, and the constants beside a column
+   * were not.
+   */
+  private boolean canListDiffer(InList list) {
+    boolean hasReal =
+        listNodes(list)
+            .map(this::findDeclaredType)
+            .anyMatch(type -> type != null && type.getScalarType() == SqlType.FLOAT4);
+    if (list.left() instanceof Row) {
+      return hasReal;
+    }
+    long constantCount =
+        list.elements().stream()
+            .filter(element -> listNodes(element).noneMatch(ColumnReference.class::isInstance))
+            .count();
+    if (constantCount == list.elements().size()) {
+      return false;
+    }
+    return hasReal
+        || (constantCount > 1
+            && ((list.left() instanceof Literal literal && literal.kind() == Token.Kind.STRING)
+                || !listNodes(list).skip(1).allMatch(this::isExact)));
+  }
+
+  private boolean isExact(ExpressionSyntax node) {
+    return switch (node) {
+      case Literal _, NullLiteral _, ExpressionSyntax.BooleanLiteral _ -> true;
+      case Operator operator -> EXACT_OPERATORS.contains(operator.name());
+      default -> Stream.ofNullable(findDeclaredType(node)).anyMatch(EXACT_TYPES::contains);
+    };
+  }
+
+  private @Nullable SqlType findDeclaredType(ExpressionSyntax node) {
+    return switch (node) {
+      case ColumnReference column -> typesByColumnName.get(column.columnName());
+      case TypeCast cast -> cast.type().builtInType();
+      default -> null;
+    };
+  }
+
+  /** Returns {@code root}, then its descendants. A stored expression has no subquery. */
+  private static Stream<ExpressionSyntax> listNodes(@Nullable ExpressionSyntax root) {
+    List<ExpressionSyntax> nodes = new ArrayList<>(Stream.ofNullable(root).toList());
+    // BETWEEN has its operand twice, so nested ones would double the list at each level.
+    Set<ExpressionSyntax> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int i = 0; i < nodes.size(); i++) {
+      listChildren(nodes.get(i)).filter(visitedNodes::add).forEach(nodes::add);
+    }
+    return nodes.stream();
+  }
+
+  private static Stream<ExpressionSyntax> listChildren(ExpressionSyntax node) {
+    return switch (node) {
+      case Operator operator -> operator.operands().stream();
+      case ExpressionSyntax.Logical logical -> logical.operands().stream();
+      case ExpressionSyntax.Not not -> Stream.of(not.operand());
+      case ExpressionSyntax.NullTest test -> Stream.of(test.operand());
+      case ExpressionSyntax.BooleanTest test -> Stream.of(test.operand());
+      case ExpressionSyntax.DistinctTest test -> Stream.of(test.left(), test.right());
+      case InList list -> Stream.concat(Stream.of(list.left()), list.elements().stream());
+      case Quantified quantified -> Stream.of(quantified.left(), quantified.right());
+      case ExpressionSyntax.Case conditional ->
+          Stream.of(
+                  Stream.ofNullable(conditional.operand()),
+                  conditional.conditions().stream(),
+                  conditional.results().stream(),
+                  Stream.of(conditional.defaultResult()))
+              .flatMap(children -> children);
+      case TypeCast cast -> Stream.of(cast.operand());
+      case FunctionCall call -> call.arguments().stream();
+      case Row row -> row.fields().stream();
+      case ArrayConstructor array -> array.elements().stream();
+      case ExpressionSyntax.Subscript subscript ->
+          Stream.of(subscript.operand(), subscript.index());
+      case ExpressionSyntax.FieldSelection selection -> Stream.of(selection.operand());
+      case Collate collate -> Stream.of(collate.operand());
+      default -> Stream.empty();
+    };
+  }
+}

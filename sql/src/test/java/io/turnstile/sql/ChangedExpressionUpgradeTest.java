@@ -1,0 +1,155 @@
+package io.turnstile.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.log.KeyLayout;
+import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.TableBuilder;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Indexes and checks whose expressions had other values in an earlier release. */
+final class ChangedExpressionUpgradeTest {
+  /** Stands for a condition that was false in the earlier release. */
+  private static final String FALSE_CONDITION = "other < 0";
+
+  private final TestDatabase database = new TestDatabase();
+
+  @BeforeEach
+  void createTable() {
+    database.query(
+        """
+        CREATE TABLE seats (
+          id int PRIMARY KEY, code text DEFAULT '12', rate real DEFAULT 0.1, other int DEFAULT 5,
+          pattern text DEFAULT '^1{01}', control text COLLATE "C" DEFAULT chr(133),
+          kind varchar DEFAULT 'a ', fixed char(3) DEFAULT 'z')""");
+    database.query("INSERT INTO seats VALUES (1)");
+  }
+
+  static Stream<Arguments> listChangedConditions() {
+    return Stream.of(
+        Arguments.of(3, "code ~ '^\\d{02}$'"),
+        Arguments.of(3, "code ~* ANY ('{\"^1{1,02}\"}')"),
+        Arguments.of(3, "regexp_replace(code, '1{01}', '') = '2'"),
+        Arguments.of(3, "code ~ pattern"),
+        Arguments.of(2, "control ~ '[[:cntrl:]]'"),
+        Arguments.of(2, "(rate, 1) NOT IN ((0.1, 1), (1.1, 1))"),
+        Arguments.of(3, "rate IN (0.1, 0.2, other)"),
+        Arguments.of(3, "kind NOT IN ('a'::char(3), 'b'::char(3), fixed)"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChangedConditions")
+  void queriesIgnoreTheIndexUntilItIsRebuilt(int version, String condition) {
+    database.query("CREATE INDEX flags ON seats ((" + FALSE_CONDITION + "))");
+    storeCondition(version, condition);
+    String query = "SELECT id FROM seats WHERE (" + condition + ") = ";
+    assertThat(database.query(query + "true")).isEqualTo("1");
+    database.query("ALTER INDEX flags RENAME TO renamed");
+    database.query("ALTER TABLE seats ADD note text");
+    assertThat(database.query(query + "true")).isEqualTo("1");
+    database.query("DELETE FROM seats");
+    assertThat(database.query(query + "false")).isEmpty();
+    database.query("TRUNCATE seats");
+    assertThat(database.query("EXPLAIN " + query + "true")).contains("renamed");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChangedConditions")
+  void uniqueIndexRefusesADuplicateOfARowWithoutAnEntry(int version, String condition) {
+    database.query("CREATE UNIQUE INDEX ON seats (code) WHERE " + FALSE_CONDITION);
+    storeCondition(version, condition);
+    assertThat(database.tryExecute("INSERT INTO seats VALUES (2)").sqlState()).isEqualTo("23505");
+    assertThat(
+            database.query(
+                "INSERT INTO seats VALUES (2) ON CONFLICT (code) WHERE %s DO UPDATE SET other = 6 RETURNING id"
+                    .formatted(condition)))
+        .isEqualTo("1");
+    database.query("UPDATE seats SET id = 3");
+    assertThat(database.tryExecute("INSERT INTO seats VALUES (2)").sqlState()).isEqualTo("23505");
+  }
+
+  @Test
+  void obsoleteEntryOfAUniqueIndexRefusesNoRow() {
+    database.query("CREATE UNIQUE INDEX ON seats ((CASE WHEN other < 0 THEN code ELSE '13' END))");
+    storeCondition(3, "code ~ '^\\d{02}$'");
+    database.query("INSERT INTO seats VALUES (2, '13')");
+    database.query("DELETE FROM seats");
+    database.query("INSERT INTO seats VALUES (3, '13') ON CONFLICT DO NOTHING");
+    assertThat(database.query("SELECT id FROM seats")).isEqualTo("3");
+    assertThat(database.tryExecute("INSERT INTO seats VALUES (4, '14'), (5, '14')").sqlState())
+        .isEqualTo("23505");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChangedConditions")
+  void checkIsNotValidated(int version, String condition) {
+    database.query("ALTER TABLE seats ADD CONSTRAINT k CHECK (NOT (" + FALSE_CONDITION + "))");
+    storeCondition(version, condition);
+    assertThat(database.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+        .isEqualTo("k");
+    assertThat(database.tryExecute("ALTER TABLE seats VALIDATE CONSTRAINT k").sqlState())
+        .isEqualTo("23514");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "code ~ '^\\d{0,10}$'",
+        "control ~ '[[:cntrl:]]'",
+        "rate IN (0.1, 0.2)",
+        "(other, code) IN ((5, '12'), (6, '13'))",
+        "other IN (-1, 5, id + 1)",
+        "code IN ('12', '13', kind)"
+      })
+  void unchangedConditionKeepsItsIndexAndCheck(String condition) {
+    database.query("CREATE INDEX flags ON seats ((" + condition + "))");
+    database.query("ALTER TABLE seats ADD CHECK (" + condition + ")");
+    storeExpressions(3, text -> text);
+    assertThat(database.query("EXPLAIN SELECT id FROM seats WHERE (" + condition + ") = true"))
+        .contains("flags");
+    assertThat(database.query("SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+        .isEmpty();
+  }
+
+  @Test
+  void nestedArrayKeepsItsValueAsText() {
+    database.query("CREATE UNIQUE INDEX ON seats ((ARRAY[ARRAY[other]::text]::text))");
+    storeExpressions(
+        3, text -> text.contains("ARRAY") ? "ARRAY[ARRAY[other]]::text[]::text" : text);
+    assertThat(database.query("SELECT id FROM seats")).isEqualTo("1");
+    assertThat(database.tryExecute("INSERT INTO seats VALUES (2)").sqlState()).isEqualTo("23505");
+  }
+
+  private void storeCondition(int version, String condition) {
+    storeExpressions(version, text -> text.replace(FALSE_CONDITION, condition));
+  }
+
+  /** Changes the definition and its format version, and leaves the index entries as they are. */
+  private void storeExpressions(int version, UnaryOperator<String> change) {
+    BinaryWriter key = KeyLayout.startKey(Catalog.RELATION_ID);
+    KeyLayout.writeBytes(key, "seats".getBytes(StandardCharsets.UTF_8));
+    InternalTransactions.run(
+        database.getTransactionManager(),
+        transaction -> {
+          var catalog = new Catalog(transaction);
+          catalog.putEntry(
+              TableBuilder.modify(
+                  catalog.getTable("seats"), builder -> builder.replaceExpressions(change)));
+          byte[] value = Objects.requireNonNull(transaction.get(key.toByteArray())).clone();
+          value[0] = (byte) version;
+          transaction.put(key.toByteArray(), value);
+          return true;
+        });
+  }
+}
