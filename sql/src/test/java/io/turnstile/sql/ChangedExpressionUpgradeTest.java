@@ -7,6 +7,7 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableBuilder;
+import io.turnstile.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -129,6 +130,17 @@ final class ChangedExpressionUpgradeTest {
         3, text -> text.contains("ARRAY") ? "ARRAY[ARRAY[other]]::text[]::text" : text);
     assertThat(database.query("SELECT id FROM seats")).isEqualTo("1");
     assertThat(database.tryExecute("INSERT INTO seats VALUES (2)").sqlState()).isEqualTo("23505");
+  }
+
+  @Test
+  void arrayFromAFunctionKeepsItsValueAsText() {
+    database.query("CREATE INDEX ON seats ((ARRAY[string_to_array(code, ',')::text]::text))");
+    storeExpressions(
+        3,
+        text -> text.contains("ARRAY") ? "ARRAY[string_to_array(code, ',')]::text[]::text" : text);
+    String sqlState = database.tryExecute("INSERT INTO seats VALUES (2)").sqlState();
+    assertThat(sqlState).isIn("", "0A000");
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
   }
 
   private void storeCondition(int version, String condition) {
