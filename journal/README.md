@@ -131,6 +131,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The shipped archive unit could not start on the documented secrets](bug-archive-unit-lacked-password.md)
 - [`log archive` exited if one endpoint stopped while it started](bug-archiver-exited-if-endpoint-stopped.md)
 - [The archiver stopped after a certificate rotation](bug-archiver-ignored-rotated-certificates.md)
+- [A running archiver did not notice overwritten bytes or a lost closed segment](bug-archiver-missed-damage.md)
 - [The archiver waited silently beside a restored cluster](bug-archiver-silent-after-restore.md)
 - [A running archiver wrote to a deleted, truncated or replaced segment](bug-archiver-wrote-to-lost-segment.md)
 - [A backup waits for a source whose disk hangs (open)](bug-backup-waits-for-hung-source.md)

@@ -11,7 +11,6 @@ so not even a later backup could be continued.
 each report. The size misses a truncation between the check and the write, so it also reads the previous entry's hash again. After damage nothing more
 is written or reported, and the archiver exits with 5. The sync mark stays, so a restart continues an intact copy.
 
-**Cost.** A few `stat` calls and two 8-byte reads for each write. A segment that was closed before the previous report is not checked again, and
-the deletion of the oldest closed segment looks like `log prune`. Bytes overwritten in place show only when they are read.
+**Cost.** A few `stat` calls and two 8-byte reads for each write. [A later fix](bug-archiver-missed-damage.md) covers closed segments and overwritten bytes.
 
 **Test.** `ArchiveWriterTest.reportsNoFurtherPositionAfterItsSegmentIsDeleted`, the two tests after it, and `SegmentVerifierTest`.

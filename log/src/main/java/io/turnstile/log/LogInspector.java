@@ -185,15 +185,43 @@ public record LogInspector(Disk disk, Path directory) {
             + position);
   }
 
-  /** Deletes the segments that end before {@code position}, oldest first, but never the last. */
+  /**
+   * Deletes the segments that end before {@code position}, oldest first, but never the last. A
+   * {@link SegmentScrubber} then takes none before the first remaining one for lost.
+   */
   public int deleteSegmentsBefore(LogPosition position) {
     List<LogPosition> starts = listSegmentStarts();
     int count = (int) starts.stream().skip(1).filter(position::isAfter).count();
+    if (starts.isEmpty() || starts.get(count).isAfter(position)) {
+      return 0;
+    }
+    var markers = new SegmentMarkers(disk, directory);
+    markers.tryMarkPrunedBefore(starts.get(count));
     for (LogPosition start : starts.subList(0, count)) {
       disk.deleteRecursively(SegmentFile.getPath(directory, start));
       disk.syncDirectory(directory);
+      // A full disk may have refused the marker until now.
+      markers.tryMarkPrunedBefore(starts.get(count));
     }
     return count;
+  }
+
+  /** Tells a {@link SegmentScrubber} that the whole directory is deleted on purpose. */
+  public void tryMarkPruned() {
+    new SegmentMarkers(disk, directory).tryMarkWholeLogPruned();
+  }
+
+  /**
+   * Returns a scrubber for a log that is no longer written, from its oldest file on. Without a
+   * manifest no extent is known, and it checks nothing.
+   */
+  public SegmentScrubber createScrubber() {
+    LogPosition firstStart = listSegmentStarts().stream().findFirst().orElse(LogPosition.MAX);
+    List<Segment> segments =
+        findManifest().map(LogManifest::segments).orElse(List.of()).stream()
+            .filter(segment -> !segment.start().position().isBefore(firstStart))
+            .toList();
+    return new SegmentScrubber(disk, directory, () -> segments);
   }
 
   private Optional<LogManifest> findManifest() {

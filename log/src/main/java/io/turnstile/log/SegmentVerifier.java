@@ -82,11 +82,11 @@ final class SegmentVerifier {
     verifiedPosition = last.end().position();
   }
 
-  /** {@link LogInspector#deleteSegmentsBefore} deletes the oldest file first. */
   private boolean isPruned(Segment segment) {
-    return SegmentFile.listFiles(disk, directory).stream()
-        .map(SegmentFile::getStart)
-        .allMatch(segment.start().position()::isBefore);
+    return segment
+        .start()
+        .position()
+        .isBefore(new SegmentMarkers(disk, directory).findPrunedPosition());
   }
 
   private @Nullable String findDamage(Segment segment, Optional<Object> expectedKey) {

@@ -51,6 +51,7 @@ final class SegmentWriter {
   private @Nullable DiskFile file;
 
   private Optional<SegmentVerifier> verifier = Optional.empty();
+  private Optional<SegmentScrubber> scrubber = Optional.empty();
   private long fileSizeBytes;
   private boolean isFileDirty;
   private boolean isDirectoryDirty;
@@ -79,8 +80,10 @@ final class SegmentWriter {
   }
 
   /** Must precede the first write. */
-  synchronized void enableVerification(LogPosition verifiedPosition) {
+  synchronized SegmentScrubber enableVerification(LogPosition verifiedPosition) {
     verifier = Optional.of(new SegmentVerifier(disk, directory, verifiedPosition));
+    scrubber = Optional.of(new SegmentScrubber(disk, directory, this::getSegments));
+    return scrubber.get();
   }
 
   /** See {@link SegmentVerifier#verifyRecentSegments}. */
@@ -239,7 +242,12 @@ final class SegmentWriter {
               SegmentFile.writeEntries(
                   output, startOffset, batches.subList(0, newBoundaries.size()));
       verifier.ifPresentOrElse(
-          enabled -> enabled.runCheckedWrite(output, segments.getLast(), write), write);
+          enabled ->
+              enabled.runCheckedWrite(
+                  output,
+                  segments.getLast(),
+                  () -> scrubber.orElseThrow().runOwnWrite(segments.getLast(), write)),
+          write);
       long endOffset = segment.sizeBytes();
       // Zeros double the bytes written, which pays only for writes that are much smaller.
       if (shouldPreallocate

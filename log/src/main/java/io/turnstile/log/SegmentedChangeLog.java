@@ -140,9 +140,10 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   /**
    * From now on, stops writing once another process deletes, truncates or replaces the last
    * segment. An archive needs that, because no peer repairs it. Must precede the first append.
+   * Returns the scrubber of all segments, which the caller runs, also after {@link #close}.
    */
-  public void enableVerification() {
-    writer.enableVerification(durablePosition);
+  public SegmentScrubber enableVerification() {
+    return writer.enableVerification(durablePosition);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.SegmentScrubber;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.log.Terms;
 import io.turnstile.runtime.Disk;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +72,10 @@ final class ArchiveWriter implements AutoCloseable {
 
   private final ReadFailures readFailures = new ReadFailures();
 
+  /** One for each part, oldest first. */
+  private final List<SegmentScrubber> scrubbers = new ArrayList<>();
+
+  private int scrubberIndex;
   private UUID archiveId;
   private long firstRefusalNanos;
   private SegmentedChangeLog part;
@@ -94,7 +100,8 @@ final class ArchiveWriter implements AutoCloseable {
     tableNames = new TableNames(disk, directory);
     archiveId = ArchiveIdentity.loadOrCreate(environment, directory);
     part = archive.openLastPart(environment, LOG_CONFIGURATION);
-    part.enableVerification();
+    scrubbers.addAll(archive.createEarlierScrubbers());
+    scrubbers.add(part.enableVerification());
     String clusterId = cluster.status().clusterId();
     if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
       part.close();
@@ -123,6 +130,7 @@ final class ArchiveWriter implements AutoCloseable {
    */
   LogPosition archiveThrough(Optional<Cursor> target) {
     LogPosition targetPosition = target.map(Cursor::position).orElse(LogPosition.MAX);
+    runScrubbers(scrubbers, SegmentScrubber::checkMarkedSegments);
     environment
         .createEventLoop("archive-heartbeat")
         .scheduleRepeatedly(REPORT_INTERVAL, () -> sources.repeatReport(HEARTBEAT_INTERVAL));
@@ -137,6 +145,8 @@ final class ArchiveWriter implements AutoCloseable {
         handleMissingSource(target.isEmpty());
       } else if (copyBatches(source.get(), target.isEmpty())
           && !getEnd().position().isBefore(targetPosition)) {
+        syncAndVerifyPart();
+        runScrubbers(scrubbers, SegmentScrubber::checkModifiedSegments);
         // A member with a pending call gets the final position only with the second report.
         reportProgress().join();
         reportProgress().join();
@@ -214,6 +224,7 @@ final class ArchiveWriter implements AutoCloseable {
   private CompletableFuture<Void> reportProgress() {
     nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     syncAndVerifyPart();
+    runScrubbers(selectScrubbers(), SegmentScrubber::runStep);
     if (sources.isSharedWithClone(archiveId)) {
       archiveId = ArchiveIdentity.replaceId(environment, archive.directory());
     }
@@ -361,6 +372,27 @@ final class ArchiveWriter implements AutoCloseable {
     }
   }
 
+  /** Returns the scrubber of the last part, and those of the earlier parts in turn. */
+  private List<SegmentScrubber> selectScrubbers() {
+    if (scrubbers.size() == 1) {
+      return scrubbers;
+    }
+    scrubberIndex = (scrubberIndex + 1) % (scrubbers.size() - 1);
+    return List.of(scrubbers.getLast(), scrubbers.get(scrubberIndex));
+  }
+
+  private static void runScrubbers(
+      List<SegmentScrubber> selectedScrubbers, Consumer<SegmentScrubber> check) {
+    try {
+      selectedScrubbers.forEach(check);
+    } catch (MalformedDataException e) {
+      throw new CommandException(
+          ExitCode.MISMATCH,
+          e.getMessage()
+              + ", so no restore can pass it. Put an intact copy at that path, or run 'turnstile log prune' with a later backup, and repeat the command. Otherwise archive to a new directory, and then take a backup");
+    }
+  }
+
   private ChangeLog.ReadResult fetchAfter(Source source, Cursor cursor) {
     return sources.waitForResponse(source, LogCopier.startFetch(network, source.address(), cursor));
   }
@@ -489,7 +521,7 @@ final class ArchiveWriter implements AutoCloseable {
         start.position());
     part.close();
     part = SegmentedChangeLog.open(environment, archive.getNextPartDirectory(), LOG_CONFIGURATION);
-    part.enableVerification();
+    scrubbers.add(part.enableVerification());
     part.reset(start);
   }
 

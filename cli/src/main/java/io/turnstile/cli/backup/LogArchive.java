@@ -9,6 +9,7 @@ import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogInspector;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.SegmentScrubber;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
@@ -92,6 +93,14 @@ record LogArchive(Disk disk, Path directory) {
       part.confirmCommitted(part.getState().last());
     }
     return part;
+  }
+
+  /** Returns a scrubber for each part but the last, oldest first. */
+  List<SegmentScrubber> createEarlierScrubbers() {
+    List<Path> paths = listPartDirectories();
+    return paths.subList(0, paths.size() - 1).stream()
+        .map(path -> new LogInspector(disk, path).createScrubber())
+        .toList();
   }
 
   /** Returns the archive's directory, also if {@link #directory} is that of one part. */
@@ -261,9 +270,12 @@ record LogArchive(Disk disk, Path directory) {
   /** Renames first, so that an interruption leaves no part that looks damaged. */
   private int deletePart(LogInspector part) {
     int segmentCount = part.listSegmentStarts().size();
+    part.tryMarkPruned();
     disk.rename(part.directory(), directory.resolve(PRUNED_PART_NAME));
     disk.syncDirectory(directory);
     disk.deleteRecursively(directory.resolve(PRUNED_PART_NAME));
+    // A full disk may have refused the marker until now.
+    part.tryMarkPruned();
     return segmentCount;
   }
 

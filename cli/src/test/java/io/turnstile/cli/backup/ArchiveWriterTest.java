@@ -8,16 +8,17 @@ import io.turnstile.cli.EndpointOptions;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
+import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
+import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.log.Terms;
 import io.turnstile.replication.LogReader;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.backup.BackupProtocol;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.RpcMethod;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -200,11 +202,66 @@ final class ArchiveWriterTest {
             throw new UncheckedIOException(e);
           }
         };
-    KnownIssue.expectFailure(() -> assertStopsAfterFault(fault, "00000000000000000000.log"));
+    assertStopsAfterFault(fault, "00000000000000000000.log");
   }
 
-  /** Applies {@code fault} to the open segment once the archiver has reported ten batches. */
+  @Test
+  void stopsAfterTheOldestSegmentIsLostUntilItIsPruned() {
+    writeSmallSegments(original.subList(0, 10));
+    assertStopsAfterFault(new SystemDisk()::deleteRecursively, "00000000000000000000.log");
+    assertArchivingFails(original, ExitCode.MISMATCH, "00000000000000000000.log is missing");
+    var _ = new LogArchive(new SystemDisk(), directory).deleteBefore(getEnd(original, 9));
+    archiveOnce(original);
+  }
+
+  @Test
+  void stopsAfterASegmentOfAnEarlierPartIsLost() {
+    writeSmallSegments(original.subList(0, 5));
+    writeSmallSegments(original.subList(5, 10));
+    assertStopsAfterFault(new SystemDisk()::deleteRecursively, "00000000000000000000.log");
+  }
+
+  @Test
+  void continuesWhileAPartAndSegmentsArePruned() {
+    writeSmallSegments(original.subList(0, 5));
+    writeSmallSegments(original.subList(5, 10));
+    var archive = new LogArchive(new SystemDisk(), directory);
+    var _ = addMemberWithFault(_ -> archive.deleteBefore(getEnd(original, 9)));
+    archiveOnce(original);
+    assertThat(archive.listPartDirectories()).hasSize(1);
+    assertArchiveHas(original.subList(8, 50));
+  }
+
+  private static Cursor getEnd(List<Batch> history, int batchCount) {
+    return history.get(batchCount - 1).getEndCursor();
+  }
+
+  /** Adds a part with one segment for each of {@code batches}. */
+  private void writeSmallSegments(List<Batch> batches) {
+    var configuration = new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 1, 1 << 20, 0);
+    var _ =
+        OutputDirectory.continueArchive(
+            "--archive",
+            directory,
+            environment -> {
+              Path path = new LogArchive(new SystemDisk(), directory).getNextPartDirectory();
+              try (var log = SegmentedChangeLog.open(environment, path, configuration)) {
+                log.reset(batches.getFirst().getPreviousCursor());
+                batches.forEach(new LogCopier(log)::appendBatch);
+              }
+              return true;
+            });
+  }
+
   private void assertStopsAfterFault(Consumer<Path> fault, String message) {
+    StubMember member = addMemberWithFault(fault);
+    LogPosition faultPosition = member.getBounds().end().position();
+    assertArchivingFails(original, ExitCode.MISMATCH, message);
+    assertThat(member.reportedPosition).isEqualTo(faultPosition);
+  }
+
+  /** Applies {@code fault} to the first segment once the archiver has reported ten batches. */
+  private StubMember addMemberWithFault(Consumer<Path> fault) {
     StubMember member = addMember(original.subList(0, 10));
     LogPosition faultPosition = member.getBounds().end().position();
     member.reader =
@@ -215,8 +272,7 @@ final class ArchiveWriterTest {
           }
           return CompletableFuture.completedFuture(member.readAfter(cursor));
         };
-    assertArchivingFails(original, ExitCode.MISMATCH, message);
-    assertThat(member.reportedPosition).isEqualTo(faultPosition);
+    return member;
   }
 
   private void assertContinuesOnlyWith(StubMember member, List<Batch> history) {
