@@ -134,7 +134,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A running archiver did not notice overwritten bytes or a lost closed segment](bug-archiver-missed-damage.md)
 - [The archiver waited silently beside a restored cluster](bug-archiver-silent-after-restore.md)
 - [A running archiver wrote to a deleted, truncated or replaced segment](bug-archiver-wrote-to-lost-segment.md)
-- [A backup waits for a source whose disk hangs (open)](bug-backup-waits-for-hung-source.md)
+- [A backup waited for a source whose disk hung](bug-backup-waits-for-hung-source.md)
 - [A continued backup kept a damaged file](bug-continued-backup-kept-damaged-file.md)
 - [A copied archive hid the lag of the original](bug-copied-archive-shared-id.md)
 - [Cursors, portals and settings retained memory that no budget counted](bug-cursor-parameters-uncharged.md)

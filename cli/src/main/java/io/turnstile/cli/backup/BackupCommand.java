@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description = {
       "Copy all data at one barrier from a serving node, while writes continue.",
-      "Connects to that node's peer address, so --secrets-dir needs node.crt and node.key as well as ca.crt and pgpass."
+      "Connects to the peer addresses, so --secrets-dir needs node.crt and node.key as well as ca.crt and pgpass."
     },
     defaultValueProvider = OptionDefaults.class)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
@@ -68,7 +68,7 @@ public final class BackupCommand implements Callable<Integer> {
       var source =
           new BackupWriter.Source(
               cluster.network(),
-              cluster.getServingAddress(),
+              cluster.listSourceAddresses(),
               cluster.status().shardCount(),
               maxBytesPerSecond.map(OptionalLong::of).orElse(OptionalLong.empty()));
       manifest =

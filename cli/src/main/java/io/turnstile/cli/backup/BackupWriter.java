@@ -17,6 +17,7 @@ import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,11 +39,13 @@ final class BackupWriter {
   /** Holds an unfinished backup, which the next attempt continues. */
   static final String WORK_DIRECTORY_NAME = "incomplete";
 
-  /** Where a backup comes from and how fast. */
-  record Source(Network network, Address address, int shardCount, OptionalLong maxBytesPerSecond) {}
+  /** Where a backup comes from, in order of preference, and how fast. */
+  record Source(
+      Network network, List<Address> addresses, int shardCount, OptionalLong maxBytesPerSecond) {}
 
   private final Disk disk;
   private final Source source;
+  private final BackupSources sources;
   private final OfflineStore offline;
   private final LogCopier log;
   private final ShardFetcher fetcher;
@@ -51,16 +54,26 @@ final class BackupWriter {
   private LogPosition logLimit = LogPosition.MAX;
 
   private long nextLogPollNanos = System.nanoTime();
+  private long lastLogProgressNanos = System.nanoTime();
 
   private BackupWriter(
-      Environment environment, Source source, OfflineStore offline, Path workDirectory) {
+      Environment environment,
+      Source source,
+      BackupSources sources,
+      OfflineStore offline,
+      Path workDirectory) {
     this.source = source;
+    this.sources = sources;
     this.offline = offline;
     log = new LogCopier(offline.getChangeLog());
     disk = environment.getDisk();
     fetcher =
         new ShardFetcher(
-            environment, source, offline.getStore(), workDirectory.resolve("incoming"));
+            environment,
+            sources,
+            source.maxBytesPerSecond,
+            offline.getStore(),
+            workDirectory.resolve("incoming"));
   }
 
   /**
@@ -76,11 +89,14 @@ final class BackupWriter {
       Consumer<String> progress) {
     Disk disk = environment.getDisk();
     Path workDirectory = outputDirectory.resolve(WORK_DIRECTORY_NAME);
-    Cursor start = ClusterConnection.appendBarrier(source.network, source.address);
+    var sources =
+        new BackupSources(
+            source.network, environment.createEventLoop("backup-sources"), source.addresses);
+    Cursor start = appendBarrier(sources);
     source.network.bindCluster(start.clusterId());
     BackupManifest manifest;
     try (var offline = new OfflineStore(environment, workDirectory, source.shardCount, start)) {
-      var writer = new BackupWriter(environment, source, offline, workDirectory);
+      var writer = new BackupWriter(environment, source, sources, offline, workDirectory);
       writer.retainOldFiles(outputDirectory, baseDirectory);
       ChangeLog.Pin pin = offline.getChangeLog().createPin(start.position());
       for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
@@ -102,6 +118,12 @@ final class BackupWriter {
     return manifest;
   }
 
+  private static Cursor appendBarrier(BackupSources sources) {
+    return sources
+        .call(BackupProtocol.APPEND_BARRIER, new RpcMethod.Empty(), ClusterConnection.CALL_TIMEOUT)
+        .join();
+  }
+
   private void retainOldFiles(Path outputDirectory, Optional<Path> baseDirectory) {
     fetcher.retainInterruptedDownloads();
     for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
@@ -118,15 +140,13 @@ final class BackupWriter {
 
   /** Brings every shard to a new barrier, and checks its digest against the source's. */
   private Cursor applyThroughBarrier() {
-    Cursor barrier = ClusterConnection.appendBarrier(source.network, source.address);
+    Cursor barrier = appendBarrier(sources);
+    lastLogProgressNanos = System.nanoTime();
     logLimit = barrier.position();
     Store.Digests expected =
         await(
-            source.network.call(
-                source.address,
-                BackupProtocol.GET_DIGESTS,
-                barrier.position(),
-                ClusterConnection.CALL_TIMEOUT));
+            sources.call(
+                BackupProtocol.GET_DIGESTS, barrier.position(), ClusterConnection.CALL_TIMEOUT));
     Optional<Store.Digests> actual = await(offline.getStore().getDigests(barrier.position()));
     if (!actual.equals(Optional.of(expected))) {
       throw new MalformedDataException(
@@ -184,11 +204,14 @@ final class BackupWriter {
     if (!end.position().isBefore(logLimit)) {
       return 0;
     }
-    ChangeLog.ReadResult result = log.fetchNext(source.network, source.address);
-    if (!(result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches))) {
-      throw new CommandException(
-          ExitCode.FAILURE,
-          "the source cannot continue the log from position=" + end.position() + ": " + result);
+    // A node whose writes hang keeps answering that its log has no further batch.
+    boolean isOverdue =
+        logLimit.isBefore(LogPosition.MAX)
+            && System.nanoTime() - lastLogProgressNanos >= ClusterConnection.CALL_TIMEOUT.toNanos();
+    List<Batch> batches =
+        sources.sendRequest(address -> readBatches(address, end, isOverdue)).join();
+    if (!batches.isEmpty()) {
+      lastLogProgressNanos = System.nanoTime();
     }
     long byteCount = 0;
     for (Batch batch : batches) {
@@ -198,5 +221,23 @@ final class BackupWriter {
       }
     }
     return byteCount;
+  }
+
+  private CompletableFuture<List<Batch>> readBatches(
+      Address address, Cursor end, boolean isOverdue) {
+    return LogCopier.startFetch(source.network, address, end)
+        .thenApply(
+            result -> {
+              if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
+                  && !(isOverdue && batches.isEmpty())) {
+                return batches;
+              }
+              throw new CommandException(
+                  ExitCode.FAILURE,
+                  "the source cannot continue the log from position="
+                      + end.position()
+                      + ": "
+                      + result);
+            });
   }
 }

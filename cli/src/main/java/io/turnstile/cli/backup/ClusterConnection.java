@@ -15,10 +15,12 @@ import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /**
  * A client of the peer network of the cluster that {@code --endpoints} names.
@@ -62,6 +64,21 @@ record ClusterConnection(EndpointOptions endpoints, NettyNetwork network, NodeSt
         .orElseThrow(() -> createNotServingError(status));
   }
 
+  /**
+   * Returns the endpoint's peer address, and then those of the other members, serving replicas
+   * first.
+   */
+  List<Address> listSourceAddresses() {
+    Stream<Address> others =
+        status.members().stream()
+            .sorted(
+                Comparator.comparing((NodeStatus.MemberStatus member) -> !member.serving())
+                    .thenComparing(NodeStatus.MemberStatus::sequencer)
+                    .thenComparing(NodeStatus.MemberStatus::voter))
+            .map(member -> Address.parse(member.peerAddress()));
+    return Stream.concat(Stream.of(getServingAddress()), others).distinct().toList();
+  }
+
   /** Appends a barrier through the endpoint, or else through any other member. */
   Cursor appendBarrierThroughAnyMember() {
     Address preferred = getServingAddress();
@@ -91,7 +108,7 @@ record ClusterConnection(EndpointOptions endpoints, NettyNetwork network, NodeSt
     }
   }
 
-  static Cursor appendBarrier(Network network, Address address) {
+  private static Cursor appendBarrier(Network network, Address address) {
     return network
         .call(address, BackupProtocol.APPEND_BARRIER, new RpcMethod.Empty(), CALL_TIMEOUT)
         .join();

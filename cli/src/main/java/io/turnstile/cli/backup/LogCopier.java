@@ -16,15 +16,6 @@ record LogCopier(ChangeLog changeLog) {
     return changeLog.getBounds().orElseThrow().end();
   }
 
-  /** Reads from a node the batches that follow this log. */
-  ChangeLog.ReadResult fetchNext(Network network, Address address) {
-    return fetchAfter(network, address, getEnd());
-  }
-
-  static ChangeLog.ReadResult fetchAfter(Network network, Address address, Cursor cursor) {
-    return startFetch(network, address, cursor).join();
-  }
-
   static CompletableFuture<ChangeLog.ReadResult> startFetch(
       Network network, Address address, Cursor cursor) {
     return network.call(

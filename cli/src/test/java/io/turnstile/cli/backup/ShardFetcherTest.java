@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.Store;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
@@ -18,10 +21,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 final class ShardFetcherTest {
@@ -56,7 +61,8 @@ final class ShardFetcherTest {
     var fetcher =
         new ShardFetcher(
             process,
-            new BackupWriter.Source(network, address, 1, OptionalLong.empty()),
+            new BackupSources(network, process.createEventLoop("sources"), List.of(address)),
+            OptionalLong.empty(),
             createStub(Store.class, (_, _, _) -> linkedNames),
             Path.of("/incoming"));
     CompletableFuture<Void> fetch = fetcher.fetchShard(0, LogPosition.ZERO);
@@ -71,7 +77,58 @@ final class ShardFetcherTest {
     assertThat(renewedIds).isEmpty();
   }
 
-  private static <T> T createStub(Class<T> type, InvocationHandler handler) {
+  @Test
+  void failsIfTheSourceGrantsChunksButSendsNone() {
+    var simulation = new Simulation(1);
+    var process = new SimulatedProcess(simulation, "backup", new SimulatedDisk(simulation));
+    var address = new Address("source", 1);
+    var manifest =
+        new SnapshotManifest(
+            new UUID(3, 4),
+            0,
+            1,
+            address,
+            Cursor.createInitial(new UUID(1, 2)),
+            0,
+            0,
+            1024,
+            List.of(new CheckpointFile("000001.sst", 1024, Optional.empty())));
+    EventLoop loop = process.createEventLoop("network");
+    var grant =
+        new SnapshotProtocol.Grant.Chunks(
+            List.of(new SnapshotProtocol.GrantedChunk(0, 1)), 0, 1, CopyLimit.NONE);
+    Network network =
+        createStub(
+            Network.class,
+            (_, method, arguments) ->
+                method.getName().equals("fetch")
+                    ? scheduleTimeout(loop)
+                    : CompletableFuture.completedFuture(
+                        arguments[1].equals(SnapshotProtocol.OPEN_SNAPSHOT) ? manifest : grant));
+    CompletableFuture<Void> fetch =
+        new ShardFetcher(
+                process,
+                new BackupSources(network, process.createEventLoop("sources"), List.of(address)),
+                OptionalLong.empty(),
+                createStub(Store.class, (_, _, _) -> CompletableFuture.completedFuture(Set.of())),
+                Path.of("/incoming"))
+            .fetchShard(0, LogPosition.ZERO);
+    simulation.runFor(Duration.ofSeconds(110));
+    assertThat(fetch).isNotDone();
+    simulation.runFor(Duration.ofSeconds(60));
+    assertThat(fetch).isCompletedExceptionally();
+    assertThat(fetch.exceptionNow()).hasMessageContaining("cannot send the files");
+  }
+
+  private static CompletableFuture<?> scheduleTimeout(EventLoop loop) {
+    var response = new CompletableFuture<Void>();
+    var _ =
+        loop.schedule(
+            Duration.ofSeconds(20), () -> response.completeExceptionally(new TimeoutException()));
+    return response;
+  }
+
+  static <T> T createStub(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

@@ -37,6 +37,11 @@ public final class ChunkScheduler {
       return List.of();
     }
 
+    /** Returns for how long chunk requests may go unanswered, whichever side is the cause. */
+    default Optional<Duration> findDeliveryTimeout() {
+      return Optional.empty();
+    }
+
     /** Returns whether a local limit forbids fetching now. Called at every tick. */
     default boolean isBlocked() {
       return false;

@@ -1,5 +1,6 @@
 package io.turnstile.snapshot.fetch;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** A receiver's requests to one source or relay, and whether that node is healthy. */
@@ -140,6 +141,15 @@ final class Link {
   long getLossSpanNanos(long sinceNanos, LinkProbe probe) {
     long startNanos = firstLostRequestNanos - sinceNanos > 0 ? firstLostRequestNanos : sinceNanos;
     return hasLostRequests ? probe.getCoveredNanos(startNanos, lastLostRequestNanos) : 0;
+  }
+
+  /**
+   * Returns whether requests have kept being lost for {@code duration} after {@code sinceNanos}.
+   */
+  boolean hasLostRequestsFor(Duration duration, long sinceNanos) {
+    return hasLostRequests
+        && Math.min(lastLostRequestNanos - firstLostRequestNanos, lastLostRequestNanos - sinceNanos)
+            >= duration.toNanos();
   }
 
   /** Returns for how long after {@code sinceNanos} the node has kept failing as a source. */

@@ -193,9 +193,14 @@ final class SourceSession {
     download.setUndeliverable(
         !isSourceFailing
             && download.getMissingBytes() > 0
-            && Math.max(
-                    link.getFailureSpanNanos(sinceNanos), link.getLossSpanNanos(sinceNanos, probe))
-                >= spanNanos);
+            && (receiver
+                    .findDeliveryTimeout()
+                    .filter(timeout -> link.hasLostRequestsFor(timeout, sinceNanos))
+                    .isPresent()
+                || Math.max(
+                        link.getFailureSpanNanos(sinceNanos),
+                        link.getLossSpanNanos(sinceNanos, probe))
+                    >= spanNanos));
   }
 
   private void sendClaim(SnapshotProtocol.Demand demand) {
