@@ -205,6 +205,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The survivor of `recover` still expected the discarded positions](bug-unready-after-recover.md)
 - [An unsupported date in an unfetched row failed a cursor](bug-unsupported-value-fails-cursor.md)
 - [A voter that could not store its term stayed ready](bug-unwritable-vote-file.md)
+- [`verify` made the only correct node copy wrong rows](bug-verify-outvoted-correct-copy.md)
 - [`verify` made the correct one of two voters copy wrong data](bug-verify-deletes-correct-voter.md)
 
 ### Joins, storage and repair

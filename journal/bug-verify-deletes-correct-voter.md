@@ -13,10 +13,7 @@ or was upgraded, would repair nothing.
 
 **Cost.** If the only witness differs from its copies, nothing is repaired, and all nodes have the alert.
 
-**Still open.** A node that is no witness can be outvoted by a majority of voters that have copied one wrong node. The scans of that case equal those of the opposite one, in which
-the manual promises a repair. Unless witnesses decide, the node therefore renames its shards to `outvoted-*` instead of deleting them, which takes their space twice.
-A record of who copied whom would not help. Let node 2 and later node 3 copy node 1. A row that changes on node 1 between the two copies, and the opposite change on node 2 after its copy,
-leave the same contents on all three disks, the same digests and the same record, once the log has been purged. So every rule repairs in both cases or in neither.
-`VerifyReportTest.wrongWitnessAndItsCopyOutvoteNoCorrectCopy` is the expected failure.
+**Limit.** A node that is no witness could still be outvoted by voters that had copied one wrong node, until [a later fix](bug-verify-outvoted-correct-copy.md).
+Unless witnesses decide, the node renames its shards to `outvoted-*` instead of deleting them, which takes their space twice.
 
 **Tests.** `VerifyReportTest`, and `RepairSimulationTest.nodeIsAWitnessFromAVerificationUntilItsNextCopy`.

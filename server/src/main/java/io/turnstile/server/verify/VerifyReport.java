@@ -1,5 +1,6 @@
 package io.turnstile.server.verify;
 
+import io.turnstile.snapshot.ShardOrigin;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -26,6 +27,8 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
    * One member's result.
    *
    * @param isWitness whether the node has copied no shard since it was empty or verified
+   * @param isDisproved whether the node differs, and the order of the copies shows for each such
+   *     shard that the fault is not the matching nodes'
    * @param error why the node was not verified; otherwise empty
    */
   public record NodeResult(
@@ -36,12 +39,22 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
       long logicalBytes,
       String hash,
       List<Integer> differingShards,
+      boolean isDisproved,
       String error) {}
 
-  /** What one member answered: a summary of each shard, or none and an error. */
-  record Scan(int nodeId, boolean isWitness, List<ShardSummary> shards, String error) {
+  /**
+   * What one member answered: a summary of each shard, or none and an error.
+   *
+   * @param origins those of the shards that have one
+   */
+  record Scan(
+      int nodeId,
+      boolean isWitness,
+      List<ShardSummary> shards,
+      List<ShardOrigin> origins,
+      String error) {
     Scan(int nodeId, List<ShardSummary> shards, String error) {
-      this(nodeId, false, shards, error);
+      this(nodeId, false, shards, List.of(), error);
     }
   }
 
@@ -55,7 +68,8 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
           findMostCommon(witnesses, shardIndex, 2).or(() -> findMostCommon(scans, shardIndex, 1)));
     }
     return new VerifyReport(
-        barrierPosition, scans.stream().map(scan -> compareNode(scan, expectedShards)).toList());
+        barrierPosition,
+        scans.stream().map(scan -> compareNode(scan, scans, expectedShards)).toList());
   }
 
   /** Returns whether every member was scanned and all contents are equal. */
@@ -65,14 +79,15 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
 
   /**
    * Returns whether the nodes that differ may discard their shards. Any number of nodes can have
-   * copied one wrong source, so only witnesses outvote a witness, and replicas break no tie between
-   * voters.
+   * copied one wrong source, so only witnesses outvote a witness, other nodes need {@link
+   * ShardAncestry}, and replicas break no tie between voters.
    */
   boolean isConclusive(List<Integer> voterNodeIds) {
     Predicate<NodeResult> isVoter = node -> voterNodeIds.contains(node.nodeId());
     long matchingVoterCount = countNodes(Outcome.MATCHES, isVoter);
     return hasWitnessMajority()
         || (countNodes(Outcome.DIFFERS, NodeResult::isWitness) == 0
+            && countNodes(Outcome.DIFFERS, node -> !node.isDisproved()) == 0
             && countNodes(Outcome.MATCHES) > countNodes(Outcome.DIFFERS)
             && matchingVoterCount > countNodes(Outcome.DIFFERS, isVoter)
             && 2 * matchingVoterCount >= voterNodeIds.size());
@@ -119,11 +134,11 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
   }
 
   private static NodeResult compareNode(
-      Scan scan, Map<Integer, Optional<ShardSummary>> expectedShards) {
+      Scan scan, List<Scan> scans, Map<Integer, Optional<ShardSummary>> expectedShards) {
     List<ShardSummary> shards = scan.shards();
     if (shards.isEmpty()) {
       return new NodeResult(
-          scan.nodeId(), Outcome.NOT_VERIFIED, false, 0, 0, "", List.of(), scan.error());
+          scan.nodeId(), Outcome.NOT_VERIFIED, false, 0, 0, "", List.of(), false, scan.error());
     }
     List<Integer> differingShards =
         expectedShards.keySet().stream()
@@ -140,6 +155,18 @@ public record VerifyReport(long barrierPosition, List<NodeResult> nodes) {
         shards.stream().mapToLong(ShardSummary::logicalBytes).sum(),
         HexFormat.of().toHexDigits(shards.stream().mapToLong(ShardSummary::hash).sum()),
         differingShards,
+        !differingShards.isEmpty()
+            && differingShards.stream()
+                .allMatch(
+                    index ->
+                        index < shards.size()
+                            && expectedShards
+                                .getOrDefault(index, Optional.empty())
+                                .filter(
+                                    expected ->
+                                        new ShardAncestry(scans, index)
+                                            .disprovesContents(shards.get(index), expected))
+                                .isPresent()),
         "");
   }
 }

@@ -14,6 +14,7 @@ import io.turnstile.runtime.StateFile;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyReport.Scan;
+import io.turnstile.snapshot.ShardOrigin;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
 import io.turnstile.transport.Network;
@@ -80,6 +81,7 @@ public final class VerifyService {
   private final Executor scanPool;
   private final EventLoop loop;
   private final Disk disk;
+  private final Path shardsDirectory;
 
   /** Exists while {@link #hasMismatch}, so that a restart does not clear the alert. */
   private final Path mismatchFile;
@@ -103,6 +105,7 @@ public final class VerifyService {
       Environment environment, Network network, NodeCore core, Path dataDirectory) {
     loop = environment.createEventLoop("verify-report");
     disk = environment.getDisk();
+    shardsDirectory = dataDirectory.resolve("shards");
     mismatchFile = dataDirectory.resolve("verify-mismatch");
     verdictsFile =
         new StateFile<>(
@@ -316,7 +319,7 @@ public final class VerifyService {
     }
     executedVerdict = verdict;
     String reason = "it differs from the majority in verify";
-    // Without witnesses, the majority can consist of copies of one wrong node.
+    // Without witnesses, the verdict relies on origins, which a restored disk image can falsify.
     lastDeletion =
         verdict.hasWitnessMajority()
             ? core.getLifecycle().replaceShards(verdict.wrongShardIndexes(), reason)
@@ -355,8 +358,17 @@ public final class VerifyService {
                     request.nodeId(),
                     core.getLifecycle().getWitnessMarker().isWitness(),
                     shards,
+                    readOrigins(shards.size()),
                     ""),
             scanPool);
+  }
+
+  private List<ShardOrigin> readOrigins(int shardCount) {
+    return IntStream.range(0, shardCount)
+        .mapToObj(
+            index -> ShardOrigin.readOrigin(disk, shardsDirectory.resolve("shard-" + index), index))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private CompletableFuture<List<ShardSummary>> summarizeShards(

@@ -5,6 +5,7 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
+import io.turnstile.snapshot.ShardOrigin;
 import io.turnstile.snapshot.SnapshotChunks;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.storage.CheckpointFile;
@@ -312,7 +313,10 @@ public final class PartialSnapshot {
    * process has changed is listed without its digest, so that the store verifies it.
    */
   public Store.Checkpoint prepareInstallation() {
-    return prepareInstallation((source, target) -> disk.createHardLink(target, source));
+    Store.Checkpoint checkpoint =
+        prepareInstallation((source, target) -> disk.createHardLink(target, source));
+    ShardOrigin.writeOrigin(disk, checkpoint.directory(), manifest);
+    return checkpoint;
   }
 
   /** {@code placeFile} takes a source and a target. A receiver that relays nothing can rename. */
