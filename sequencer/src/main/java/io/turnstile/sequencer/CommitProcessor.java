@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -128,9 +129,37 @@ final class CommitProcessor {
     Set<Long> writtenHashes = submission.getLockableHashes().boxed().collect(Collectors.toSet());
     return LongStream.concat(
             LongStream.of(blockingHashes).filter(hash -> !writtenHashes.contains(hash)),
-            submission.chooseKeyLocks(
-                hash -> shouldLockAll || lockTable.isLockedByOther(hash, owner)))
+            LongStream.of(
+                chooseKeyLocks(
+                    submission, shouldLockAll, hash -> lockTable.isLockedByOther(hash, owner))))
         .toArray();
+  }
+
+  /**
+   * Returns the keys to lock, in order. If the lock table is too full, those are only the first
+   * contended keys, and the commit is checked against the others when it is decided again.
+   */
+  private long[] chooseKeyLocks(
+      Submission submission, boolean shouldLockAll, LongPredicate isContended) {
+    long[] hashes =
+        submission
+            .getLockableHashes()
+            .filter(hash -> shouldLockAll || isContended.test(hash))
+            .toArray();
+    if (hashes.length == 0) {
+      return hashes;
+    }
+    long[] postponedHashes = submission.commit().postponedLocks().values();
+    if (!locks.hasCapacityForOptionalLocks(
+        submission.getOrCreateState(), postponedHashes.length + hashes.length)) {
+      return LongStream.of(hashes)
+          .filter(isContended)
+          .limit(LockService.LOCK_ALLOWANCE_COUNT)
+          .toArray();
+    }
+    return postponedHashes.length == 0
+        ? hashes
+        : LongStream.concat(LongStream.of(postponedHashes), LongStream.of(hashes)).toArray();
   }
 
   private static boolean wasRestarted(Submission submission) {
@@ -165,7 +194,7 @@ final class CommitProcessor {
     statistics.staleCount.increment();
     acquireForCommit(
         submission,
-        submission.chooseKeyLocks(hash -> shouldLockAll || conflicts.containsKey(hash)).toArray(),
+        chooseKeyLocks(submission, shouldLockAll, conflicts::containsKey),
         () -> replyStale(submission, conflicts));
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockService {
   /** A transaction can have this many locks whatever the others hold. */
-  private static final int LOCK_ALLOWANCE_COUNT = 1024;
+  static final int LOCK_ALLOWANCE_COUNT = 1024;
 
   private final int maxLockCount;
   private final GroupCommit groupCommit;
@@ -202,6 +202,16 @@ final class LockService {
     } else {
       session.sendReply(requestId, new Outcome.LockNotAvailable());
     }
+  }
+
+  /**
+   * Returns whether a commit may take locks that it can do without. They leave half of {@code
+   * maxLockCount} to the requests that would otherwise fail.
+   */
+  boolean hasCapacityForOptionalLocks(TransactionState state, int requestedCount) {
+    return state.lockOwner.getHeldCount() + requestedCount <= LOCK_ALLOWANCE_COUNT
+        || lockTable.getLockCount() + lockTable.getPendingKeyCount() + requestedCount
+            <= maxLockCount / 2;
   }
 
   private boolean exceedsLockLimit(TransactionState state, int requestedCount) {

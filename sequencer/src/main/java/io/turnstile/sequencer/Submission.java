@@ -2,7 +2,6 @@ package io.turnstile.sequencer;
 
 import io.turnstile.sequencer.protocol.EncodedWrites;
 import io.turnstile.sequencer.protocol.Operation;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +31,6 @@ record Submission(
     return IntStream.range(0, writes.size())
         .filter(this::isLockable)
         .mapToLong(i -> writeHashes()[i]);
-  }
-
-  /** Returns the locks to take, in order, for the lockable keys that are required. */
-  LongStream chooseKeyLocks(LongPredicate isRequired) {
-    return getLockableHashes().anyMatch(isRequired)
-        ? LongStream.concat(
-            LongStream.of(commit.postponedLocks().values()), getLockableHashes().filter(isRequired))
-        : LongStream.empty();
   }
 
   @Nullable TransactionState findState() {

@@ -535,6 +535,59 @@ final class LockingTest {
     simulation.await(block.lock(List.of(FIRST_KEY), true));
   }
 
+  @ParameterizedTest(name = "areLocksPending={0}")
+  @ValueSource(booleans = {false, true})
+  void commitOmitsPostponedLocksBeyondTheSequencersLimit(boolean areLocksPending) {
+    Transaction holder = beginAndLock(0, FIRST_KEY);
+    List<byte[]> otherKeys = new ArrayList<>(createKeys(2, TestCluster.MAX_LOCK_COUNT - 1000));
+    if (areLocksPending) {
+      otherKeys.add(FIRST_KEY);
+    }
+    CompletableFuture<Boolean> otherLocks = cluster.beginStrict(2).lock(otherKeys, true);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(otherLocks.isDone()).isEqualTo(!areLocksPending);
+    Transaction batch = beginBatch(1);
+    updateKeys(batch, createKeys(3, 1000));
+    updateKeys(batch, createKeys(4, 1000));
+    Transaction gate = beginAndLock(0, SECOND_KEY);
+    updateKeys(batch, List.of(SECOND_KEY));
+
+    CompletableFuture<LogPosition> commit = batch.commit();
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(commit).isNotDone();
+    simulation.await(gate.lock(List.of(createKey(4, 999)), false));
+    gate.close();
+    simulation.await(commit);
+    holder.close();
+  }
+
+  @Test
+  void starvingCommitLocksOnlyItsConflictsBeyondTheSequencersLimit() {
+    Transaction loser = cluster.beginStrict(1, cluster.createStarvingClient(_ -> {}));
+    simulation.await(cluster.beginStrict(0).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
+    List<byte[]> keys = createKeys(3, 2000);
+    loser.get(keys.getFirst());
+    keys.forEach(key -> loser.put(key, encodeValue(2)));
+    cluster.commitPut(2, keys.getFirst(), 1);
+
+    cluster.assertFails(loser.commit(), Reason.CONFLICT);
+
+    Transaction other = cluster.beginStrict(2);
+    cluster.assertFails(other.lock(List.of(keys.getFirst()), false), Reason.LOCK_NOT_AVAILABLE);
+    simulation.await(other.lock(List.of(keys.getLast()), false));
+  }
+
+  private Transaction beginBatch(int nodeIndex) {
+    return simulation.await(
+        cluster.nodes.get(nodeIndex).origin.begin(new Freshness.Validated(LogPosition.ZERO)));
+  }
+
+  private void updateKeys(Transaction transaction, List<byte[]> keys) {
+    simulation.await(transaction.lockForWrite(keys));
+    keys.forEach(key -> transaction.put(key, encodeValue(1)));
+  }
+
   @Test
   void requestForSeveralKeysFormsNoCycleWithLocksInKeyOrder() {
     List<byte[]> keys = createKeys(1, 20);

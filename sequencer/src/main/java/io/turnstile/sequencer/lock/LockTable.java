@@ -98,6 +98,12 @@ public final class LockTable {
   private final Map<Long, Lock> locks = new HashMap<>();
   private final Deque<Runnable> continuations = new ArrayDeque<>();
   private boolean isRunningContinuations;
+  private long pendingKeyCount;
+
+  /** Returns how many keys the waiting requests have yet to reach. */
+  public long getPendingKeyCount() {
+    return pendingKeyCount;
+  }
 
   public int getLockCount() {
     return locks.size();
@@ -125,7 +131,7 @@ public final class LockTable {
     Deque<Owner> waiters = Objects.requireNonNull(locks.get(keyHash)).waiters;
     waiters.removeAll(Set.copyOf(owners));
     for (Owner owner : owners.reversed()) {
-      owner.request = new Request(new long[0], _ -> {});
+      setRequest(owner, new Request(new long[0], _ -> {}));
       waiters.addFirst(owner);
     }
   }
@@ -145,7 +151,7 @@ public final class LockTable {
   /** Acquires all keys. {@code callback} runs exactly once, possibly before this call returns. */
   public void acquire(Owner owner, long[] keyHashes, Consumer<Result> callback) {
     endRequest(owner, Result.CANCELED);
-    owner.request = new Request(keyHashes, callback);
+    setRequest(owner, new Request(keyHashes, callback));
     continueRequest(owner);
     runContinuations();
   }
@@ -195,6 +201,15 @@ public final class LockTable {
     runContinuations();
   }
 
+  private void setRequest(Owner owner, @Nullable Request request) {
+    pendingKeyCount += countPendingKeys(request) - countPendingKeys(owner.request);
+    owner.request = request;
+  }
+
+  private static int countPendingKeys(@Nullable Request request) {
+    return request == null ? 0 : request.keyHashes.length - request.nextIndex;
+  }
+
   private void continueRequest(Owner owner) {
     Request request = owner.request;
     if (request == null || owner.awaitedLock != null) {
@@ -202,6 +217,7 @@ public final class LockTable {
     }
     while (request.nextIndex < request.keyHashes.length) {
       long keyHash = request.keyHashes[request.nextIndex++];
+      pendingKeyCount--;
       if (!tryAcquire(owner, keyHash)) {
         Lock lock = Objects.requireNonNull(locks.get(keyHash));
         lock.waiters.addLast(owner);
@@ -240,7 +256,7 @@ public final class LockTable {
     }
     Request request = owner.request;
     if (request != null) {
-      owner.request = null;
+      setRequest(owner, null);
       continuations.addLast(() -> request.callback.accept(result));
     }
   }

@@ -36,6 +36,19 @@ final class LockTableTest {
   }
 
   @Test
+  void countsPendingKeysUntilTheirRequestEnds() {
+    List<Owner> waiters = List.of(new Owner(2, 4), new Owner(2, 5), new Owner(2, 6));
+    waiters.forEach(owner -> table.acquire(owner, new long[] {KEY_HASH, 8, 9}, _ -> {}));
+    assertThat(table.getPendingKeyCount()).isEqualTo(6);
+    table.cancelWait(waiters.get(0));
+    table.promoteWaiters(KEY_HASH, List.of(waiters.get(1)));
+    assertThat(table.getPendingKeyCount()).isEqualTo(2);
+    table.releaseAll(waiters.get(1));
+    table.releaseAll(holder);
+    assertThat(table.getPendingKeyCount()).isZero();
+  }
+
+  @Test
   void keepsTheLockWithoutAWaiter() {
     table.releaseAll(holder);
     assertThat(table.isHeldBy(KEY_HASH, successors.getLast())).isTrue();
