@@ -155,6 +155,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`restore --before-time` included the commit that it should omit](bug-restore-time-after-clock-step.md)
 - [`restore --before-time` failed on damage in a segment that precedes the backup](bug-restore-time-needs-old-segments.md)
 - [A second `setval` did not move a sequence back](bug-second-setval-ignored.md)
+- [A repeated `setval` skipped its value](bug-repeated-setval-skips-value.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity
@@ -289,6 +290,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Cached plans exhausted the heap](bug-plan-cache-size.md)
 - [A portal saw a write that followed its Bind](bug-portal-sees-later-write.md)
 - [A bound query with effects saw later writes](bug-bound-query-with-effects.md)
+- [A locking portal skipped a row that `ROLLBACK TO` had restored](bug-portal-skips-restored-row.md)
+- [A bound query missed later changes of a sequence](bug-bound-query-misses-sequence.md)
 - [Overlapping cursors kept all writes in memory](bug-overlapping-cursors-retain-writes.md)
 - [SQL commands missed the protocol's portals](bug-portals-beside-sql-commands.md)
 - [A prepared `timestamptz` literal took the zone of its execution](bug-prepared-literal-time-zone.md)

@@ -2,6 +2,7 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,12 +47,69 @@ final class PortalTest extends ServerTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"FOR UPDATE", "FOR UPDATE SKIP LOCKED", "LIMIT 1 FOR UPDATE"})
+  @ValueSource(
+      strings = {"FOR UPDATE", "FOR UPDATE SKIP LOCKED", "LIMIT 1 FOR UPDATE", "FOR SHARE"})
   void boundLockingQuerySkipsRowsThatItsTransactionChangedLater(String clause) throws IOException {
     client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
     bindPortal("SELECT id FROM items ORDER BY id " + clause);
     client.query("UPDATE items SET total = 5 WHERE id = 1; DELETE FROM items WHERE id = 2");
     assertThat(executePortal(5)).isEqualTo("D:3 C:SELECT 1 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"FOR UPDATE", "LIMIT 2 FOR UPDATE", "FOR UPDATE SKIP LOCKED", "FOR SHARE"})
+  void boundLockingQueryReturnsARowWhoseChangeWasRolledBack(String clause) throws IOException {
+    assertThat(fetchAcrossRolledBackUpdate(clause)).isEqualTo("D:2 s Z:T");
+  }
+
+  @Test
+  void boundLockingQueryOfAStarvingClientReturnsARowWhoseChangeWasRolledBack() throws IOException {
+    replica.isClientStarving = true;
+    assertThat(fetchAcrossRolledBackUpdate("FOR UPDATE")).isEqualTo("D:2 s Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LIMIT 2 FOR UPDATE SKIP LOCKED", "LIMIT nextval('numbers') FOR UPDATE"})
+  void boundLockingQueryStillSkipsARowWhoseChangeWasRolledBack(String clause) throws IOException {
+    client.query("CREATE SEQUENCE numbers START 2");
+    String reply = fetchAcrossRolledBackUpdate(clause);
+    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("D:2 s Z:T"));
+  }
+
+  private String fetchAcrossRolledBackUpdate(String clause) throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    bindPortal("SELECT id FROM items ORDER BY id " + clause);
+    client.query(
+        "SAVEPOINT a; INSERT INTO items VALUES (0, 0); UPDATE items SET total = 7 WHERE id = 2");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    client.query("ROLLBACK TO a; DELETE FROM items WHERE id = 1");
+    return executePortal(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "FOR SHARE"})
+  void boundLockingQuerySortsEnoughRowsToReplaceChangedOnes(String clause) throws IOException {
+    client.query("INSERT INTO items SELECT g, 10 * g FROM generate_series(2, 5000) g");
+    bindPortal("SELECT id FROM items ORDER BY total LIMIT 1 " + clause);
+    client.query("UPDATE items SET total = 0 WHERE id = 1");
+    assertThat(executePortal(0)).isEqualTo("D:2 C:SELECT 1 Z:T");
+  }
+
+  @Test
+  void boundLastvalUsesALaterSequence() throws IOException {
+    bindPortal("SELECT lastval() WHERE set_config('app.id', '1', true) <> ''");
+    client.query("CREATE SEQUENCE numbers START 5; SELECT nextval('numbers')");
+    assertThat(executePortal(0)).isEqualTo("D:5 C:SELECT 1 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"last_value FROM numbers", "pg_sequence_last_value('numbers')"})
+  void boundReadOfASequenceFollowsALaterSetval(String text) throws IOException {
+    client.query("CREATE SEQUENCE numbers");
+    bindPortal("SELECT " + text);
+    client.query("SELECT setval('numbers', 100)");
+    assertThat(executePortal(0)).isEqualTo("D:100 C:SELECT 1 Z:T");
   }
 
   @Test

@@ -149,11 +149,29 @@ final class DataStatement implements SqlStatement {
       @Nullable Object[] parameters,
       ExecutionContext context,
       Optional<SkipLockedQueue.Ticket> ticket) {
-    return StatementRepeater.runStatement(
-        transaction,
-        context,
-        isReadOnly(),
-        () -> executeWithinBoundary(transaction, parameters, context, ticket));
+    StatementResult result =
+        StatementRepeater.runStatement(
+            transaction,
+            context,
+            isReadOnly(),
+            () -> executeWithinBoundary(transaction, parameters, context, ticket));
+    WriteBoundary boundary = context.findWriteBoundary();
+    if (boundary == null
+        || !context.isFetchedInParts()
+        || !properties.effects().equals(Set.of(Parser.Effect.LOCK))
+        || !(result instanceof PlanResult buffered && buffered.hasSkippedChangedRow())) {
+      return result;
+    }
+    // ROLLBACK TO can undo the change of a skipped row before that row is due, so the rows are
+    // computed again as they are fetched.
+    buffered.close();
+    Frame frame =
+        createFrame(
+            buffered.getPlan(), transaction, parameters, context, DeferredActions.create(false));
+    frame.markRowsAlreadyLocked();
+    var unbuffered = new PlanResult(buffered.getPlan(), frame, properties);
+    unbuffered.hideWritesAfter(boundary);
+    return unbuffered;
   }
 
   private StatementResult executeWithinBoundary(
@@ -162,10 +180,10 @@ final class DataStatement implements SqlStatement {
       ExecutionContext context,
       Optional<SkipLockedQueue.Ticket> ticket) {
     WriteBoundary boundary = context.findWriteBoundary();
-    if (boundary == null || !boundary.transaction().equals(transaction)) {
+    if (boundary == null || !boundary.getTransaction().equals(transaction)) {
       return executeOnce(transaction, parameters, context, ticket);
     }
-    transaction.hideWritesAfter(boundary.savepoint());
+    transaction.hideWritesAfter(boundary.getSavepoint());
     try {
       StatementResult result = executeOnce(transaction, parameters, context, ticket);
       result.hideLaterWrites();

@@ -173,11 +173,13 @@ final class LockOnFetchResult implements StatementResult {
     int spareCount = MIN_SPARE_CANDIDATE_COUNT;
     while (lockedRows.size() < count && !candidates.isEmpty()) {
       int neededCount = count - lockedRows.size();
+      List<Candidate> examined = new ArrayList<>();
       List<Candidate> batch = new ArrayList<>();
       while (batch.size() < Math.min(neededCount + spareCount, MAX_BATCH_SIZE)
           && !candidates.isEmpty()) {
         context.checkCancellation();
         Candidate candidate = candidates.remove();
+        examined.add(candidate);
         // The lock detects only the changes after the present snapshot, which may be a newer one.
         if (Arrays.equals(computeDigest(candidate.key), candidate.digest)) {
           batch.add(candidate);
@@ -199,7 +201,9 @@ final class LockOnFetchResult implements StatementResult {
         lockedRows.add(batch.get(index));
       }
       if (indexes.size() == neededCount) {
-        batch.subList(indexes.getLast() + 1, batch.size()).reversed().forEach(candidates::addFirst);
+        // This includes the changed rows, because ROLLBACK TO can restore one before it is due.
+        int passedCount = examined.indexOf(batch.get(indexes.getLast())) + 1;
+        examined.subList(passedCount, examined.size()).reversed().forEach(candidates::addFirst);
       }
       spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
     }

@@ -29,8 +29,8 @@ final class PlanResult implements StatementResult {
   /** What ended the rows early. It is thrown again after the buffered rows. */
   private @Nullable RuntimeException failure;
 
-  /** Set by {@link #hideLaterWrites}. */
-  private Transaction.@Nullable Savepoint visibleEnd;
+  /** Set by {@link #hideLaterWrites} or {@link #hideWritesAfter}. */
+  private @Nullable WriteBoundary visibleEnd;
 
   private boolean isExhausted;
   private long rowCount;
@@ -65,7 +65,7 @@ final class PlanResult implements StatementResult {
     if (visibleEnd == null) {
       return advanceCursor();
     }
-    frame.getTransaction().hideWritesAfter(visibleEnd);
+    frame.getTransaction().hideWritesAfter(visibleEnd.getSavepoint());
     try {
       return advanceCursor();
     } finally {
@@ -121,7 +121,8 @@ final class PlanResult implements StatementResult {
 
   @Override
   public boolean releaseRetainedWrites() {
-    if (visibleEnd == null || !frame.getTransaction().shouldReleaseSavepoint(visibleEnd)) {
+    if (visibleEnd == null
+        || !frame.getTransaction().shouldReleaseSavepoint(visibleEnd.getSavepoint())) {
       return false;
     }
     detachWhile(() -> !frame.isMemoryUnderPressure());
@@ -144,8 +145,23 @@ final class PlanResult implements StatementResult {
   @Override
   public void hideLaterWrites() {
     if (!isExhausted && visibleEnd == null) {
-      visibleEnd = frame.getTransaction().createSavepoint();
+      Transaction transaction = frame.getTransaction();
+      visibleEnd = new WriteBoundary(transaction, transaction.createSavepoint());
     }
+  }
+
+  /** Like {@link #hideLaterWrites}, for a new result and an earlier {@code boundary}. */
+  void hideWritesAfter(WriteBoundary boundary) {
+    boundary.retain();
+    visibleEnd = boundary;
+  }
+
+  StatementPlan getPlan() {
+    return plan;
+  }
+
+  boolean hasSkippedChangedRow() {
+    return frame.hasSkippedChangedRow();
   }
 
   private RuntimeException recordFailure(RuntimeException exception) {
@@ -167,7 +183,7 @@ final class PlanResult implements StatementResult {
   private void closeCursor() {
     isExhausted = true;
     if (visibleEnd != null) {
-      frame.getTransaction().releaseSavepoint(visibleEnd);
+      visibleEnd.release();
       visibleEnd = null;
     }
     if (cursor != null) {

@@ -2,9 +2,33 @@ package io.turnstile.sql;
 
 import io.turnstile.transaction.Transaction;
 
-/** The end of the writes of {@code transaction} that a bound query will see when it runs. */
-public record WriteBoundary(Transaction transaction, Transaction.Savepoint savepoint) {
+/** The end of the writes of a transaction that a bound query will see when it runs. */
+public final class WriteBoundary {
+  private final Transaction transaction;
+  private final Transaction.Savepoint savepoint;
+  private int referenceCount = 1;
+
+  public WriteBoundary(Transaction transaction, Transaction.Savepoint savepoint) {
+    this.transaction = transaction;
+    this.savepoint = savepoint;
+  }
+
+  Transaction getTransaction() {
+    return transaction;
+  }
+
+  Transaction.Savepoint getSavepoint() {
+    return savepoint;
+  }
+
+  /** Keeps the savepoint until one more call of {@link #release}. */
+  void retain() {
+    referenceCount++;
+  }
+
   public void release() {
-    transaction.releaseSavepoint(savepoint);
+    if (--referenceCount == 0) {
+      transaction.releaseSavepoint(savepoint);
+    }
   }
 }

@@ -161,6 +161,18 @@ class SequenceTest {
     assertThat(takeValues(database, 1)).containsExactly(500L);
   }
 
+  @Test
+  void repeatedSetvalLeavesItsValueUnused() {
+    database.query("CREATE SEQUENCE s");
+    try (var session = new TestSession(database)) {
+      session.execute("SELECT nextval('s')");
+      session.execute("SELECT setval('s', 100, false)");
+      session.execute("SELECT setval('s', 100, false)");
+      session.execute("SELECT setval('s', 99)");
+    }
+    assertThat(takeValues(database, 1)).containsExactly(100L);
+  }
+
   private List<Long> takeValuesAroundSetval(TestSession session, Runnable change) {
     database.query("CREATE SEQUENCE s");
     session.execute("SELECT nextval('s')");

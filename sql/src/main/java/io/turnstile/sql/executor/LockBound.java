@@ -89,6 +89,7 @@ public record LockBound(
           Limit _,
           LockBound _,
           Filter _,
+          ChangedRowFilter _,
           Distinct _,
           NestedLoop _,
           SetOperators.Append _,

@@ -5,7 +5,6 @@ import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,6 +56,9 @@ public record LockRows(
   @Override
   public RowCursor open(Frame frame) {
     if (frame.areLocksDeferred(this)) {
+      return input.open(frame);
+    }
+    if (frame.areRowsAlreadyLocked()) {
       return openInput(frame);
     }
     long rowBound =
@@ -132,26 +134,8 @@ public record LockRows(
     return memory.openCursor(slots, lockedRows);
   }
 
-  /**
-   * As in PostgreSQL, skips the rows that the transaction has changed since the query was bound.
-   */
   private RowCursor openInput(Frame frame) {
-    RowCursor cursor = input.open(frame);
-    if (frame.getContext().findWriteBoundary() == null) {
-      return cursor;
-    }
-    return RowCursor.wrap(
-        cursor,
-        () -> {
-          while (cursor.advance()) {
-            if (Arrays.stream(keySlots)
-                .mapToObj(slot -> (byte[]) Objects.requireNonNull(frame.getSlots()[slot]))
-                .noneMatch(frame.getTransaction()::hasHiddenChange)) {
-              return true;
-            }
-          }
-          return false;
-        });
+    return ChangedRowFilter.open(frame, input, keySlots, rowBoundSlot);
   }
 
   /** Locks rows as its consumer reads them, for a consumer that can stop at any row. */

@@ -18,7 +18,8 @@ public record SequenceScan(SequenceDefinition sequence, int[] slots) implements 
           new SqlType.Field("is_called", SqlType.BOOL));
 
   /** Returns the values of {@link #COLUMNS}. Like {@code nextval}, the read is not validated. */
-  public static @Nullable Object[] readRow(Frame frame, SequenceDefinition sequence) {
+  public static @Nullable Object[] readRow(Frame frame, SequenceDefinition planned) {
+    SequenceDefinition sequence = frame.getSequences().applyHiddenWrites(planned);
     long reservedCount =
         frame
             .getServices()

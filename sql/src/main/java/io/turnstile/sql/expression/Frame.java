@@ -53,6 +53,8 @@ public final class Frame implements AutoCloseable {
   private int processedRowCount;
   private @Nullable BitSet incrementalSlots;
   private @Nullable LockRows deferredLocks;
+  private boolean areRowsAlreadyLocked;
+  private boolean hasSkippedChangedRow;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
   /**
@@ -135,6 +137,24 @@ public final class Frame implements AutoCloseable {
 
   public boolean areLocksDeferred(LockRows locks) {
     return deferredLocks != null && deferredLocks.outerBoundSlot() == locks.outerBoundSlot();
+  }
+
+  /** Declares that an earlier run of the statement has taken its row locks. */
+  public void markRowsAlreadyLocked() {
+    areRowsAlreadyLocked = true;
+  }
+
+  public boolean areRowsAlreadyLocked() {
+    return areRowsAlreadyLocked;
+  }
+
+  /** Records that a row was skipped because the transaction changed it after the query's Bind. */
+  public void recordSkippedChangedRow() {
+    hasSkippedChangedRow = true;
+  }
+
+  public boolean hasSkippedChangedRow() {
+    return hasSkippedChangedRow;
   }
 
   public WriteBuffer getWrites() {

@@ -14,6 +14,7 @@ import io.turnstile.transaction.Transaction;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,10 @@ public final class SequenceAccess {
     SessionSequenceValues values = context.getSequenceValues();
     SequenceDefinition last = values.getLastSequence();
     return requireDefined(
-        last != null && exists(last) ? values.getCurrentValue(last.id()) : null, "lastval");
+        last != null && findCurrentDefinition(last).isPresent()
+            ? values.getCurrentValue(last.id())
+            : null,
+        "lastval");
   }
 
   /**
@@ -133,11 +137,12 @@ public final class SequenceAccess {
               origin.counterId(),
               isUsed ? value : value - Long.signum(sequence.parameters().increment()));
     }
-    long lastValue =
-        sequence.getLastValue(counters.countUsedNumbers(counterId, transaction, context));
+    long usedCount = counters.countUsedNumbers(counterId, transaction, context);
+    long lastValue = sequence.getLastValue(usedCount);
     return startsAfter(origin, lastValue, sequence.parameters())
         ? origin
-        : new SequenceDefinition.Origin(origin.counterId(), lastValue, true);
+        : new SequenceDefinition.Origin(
+            origin.counterId(), lastValue, usedCount > 0 || sequence.origin().isUsed());
   }
 
   /**
@@ -197,12 +202,23 @@ public final class SequenceAccess {
         .orElse(null);
   }
 
-  /** Returns whether {@code sequence} exists, perhaps under a new name. */
-  private boolean exists(SequenceDefinition sequence) {
-    return (catalog.findEntry(sequence.name()) instanceof SequenceDefinition current
-            && current.id() == sequence.id())
-        || catalog.listEntries(SequenceDefinition.class).stream()
-            .anyMatch(other -> other.id() == sequence.id());
+  /** Returns {@code sequence} with the changes that a bound query or a cursor does not see. */
+  public SequenceDefinition applyHiddenWrites(SequenceDefinition sequence) {
+    Transaction.Savepoint visibleEnd = transaction.hideWritesAfter(null);
+    transaction.hideWritesAfter(visibleEnd);
+    return visibleEnd == null ? sequence : findCurrentDefinition(sequence).orElse(sequence);
+  }
+
+  /** Returns {@code sequence} after all writes of the transaction, perhaps under a new name. */
+  private Optional<SequenceDefinition> findCurrentDefinition(SequenceDefinition sequence) {
+    return runWithAllWrites(
+        () ->
+            catalog.findEntry(sequence.name()) instanceof SequenceDefinition current
+                    && current.id() == sequence.id()
+                ? Optional.of(current)
+                : catalog.listEntries(SequenceDefinition.class).stream()
+                    .filter(other -> other.id() == sequence.id())
+                    .findFirst());
   }
 
   private SequenceDefinition getSequence(String argument) {

@@ -1,6 +1,7 @@
 package io.turnstile.sql.planner;
 
 import io.turnstile.sql.executor.CacheReset;
+import io.turnstile.sql.executor.ChangedRowFilter;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
@@ -209,6 +210,9 @@ final class JoinRewriter {
     return switch (node) {
       case LockRows locks ->
           filterBelowEffects(locks.input(), conditions).map(input -> replaceInput(locks, input));
+      case ChangedRowFilter filter ->
+          filterBelowEffects(filter.input(), conditions)
+              .map(input -> new ChangedRowFilter(input, filter.keySlots(), filter.rowBoundSlot()));
       case Sort sort ->
           filterBelowEffects(sort.input(), conditions)
               .map(input -> new Sort(input, sort.keys(), sort.slots(), sort.rowBoundSlot()));

@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
+import io.turnstile.sql.executor.ChangedRowFilter;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.LockBound;
 import io.turnstile.sql.executor.LockRows;
@@ -318,10 +319,7 @@ final class SelectPlanner {
       }
       tables.forEach(TableSource::disableTracking);
     }
-    // The commit validates every read, which keeps the promise of FOR SHARE without a lock.
-    return locking.isShared()
-        ? new int[0]
-        : tables.stream().mapToInt(TableSource::useKeySlot).toArray();
+    return tables.stream().mapToInt(TableSource::useKeySlot).toArray();
   }
 
   PlanNode buildOperators() {
@@ -404,7 +402,11 @@ final class SelectPlanner {
     if (areSetFunctionsLast) {
       node = expandSetFunctions(node, outputs.expressions());
     }
-    if (lockedKeySlots.length > 0) {
+    boolean isShared = query.locking() != null && query.locking().isShared();
+    if (lockedKeySlots.length > 0 && isShared) {
+      // The commit validates every read, which keeps the promise of FOR SHARE without a lock.
+      node = new ChangedRowFilter(node, lockedKeySlots, rowBoundSlot);
+    } else if (lockedKeySlots.length > 0) {
       node =
           new LockRows(
               node,
@@ -419,7 +421,7 @@ final class SelectPlanner {
     if (query.offset() != null) {
       node = projectVolatileOutputs(node);
     }
-    if (query.limit() != null && lockedKeySlots.length == 0) {
+    if (query.limit() != null && (isShared || lockedKeySlots.length == 0)) {
       boolean isConstant =
           Stream.of(limit, offset)
               .allMatch(count -> count.getSlots().isEmpty() && !count.isVolatile());
