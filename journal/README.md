@@ -242,6 +242,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A clock that steps back stalls compaction](bug-clock-step-stalls-compaction.md)
 - [A cursor escaped validation after an interrupted statement](bug-cursor-reads-not-validated.md)
 - [A block got `40P01` although all clients updated in key order](bug-deadlock-despite-key-order.md)
+- [A block got `40P01` beside `FOR UPDATE` in a batch, an upsert or a `WITH` query](bug-deadlock-beside-autocommit.md)
 - [Queued query strings exhausted the sequencer's heap](bug-postponed-locks-exhaust-heap.md)
 - [A `pg_advisory_lock` call that failed with `40001` kept the lock](bug-failed-advisory-call-held-lock.md)
 - [One failed request abandoned all of a session's advisory locks](bug-failed-request-abandoned-advisory-locks.md)

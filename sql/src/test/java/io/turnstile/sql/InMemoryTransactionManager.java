@@ -71,6 +71,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
   /** The rollbacks to a savepoint that would release locks. This manager keeps them. */
   public final AtomicInteger lockReleaseRequestCount = new AtomicInteger();
 
+  public final AtomicInteger lockOrderCallCount = new AtomicInteger();
   public final AtomicInteger idlePeriodCount = new AtomicInteger();
   public final AtomicInteger openTransactionCount = new AtomicInteger();
   public volatile WeakReference<Transaction> lastTransaction = new WeakReference<>(null);
@@ -456,6 +457,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
     @Override
     public CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
       return lock(keys, true);
+    }
+
+    @Override
+    public void recordLockOrder(List<byte[]> keys) {
+      lockOrderCallCount.incrementAndGet();
     }
 
     @Override

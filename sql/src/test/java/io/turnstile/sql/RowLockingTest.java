@@ -107,6 +107,19 @@ SELECT count(*) FROM (%s) free LIMIT 1                                         |
     KnownIssue.expectFailure(() -> assertThat(freeId).isEqualTo("2"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO seats VALUES (2), (1) ON CONFLICT (id) DO UPDATE SET version = 1",
+        "WITH held AS (UPDATE seats SET version = 1 WHERE id = 2 RETURNING id) DELETE FROM seats WHERE id = 1 AND EXISTS (SELECT FROM held)"
+      })
+  void autocommitStatementRecordsItsLockOrder(String text) {
+    try (var session = new TestSession(database)) {
+      assertThat(session.execute(text).sqlState()).isEmpty();
+    }
+    assertThat(database.getTransactionManager().lockOrderCallCount).hasValue(2);
+  }
+
   private String findFreeIdBeside(String template) {
     try (var holder = new TestSession(database)) {
       assertThat(holder.execute("BEGIN; " + template.replace("%s", FREE_SEATS)).sqlState())

@@ -132,9 +132,15 @@ public interface Transaction extends AutoCloseable {
   /**
    * Like {@link #lock}, for rows that a statement of a transaction block is about to change. While
    * the commit may still precede any output, the locks are postponed until the snapshot becomes
-   * strict. A bulk change is not locked.
+   * strict or another lock is awaited. A bulk change is not locked.
    */
   CompletableFuture<Boolean> lockForWrite(List<byte[]> keys);
+
+  /**
+   * Replaces {@link #lockForWrite} in a statement that only the commit follows. It takes no lock,
+   * but a commit that needs one takes these in the order of the calls.
+   */
+  void recordLockOrder(List<byte[]> keys);
 
   /**
    * Locks the first {@code count} candidates that are neither locked by another transaction nor

@@ -578,6 +578,44 @@ final class LockingTest {
     simulation.await(other.lock(List.of(keys.getLast()), false));
   }
 
+  @ParameterizedTest(name = "isExplicit={0}")
+  @ValueSource(booleans = {false, true})
+  void batchThatWaitsForALaterRowHoldsItsEarlierOnes(boolean isExplicit) {
+    Transaction holder = beginAndLock(0, FIRST_KEY);
+    Transaction batch = beginBatch(1);
+    CompletableFuture<?> wait;
+    if (isExplicit) {
+      updateKeys(batch, List.of(SECOND_KEY));
+      wait = batch.lock(List.of(FIRST_KEY), true);
+    } else {
+      for (byte[] key : List.of(SECOND_KEY, FIRST_KEY)) {
+        batch.recordLockOrder(List.of(key));
+        batch.put(key, encodeValue(1));
+      }
+      wait = batch.commit();
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    cluster.assertFails(holder.lock(List.of(SECOND_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+
+    holder.close();
+    simulation.await(wait);
+  }
+
+  @Test
+  void explicitLockOmitsPostponedLocksBeyondTheSequencersLimit() {
+    simulation.await(cluster.beginStrict(0).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
+    Transaction batch = beginBatch(1);
+    updateKeys(batch, createKeys(3, 1000));
+    updateKeys(batch, createKeys(4, 1000));
+
+    assertThat(simulation.await(batch.lock(List.of(FIRST_KEY), true))).isTrue();
+
+    cluster.assertFails(
+        cluster.beginStrict(2).lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+    simulation.await(batch.commit());
+  }
+
   private Transaction beginBatch(int nodeIndex) {
     return simulation.await(
         cluster.nodes.get(nodeIndex).origin.begin(new Freshness.Validated(LogPosition.ZERO)));

@@ -276,9 +276,12 @@ public record LockRows(
    * Waits for the other writers of {@code keys}, if the statement's result can precede its commit.
    */
   static void lockForWrite(Frame frame, List<byte[]> keys) {
-    if (!keys.isEmpty()
-        && (frame.getContext().isInWritableBlock() || frame.getContext().canLaterStatementWrite())
-        && !frame.getContext().await(frame.getTransaction().lockForWrite(keys))) {
+    if (keys.isEmpty()) {
+      return;
+    }
+    if (!frame.getContext().isInWritableBlock() && !frame.getContext().canLaterStatementWrite()) {
+      frame.getTransaction().recordLockOrder(keys);
+    } else if (!frame.getContext().await(frame.getTransaction().lockForWrite(keys))) {
       throw new StaleSnapshotException();
     }
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Takes one attempt's locks: those that its statements ask for, and those that {@link
@@ -33,6 +34,16 @@ final class AttemptLocks {
   private final SnapshotRefresher refresher;
 
   private final List<byte[]> postponedKeys = new ArrayList<>(0);
+
+  /** How many of {@link #postponedKeys} another lock request has already included. */
+  private int requestedPostponedCount;
+
+  /** The keys of {@link #recordLockOrder}, before those of its last call. */
+  private final List<byte[]> recordedKeys = new ArrayList<>(0);
+
+  /** They are not sent: a commit locks its other keys last, and in key order. */
+  private List<byte[]> lastRecordedKeys = List.of();
+
   private int writeLockRequestCount;
 
   private boolean hasRequestedLocks;
@@ -59,12 +70,10 @@ final class AttemptLocks {
 
   /** See {@link Transaction#lockForWrite}. */
   CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
-    if (keys.size() > MAX_KEYS_PER_WRITE_LOCK_REQUEST
-        || writeLockRequestCount == MAX_WRITE_LOCK_REQUEST_COUNT) {
+    if (!tryCountWriteLockRequest(keys)) {
       // Once its writes are staged, the whole statement would have to run again.
       return refresher.awaitPrefetchedReadIndex();
     }
-    writeLockRequestCount++;
     if (refresher.isSnapshotStrict() || refresher.hasPrefetchedReadIndex()) {
       return lockKeys(sortKeys(keys), true);
     }
@@ -72,9 +81,31 @@ final class AttemptLocks {
     return TRUE;
   }
 
-  /** Returns the keys that {@link #lockForWrite} has not locked yet, in the order of its calls. */
+  /** See {@link Transaction#recordLockOrder}. */
+  void recordLockOrder(List<byte[]> keys) {
+    if (!lastRecordedKeys.isEmpty()) {
+      recordedKeys.addAll(sortKeys(lastRecordedKeys));
+      lastRecordedKeys = List.of();
+    }
+    if (tryCountWriteLockRequest(keys)) {
+      lastRecordedKeys = keys;
+    }
+  }
+
+  private boolean tryCountWriteLockRequest(List<byte[]> keys) {
+    if (keys.size() > MAX_KEYS_PER_WRITE_LOCK_REQUEST
+        || writeLockRequestCount == MAX_WRITE_LOCK_REQUEST_COUNT) {
+      return false;
+    }
+    writeLockRequestCount++;
+    return true;
+  }
+
+  /** Returns the keys that a commit locks before any other, in the order of a block. */
   List<byte[]> getPostponedKeys() {
-    return postponedKeys;
+    return recordedKeys.isEmpty()
+        ? postponedKeys
+        : Stream.concat(postponedKeys.stream(), recordedKeys.stream()).toList();
   }
 
   /** Within a statement, key order forms no cycle with other clients that use it. */
@@ -90,6 +121,7 @@ final class AttemptLocks {
     }
     List<byte[]> keys = List.copyOf(postponedKeys);
     postponedKeys.clear();
+    requestedPostponedCount = 0;
     refresher.prefetchReadIndex();
     return lockKeys(keys, true);
   }
@@ -97,7 +129,21 @@ final class AttemptLocks {
   private CompletableFuture<Boolean> lockKeys(List<byte[]> keys, boolean shouldWait) {
     attempt.lifecycle().limitDuration();
     refresher.addLockedKeys(keys);
-    return remote.lock(keys, shouldWait, attempt.getSnapshotPosition());
+    long position = attempt.getSnapshotPosition();
+    if (!shouldWait || requestedPostponedCount == postponedKeys.size()) {
+      return remote.lock(keys, shouldWait, position);
+    }
+    // A block would hold the postponed keys by now. They are optional, so a limit only omits them.
+    List<byte[]> orderedKeys =
+        Stream.concat(postponedKeys.stream().skip(requestedPostponedCount), keys.stream()).toList();
+    requestedPostponedCount = postponedKeys.size();
+    return remote
+        .lock(orderedKeys, true, position)
+        .exceptionallyCompose(
+            failure ->
+                Attempt.hasReason(failure, Reason.LIMIT_EXCEEDED)
+                    ? remote.lock(keys, true, position)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count) {

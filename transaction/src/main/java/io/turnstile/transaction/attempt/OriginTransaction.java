@@ -234,6 +234,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void recordLockOrder(List<byte[]> keys) {
+    locks.recordLockOrder(keys);
+  }
+
+  @Override
   public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
     return runWhileActive(
         () -> {
