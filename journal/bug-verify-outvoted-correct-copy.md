@@ -17,4 +17,4 @@ pair from the cases in which a repair is safe.
 or `restore --replica`. It keeps serving until the operator acts on the alert. One `verify` after adding nodes avoids that. A copy writes one more small file for each shard,
 and `verify.scan` has one more field. A disk image that rolls a source back can falsify the order, so the outvoted shards are still only renamed.
 
-**Tests.** `VerifyReportTest.wrongWitnessAndItsCopyOutvoteNoCorrectCopy` and the three tests after it. `RepairSimulationTest.outvotedShardIsDeletedOnlyIfWitnessesOutvoteIt` needs the stored origins.
+**Tests.** `VerifyReportTest.wrongWitnessAndItsCopyOutvoteNoCorrectCopy` and the three tests after it. `RepairSimulationTest.outvotedShardIsDeletedOnlyIfWitnessesOutvoteIt` needs the stored origins. `wrongEarliestCopyIsOutvoted` is the expected failure for the cost.

@@ -8,6 +8,7 @@ import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyReport.Scan;
 import io.turnstile.snapshot.ShardOrigin;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +121,17 @@ final class VerifyReportTest {
             7, List.of(createWitnessScan(1, ORDERS), createScan(2, SEATS), createScan(3, ORDERS)));
     assertThat(report.hasWitnessMajority()).isFalse();
     assertThat(report.isConclusive(List.of(1, 2, 3))).isFalse();
+  }
+
+  /** See journal/bug-verify-outvoted-correct-copy.md. */
+  @Test
+  void wrongEarliestCopyIsOutvoted() {
+    boolean isConclusive =
+        isConclusive(
+            createWitnessScan(1, SEATS),
+            createCopyScan(2, ORDERS, 1, 2),
+            createCopyScan(3, SEATS, 1, 3));
+    KnownIssue.expectFailure(() -> assertThat(isConclusive).isTrue());
   }
 
   /** Tries each history of five nodes with one fault, in which each copies an earlier one. */
