@@ -180,6 +180,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`/readyz` stayed 200 while the only voter's fsync hung](bug-ready-while-fsync-hangs.md)
 - [`recover` promised transactions that it did not keep](bug-recover-overstates-kept-commits.md)
 - [`recover` preferred a stale replica to one that was restarting](bug-recover-skips-restarted-survivor.md)
+- [`COMMIT` succeeded after `recover` had discarded the transaction](bug-commit-succeeds-after-recover.md)
 - [`recover` accepted a joiner without data](bug-recover-without-data.md)
 - [A node refused to rejoin after `recover` from a former leader](bug-recovery-from-former-leader.md)
 - [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)

@@ -5,6 +5,7 @@ import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.TermHistory;
+import io.turnstile.log.Terms;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
 import io.turnstile.transaction.OriginContext;
 import java.util.HashSet;
@@ -27,6 +28,9 @@ final class CloneDetector {
   /** Every other commit that this process has sent is at or before it. */
   private long lastOwnPosition;
 
+  /** The history of {@link #lastOwnPosition}. A discarded log can have own commits beyond it. */
+  private long sessionRecoveryCount;
+
   /** The end of the change log when a sequencer last accepted a call of this process. */
   private Cursor scanStart;
 
@@ -36,7 +40,8 @@ final class CloneDetector {
     scanStart = nodeStart.barrier();
   }
 
-  void startSession(long epochStartPosition) {
+  void startSession(long recoveryCount, long epochStartPosition) {
+    sessionRecoveryCount = recoveryCount;
     undecidedTransactionIds.clear();
     lastOwnPosition = epochStartPosition;
   }
@@ -69,18 +74,21 @@ final class CloneDetector {
     }
     Set<Long> ownTransactionIds = Set.copyOf(undecidedTransactionIds);
     long ownPosition = lastOwnPosition;
+    long ownRecoveryCount = sessionRecoveryCount;
     return new CommitScanner(
             context.changeLog(),
             context.eventLoop(),
             context.workers(),
-            (key, position) ->
+            (key, entry) ->
                 key.nodeId() == nodeStart.nodeId()
                     && key.incarnation().equals(nodeStart.incarnation())
-                    && position > ownPosition
+                    && Terms.getRecoveryCount(entry.term()) >= ownRecoveryCount
+                    && entry.position().value() > ownPosition
                     && !ownTransactionIds.contains(key.hybridMicros()),
             /* maxMatchCount= */ 1,
             scanStart,
-            termStart.value())
+            termStart.value(),
+            /* minRecoveryCount= */ 0)
         .scan();
   }
 }

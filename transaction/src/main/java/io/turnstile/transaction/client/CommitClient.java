@@ -231,13 +231,21 @@ public final class CommitClient implements SessionClient.Listener {
   @Override
   public void onSessionOpened(long term, long epochStartPosition) {
     sessionTerm = term;
-    cloneDetector.startSession(epochStartPosition);
+    long recoveryCount = Terms.getRecoveryCount(term);
+    if (recoveryCount != sessionRecoveryCount) {
+      // A recovery can keep a former leader's batches, which the earlier history had replaced.
+      resolver.cancelScans();
+      sendQueue
+          .removeMatching(pending -> pending.hasWrites() && pending.scanStart != null)
+          .forEach(resolver::addFirst);
+    }
+    sessionRecoveryCount = recoveryCount;
+    cloneDetector.startSession(recoveryCount, epochStartPosition);
     quorumCommits.startSession(term);
-    sessionRecoveryCount = Terms.getRecoveryCount(term);
     recoveryCountListener.accept(sessionRecoveryCount);
     context.statistics().sessionCount.increment();
     quorumReads.startSession(term);
-    resolver.resolveCommits(epochStartPosition);
+    resolver.resolveCommits(recoveryCount, epochStartPosition);
     sendUnsent();
   }
 
@@ -373,6 +381,7 @@ public final class CommitClient implements SessionClient.Listener {
       SendQueue.Part part = sendQueue.pollPart(pending, maxBytes);
       if (part.isLast()) {
         pending.scanStart = logEnd;
+        pending.firstScanPosition = Math.min(pending.firstScanPosition, logEnd.position().value());
         if (pending.hasOutcome()) {
           awaitingReply.put(nextRequestId, pending);
         }

@@ -2,18 +2,21 @@ package io.turnstile.transaction.client;
 
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
+import io.turnstile.log.Terms;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Registration;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
+import io.turnstile.transaction.snapshot.SnapshotSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -23,14 +26,17 @@ import java.util.stream.Collectors;
 
 /**
  * Decides the commits whose session ended before their outcome arrived. Each is found in the change
- * log, or shown to be absent from it and sent again, or fails with an unknown outcome. Owned by the
- * origin's event loop.
+ * log, or shown to be absent from it and sent again, or fails with an unknown outcome. Only a log
+ * that follows the newest known history decides. Owned by the origin's event loop.
  */
 final class CommitResolver {
+  private record RunningScan(CompletableFuture<?> result, List<PendingOperation> commits) {}
+
   private final OriginContext context;
   private final LongFunction<LogKey> createLogKey;
   private final Consumer<List<PendingOperation>> resubmitCommits;
   private final List<PendingOperation> unresolved = new ArrayList<>();
+  private final List<RunningScan> runningScans = new ArrayList<>();
 
   /**
    * Creates a resolver without commits.
@@ -51,13 +57,43 @@ final class CommitResolver {
     unresolved.addFirst(commit);
   }
 
-  /** Scans for all added commits, none of which can be after {@code epochStartPosition}. */
-  void resolveCommits(long epochStartPosition) {
-    if (unresolved.isEmpty()) {
-      return;
+  /** Stops the running scans, and leaves their commits to the next {@link #resolveCommits}. */
+  void cancelScans() {
+    while (!runningScans.isEmpty()) {
+      RunningScan scan = runningScans.removeFirst();
+      unresolved.addAll(scan.commits());
+      scan.result().cancel(false);
     }
-    List<PendingOperation> commits = List.copyOf(unresolved);
+  }
+
+  /**
+   * Scans for all added commits, none of which can be after {@code epochStartPosition} in the
+   * history with {@code recoveryCount}.
+   */
+  void resolveCommits(long recoveryCount, long epochStartPosition) {
+    // This needs no scan: the recovered log ends before the first position that they could have.
+    Predicate<PendingOperation> isDiscarded =
+        pending ->
+            pending.recoveryCount != recoveryCount
+                && pending.firstScanPosition >= epochStartPosition;
+    List<PendingOperation> discardedCommits = unresolved.stream().filter(isDiscarded).toList();
+    unresolved.removeIf(isDiscarded);
+    discardedCommits.forEach(
+        pending -> pending.outcome.completeExceptionally(SnapshotSource.createRecoveryConflict()));
+    // The start cursors of different histories are not comparable.
+    Map<Long, List<PendingOperation>> commitsByRecoveryCount =
+        unresolved.stream()
+            .collect(
+                Collectors.groupingBy(
+                    pending -> pending.recoveryCount, TreeMap::new, Collectors.toList()));
     unresolved.clear();
+    commitsByRecoveryCount
+        .values()
+        .forEach(commits -> startScan(commits, recoveryCount, epochStartPosition));
+  }
+
+  private void startScan(
+      List<PendingOperation> commits, long recoveryCount, long epochStartPosition) {
     Set<LogKey> logKeys = commits.stream().map(this::getLogKey).collect(Collectors.toSet());
     Cursor start =
         commits.stream()
@@ -73,24 +109,40 @@ final class CommitResolver {
                 (key, _) -> logKeys.contains(key),
                 Integer.MAX_VALUE,
                 start,
-                epochStartPosition)
+                epochStartPosition,
+                recoveryCount)
             .scan();
+    var runningScan = new RunningScan(scan, commits);
+    runningScans.add(runningScan);
     Registration timer =
         eventLoop.schedule(
             CommitClient.RECOVERY_TIMEOUT,
             () ->
                 scan.completeExceptionally(
                     new TimeoutException(
-                        "the change log did not reach position=" + epochStartPosition)));
+                        "the change log did not reach position="
+                            + epochStartPosition
+                            + " in the sequencer's history")));
     eventLoop.onCompletion(
         scan,
         commitPositions -> {
           timer.cancel();
-          completeCommits(commits, commitPositions);
+          if (!runningScans.remove(runningScan)) {
+            return;
+          }
+          long viewTerm = context.membershipView().getMembership().orElseThrow().term();
+          if (Terms.getRecoveryCount(viewTerm) > recoveryCount) {
+            // That view ends the session, and the next one scans its own history.
+            unresolved.addAll(commits);
+          } else {
+            completeCommits(commits, commitPositions);
+          }
         },
         failure -> {
           timer.cancel();
-          commits.forEach(pending -> failUnknown(pending, String.valueOf(failure.getMessage())));
+          if (runningScans.remove(runningScan)) {
+            commits.forEach(pending -> failUnknown(pending, String.valueOf(failure.getMessage())));
+          }
         });
   }
 

@@ -1,10 +1,13 @@
 package io.turnstile.transaction.client;
 
+import io.turnstile.consensus.core.EntryId;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
+import io.turnstile.log.Terms;
 import io.turnstile.runtime.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,34 +26,40 @@ final class CommitScanner {
   private final ChangeLog changeLog;
   private final EventLoop eventLoop;
   private final Executor workers;
-  private final BiPredicate<LogKey, Long> isMatch;
+  private final BiPredicate<LogKey, EntryId> isMatch;
   private final int maxMatchCount;
   private final long endPosition;
+  private final long minRecoveryCount;
   private final Map<LogKey, Long> commitPositions = new HashMap<>();
   private final CompletableFuture<Map<LogKey, Long>> result = new CompletableFuture<>();
   private final ChangeLog.Pin pin;
   private Cursor cursor;
+  private long cursorRecoveryCount;
 
   /**
    * Prepares a scan after {@code start}, through {@code endPosition}.
    *
-   * @param isMatch tests a commit's key and position, on a worker
+   * @param isMatch tests a commit's key, term and position, on a worker
    * @param maxMatchCount the scan ends early once it has found that many commits
+   * @param minRecoveryCount the scan continues until a batch of that history. A log that a forced
+   *     recovery has discarded has none, although it can reach {@code endPosition}
    */
   CommitScanner(
       ChangeLog changeLog,
       EventLoop eventLoop,
       Executor workers,
-      BiPredicate<LogKey, Long> isMatch,
+      BiPredicate<LogKey, EntryId> isMatch,
       int maxMatchCount,
       Cursor start,
-      long endPosition) {
+      long endPosition,
+      long minRecoveryCount) {
     this.changeLog = changeLog;
     this.eventLoop = eventLoop;
     this.workers = workers;
     this.isMatch = isMatch;
     this.maxMatchCount = maxMatchCount;
     this.endPosition = endPosition;
+    this.minRecoveryCount = minRecoveryCount;
     cursor = start;
     pin = changeLog.createPin(start.position());
   }
@@ -74,7 +83,8 @@ final class CommitScanner {
       case ChangeLog.ReadResult.Batches(List<Batch> batches) -> {
         batches.forEach(this::scanBatch);
         pin.moveTo(cursor.position());
-        if (cursor.position().value() >= endPosition || commitPositions.size() >= maxMatchCount) {
+        if ((cursor.position().value() >= endPosition && cursorRecoveryCount >= minRecoveryCount)
+            || commitPositions.size() >= maxMatchCount) {
           result.complete(commitPositions);
         } else {
           continueAfter(batches.isEmpty() ? END_POLL_INTERVAL : Duration.ZERO);
@@ -92,11 +102,14 @@ final class CommitScanner {
     long position = batch.getPreviousCursor().position().value();
     for (LogRecord record : batch.decodeRecords()) {
       position++;
-      if (record instanceof LogRecord.Commit commit && isMatch.test(commit.logKey(), position)) {
+      if (record instanceof LogRecord.Commit commit
+          && isMatch.test(
+              commit.logKey(), new EntryId(batch.getTerm(), new LogPosition(position)))) {
         commitPositions.put(commit.logKey(), position);
       }
     }
     cursor = batch.getEndCursor();
+    cursorRecoveryCount = Terms.getRecoveryCount(batch.getTerm());
   }
 
   private void continueAfter(Duration delay) {

@@ -34,6 +34,9 @@ final class PendingOperation {
   /** The end of the change log before the operation was sent; any commit of it is later. */
   @Nullable Cursor scanStart;
 
+  /** The position of the first {@link #scanStart}; no submission is logged at or before it. */
+  long firstScanPosition = Long.MAX_VALUE;
+
   PendingOperation(Operation operation, long recoveryCount, long nowNanos) {
     this.recoveryCount = recoveryCount;
     this.operation = operation;
