@@ -150,6 +150,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`log release` gave a running archiver a gap](bug-release-dropped-running-archive.md)
 - [Replacing the nodes dropped the unread log of a stopped archive](bug-replaced-nodes-forgot-archive.md)
 - [A survivor that was killed just after `recover` waited for the lost voters](bug-restart-after-recover-waits.md)
+- [A survivor that had restarted before `recover` still waited after a kill](bug-restarted-survivor-has-no-mark.md)
 - [`restore` confused a full disk with damaged input](bug-restore-exit-codes.md)
 - [`restore` took damage for the end of an archive](bug-restore-stopped-at-damage.md)
 - [`restore --before-time` included the commit that it should omit](bug-restore-time-after-clock-step.md)

@@ -150,6 +150,7 @@ public final class NodeCore {
     origin.setFragmentCounter(tail::getFragmentCount);
     origin.setCongestionListener(lifecycle::pauseUploads);
     consensus.setAddressCheck(lifecycle::recheckAddress);
+    consensus.setRecoveryListener(lifecycle::markRecovered);
     network.register(
         ConsensusProtocol.LIST_SHARDS,
         Runnable::run,

@@ -2,6 +2,7 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +74,30 @@ final class OldImageSimulationTest {
             .keptPosition();
     simulation.await(voter.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
     operator.waitForAll(SimulatedNode::isServing, "serve");
+  }
+
+  /** A restart among three voters leaves no mark, and the survivor registers only after recover. */
+  @Test
+  void restartedSurvivorServesAfterAKillAtTheEndOfRecover() {
+    addNodes(3, 3);
+    SimulatedNode survivor = cluster.getNodes().getLast();
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    survivor.startProcess();
+    simulation.runFor(OBSERVATION_TIME);
+    long keptPosition =
+        simulation
+            .await(survivor.runCommand(core -> core.getConsensus().planRecovery()))
+            .keptPosition();
+    cluster.getModel().allowDiscardAfter(new LogPosition(keptPosition));
+    simulation.await(
+        survivor.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+
+    survivor.killProcess();
+    survivor.startProcess();
+
+    assertThat(simulation.pollUntil(survivor::isServing, OBSERVATION_TIME))
+        .as(survivor::describeState)
+        .isTrue();
   }
 
   @Test

@@ -79,6 +79,7 @@ public final class RaftConsensus implements Consensus {
   private final ConsensusTuning tuning;
   private volatile long startNanos;
   private volatile Supplier<CompletableFuture<?>> addressCheck = CompletableFuture::allOf;
+  private volatile Supplier<CompletableFuture<?>> recoveryListener = CompletableFuture::allOf;
   private volatile boolean isBootstrapped;
   private volatile boolean isCommitOverdue;
   private volatile LogPosition requiredPosition = LogPosition.ZERO;
@@ -149,6 +150,11 @@ public final class RaftConsensus implements Consensus {
    */
   public void setAddressCheck(Supplier<CompletableFuture<?>> check) {
     addressCheck = check;
+  }
+
+  /** Sets what must complete between the commit of this node's forced recovery and its reply. */
+  public void setRecoveryListener(Supplier<CompletableFuture<?>> listener) {
+    recoveryListener = listener;
   }
 
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */
@@ -551,7 +557,7 @@ public final class RaftConsensus implements Consensus {
     LogPosition end = ForcedRecovery.becomeOnlyVoter(node, request);
     node.getIo().flushLog();
     completeWhenCommitted(end, result);
-    return result;
+    return result.thenCompose(reply -> recoveryListener.get().thenApply(_ -> reply));
   }
 
   /** Until its first commit, a restart of the new only voter looks like that of an old image. */

@@ -227,6 +227,11 @@ public final class NodeLifecycle {
     return CompletableFuture.allOf().thenComposeAsync(_ -> resolver.recheckAddress(), loop);
   }
 
+  /** See {@link IdentityResolver#markRecovered}. Callable on any thread. */
+  public CompletableFuture<Void> markRecovered() {
+    return CompletableFuture.runAsync(resolver::markRecovered, loop);
+  }
+
   /** See {@link IdentityResolver#confirmMove}. Callable on any thread. */
   public CompletableFuture<Integer> confirmMove(List<Integer> excludedNodeIds) {
     return CompletableFuture.completedFuture(excludedNodeIds)

@@ -1,6 +1,5 @@
 package io.turnstile.membership.identity;
 
-import io.turnstile.log.Batch;
 import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.LogPosition;
 import java.util.Optional;
@@ -52,22 +51,31 @@ final class CommitMarkWriter {
     isDirectoryCurrent = true;
   }
 
-  /** Precedes this process's first commit. */
-  void start(UUID diskId) {
-    var _ = log.addListener(batch -> writeMark(diskId, batch));
+  /**
+   * Follows the commit of a forced recovery in this process, which makes its log the newest one.
+   * Writes the mark at once, because a restart can precede the next commit.
+   */
+  synchronized void markRecovered(UUID diskId) {
+    markDirectoryCurrent(diskId);
+    writeMark(diskId, log.getState().committed().position());
   }
 
-  private synchronized void writeMark(UUID diskId, Batch batch) {
+  /** Precedes this process's first commit. */
+  void start(UUID diskId) {
+    var _ = log.addListener(batch -> writeMark(diskId, batch.getEndCursor().position()));
+  }
+
+  private synchronized void writeMark(UUID diskId, LogPosition committedPosition) {
     // A restart during the catch-up must find the same evidence.
     if (unreachedMark.isPresent()) {
-      if (batch.getEndCursor().position().isBefore(unreachedMark.get())) {
+      if (committedPosition.isBefore(unreachedMark.get())) {
         return;
       }
       unreachedMark = Optional.empty();
     }
     LogPosition mark =
         isDirectoryCurrent && RollbackCheck.hasFewVoters(log.getState().committedVoters().size())
-            ? batch.getEndCursor().position()
+            ? committedPosition
             : Machine.UNKNOWN_COMMIT_MARK;
     if (!mark.equals(writtenMark)) {
       machine.writeCommitMark(diskId, mark);

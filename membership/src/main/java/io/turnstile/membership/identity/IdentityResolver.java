@@ -173,6 +173,11 @@ public final class IdentityResolver {
     commitMark.markDirectoryCurrent(store.get().diskId());
   }
 
+  /** See {@link CommitMarkWriter#markRecovered}. */
+  public void markRecovered() {
+    commitMark.markRecovered(store.get().diskId());
+  }
+
   /** From now on, a later incarnation of this node ID ends this process. */
   public void setIncarnation(LogPosition position) {
     incarnation = Optional.of(position);
