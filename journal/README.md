@@ -179,6 +179,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
 - [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
 - [`/readyz` stayed 200 while the only voter's fsync hung](bug-ready-while-fsync-hangs.md)
+- [`recover` commits transactions whose clients got `40001` (open)](bug-recover-commits-refused-transaction.md)
 - [`recover` promised transactions that it did not keep](bug-recover-overstates-kept-commits.md)
 - [`recover` preferred a stale replica to one that was restarting](bug-recover-skips-restarted-survivor.md)
 - [`COMMIT` succeeded after `recover` had discarded the transaction](bug-commit-succeeds-after-recover.md)

@@ -13,10 +13,14 @@ import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk.Operation;
 import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.Freshness;
+import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -431,6 +435,50 @@ final class HistorySimulationTest {
 
     waitUntilServing(returning);
     assertThat(getEnd(returning).position().isBefore(acknowledged.position())).isFalse();
+  }
+
+  /** The former leader has the first submission of a commit, which the next leader has refused. */
+  @Test
+  void recoveryFromAFormerLeaderCommitsNoRefusedTransaction() {
+    startNodes(3);
+    SimulatedNode formerLeader = cluster.findLeader().orElseThrow();
+    List<SimulatedNode> others = nodes.stream().filter(node -> !node.equals(formerLeader)).toList();
+    byte[] key = WritePrograms.SEAT_RANGE.start();
+    byte[] refusedValue = {1};
+    Transaction loser = beginStrict(others.getFirst());
+    assertThat(loser.get(key)).isNull();
+    loser.put(key, refusedValue);
+    others.forEach(
+        node -> cluster.getLinks().blockDirection(formerLeader.getHost(), node.getHost()));
+    CompletableFuture<LogPosition> refusedCommit = loser.commit();
+    simulation.runFor(Duration.ofMillis(100));
+    cluster.separateNodes(List.of(formerLeader));
+    // The loser's origin sends its commit again only after the winner has committed.
+    others.getFirst().getProcess().hangThread("origin");
+    Transaction winner = beginStrict(others.getLast());
+    winner.put(key, new byte[] {2});
+    simulation.await(winner.commit());
+    others.getFirst().getProcess().resumeThreads();
+    assertThatThrownBy(() -> simulation.await(refusedCommit))
+        .isInstanceOfSatisfying(
+            TransactionException.class,
+            failure ->
+                assertThat(failure.getReason()).isEqualTo(TransactionException.Reason.CONFLICT));
+    others.forEach(SimulatedNode::killProcess);
+    cluster.getLinks().unblockAll();
+
+    cluster.getRaftChecker().allowFork();
+    cluster.getModel().allowDiscardAfter(getEnd(formerLeader).position());
+    recoverFrom(formerLeader);
+    waitUntilServing(formerLeader);
+    simulation.runFor(SETTLING_TIME);
+
+    byte[] value = beginStrict(formerLeader).get(key);
+    KnownIssue.expectFailure(() -> assertThat(value).isNotEqualTo(refusedValue));
+  }
+
+  private Transaction beginStrict(SimulatedNode node) {
+    return simulation.await(node.getCore().getOrigin().begin(new Freshness.Strict()));
   }
 
   private void restartRepeatedly(SimulatedNode node, int restartCount) {
