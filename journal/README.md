@@ -157,6 +157,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`restore --before-time` failed on damage in a segment that precedes the backup](bug-restore-time-needs-old-segments.md)
 - [A second `setval` did not move a sequence back](bug-second-setval-ignored.md)
 - [A repeated `setval` skipped its value](bug-repeated-setval-skips-value.md)
+- [A node that missed an archiver's run purged unread log](bug-stale-archive-position-purged-log.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity

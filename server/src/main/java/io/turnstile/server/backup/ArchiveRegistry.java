@@ -63,14 +63,30 @@ public final class ArchiveRegistry {
   public record RetainedLog(long logStartPosition, Map<UUID, Long> archivePositions) {
     /**
      * Returns whether the archive can continue here, if another node knows it at {@code position}.
+     * Without its own position of the archive, this node would not protect the log.
      */
     public boolean canContinueArchive(UUID archiveId, long position) {
-      return logStartPosition <= position
-          || archivePositions.getOrDefault(archiveId, 0L) > logStartPosition;
+      Long ownPosition = archivePositions.get(archiveId);
+      return ownPosition != null
+          && (logStartPosition <= position || ownPosition > logStartPosition);
     }
   }
 
-  private record Report(ArchiveProgress progress, long receivedNanos) {}
+  /**
+   * What this node knows of one archive.
+   *
+   * @param latestProgress the later of {@code progress} and what the peers have had since
+   * @param isFromPeer whether {@code progress} comes from a peer instead of the archiver
+   */
+  private record Report(
+      ArchiveProgress progress,
+      long receivedNanos,
+      ArchiveProgress latestProgress,
+      boolean isFromPeer) {
+    Report(ArchiveProgress progress, long receivedNanos) {
+      this(progress, receivedNanos, progress, false);
+    }
+  }
 
   /** Releases the archives for which {@code reports} stay the last ones. */
   private record PendingRelease(List<Report> reports, CompletableFuture<Void> completion) {}
@@ -119,8 +135,11 @@ public final class ArchiveRegistry {
     return retainedLog;
   }
 
+  /** Omits a peer's progress, which the archiver would take for that of a clone. */
   Optional<ArchiveProgress> findProgress(UUID archiveId) {
-    return Optional.ofNullable(reports.get(archiveId)).map(Report::progress);
+    return Optional.ofNullable(reports.get(archiveId))
+        .filter(report -> !report.isFromPeer())
+        .map(Report::progress);
   }
 
   void recordProgress(ArchiveProgress progress) {
@@ -162,7 +181,7 @@ public final class ArchiveRegistry {
 
   /**
    * Adopts the archives that this node has never heard of, and repeats the peer's releases, except
-   * for an archive that has made progress since or is running.
+   * for an archive that has made progress since or is running. Also merges later positions.
    */
   void mergeArchives(KnownArchives peer) {
     for (ArchiveProgress archive : peer.released()) {
@@ -174,14 +193,41 @@ public final class ArchiveRegistry {
       }
     }
     for (ArchiveProgress archive : peer.archives()) {
-      if (!reports.containsKey(archive.archiveId()) && isAfterRelease(archive)) {
+      Report report = reports.get(archive.archiveId());
+      if (report != null) {
+        mergeProgress(report, archive);
+      } else if (isAfterRelease(archive)) {
         released.remove(archive.archiveId());
         reports.put(
             archive.archiveId(),
-            new Report(archive, clock.getMonotonicNanos() - REPORT_TIMEOUT.toNanos()));
+            new Report(
+                archive, clock.getMonotonicNanos() - REPORT_TIMEOUT.toNanos(), archive, true));
       }
     }
     updatePinAndLag();
+  }
+
+  /**
+   * Adopts {@code peerProgress} only if this log cannot continue the node's own position. An
+   * archive can also move back, so the later position is not always the newer one.
+   */
+  private void mergeProgress(Report report, ArchiveProgress peerProgress) {
+    if (!peerProgress.isAfter(report.progress())) {
+      return;
+    }
+    ArchiveProgress latest =
+        peerProgress.isAfter(report.latestProgress()) ? peerProgress : report.latestProgress();
+    if (findRetainedPosition(report.progress()).isPresent()) {
+      reports.put(
+          peerProgress.archiveId(),
+          new Report(report.progress(), report.receivedNanos(), latest, report.isFromPeer()));
+    } else {
+      reports.put(
+          peerProgress.archiveId(), new Report(peerProgress, report.receivedNanos(), latest, true));
+      if (findRetainedPosition(peerProgress).isPresent()) {
+        writeFile();
+      }
+    }
   }
 
   private boolean isAfterRelease(ArchiveProgress archive) {
@@ -192,10 +238,14 @@ public final class ArchiveRegistry {
   /** Completes releases, stores changes, and moves the pin. */
   void runMaintenance() {
     for (PendingRelease release : List.copyOf(pendingReleases)) {
-      List<Report> unchanged = release.reports().stream().filter(reports::containsValue).toList();
+      List<Report> unchanged =
+          release.reports().stream()
+              .flatMap(report -> findUnchangedReport(report).stream())
+              .toList();
       if (unchanged.stream().allMatch(this::isExpired)) {
         pendingReleases.remove(release);
-        unchanged.forEach(report -> releaseArchive(report.progress()));
+        // A peer with progress after the released one would register the archive again.
+        unchanged.forEach(report -> releaseArchive(report.latestProgress()));
         writeFile();
         if (hasWriteFailed) {
           release
@@ -210,6 +260,12 @@ public final class ArchiveRegistry {
       writeFile();
     }
     updatePinAndLag();
+  }
+
+  /** Returns the present form of {@code earlier}, unless the archiver has reported since. */
+  private Optional<Report> findUnchangedReport(Report earlier) {
+    return Optional.ofNullable(reports.get(earlier.progress().archiveId()))
+        .filter(report -> report.receivedNanos() == earlier.receivedNanos());
   }
 
   private boolean isExpired(Report report) {
@@ -234,9 +290,10 @@ public final class ArchiveRegistry {
       return;
     }
     List<ArchiveProgress> archives = listArchives();
+    // An archive that seems to be beyond a gap may have advanced without reaching this node.
     pin.moveTo(
         Stream.concat(archives.stream(), stored.archives().stream())
-            .flatMap(archive -> findRetainedPosition(archive).stream())
+            .map(archive -> findRetainedPosition(archive).orElse(bounds.start().position()))
             .reduce(LogPosition.MAX, LogPosition::min));
     Map<UUID, Long> archivePositions = new TreeMap<>();
     for (ArchiveProgress archive : archives) {
@@ -254,7 +311,7 @@ public final class ArchiveRegistry {
 
   /**
    * Returns the position after which {@code archive} may need this log, or empty beyond a gap,
-   * where the log is of no use to it.
+   * where the log does not continue that position.
    */
   private Optional<LogPosition> findRetainedPosition(ArchiveProgress archive) {
     CommitPoint point = changeLog.getCommitPoint();

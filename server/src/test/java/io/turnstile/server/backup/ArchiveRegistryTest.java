@@ -192,6 +192,64 @@ final class ArchiveRegistryTest {
     assertThat(node.registry.getLagMillis()).isZero();
   }
 
+  @Test
+  void keepsLogIfItsPositionOfTheArchivePrecedesTheLog() {
+    reportPositionBeforeLogStart();
+    assertRestartKeepsLogUntilAReport();
+  }
+
+  @Test
+  void adoptsAndStoresALaterPositionIfItsOwnPrecedesTheLog() {
+    reportPositionBeforeLogStart();
+    node.appendRecords(20, 1);
+    mergePeerProgress(25);
+    assertThat(node.registry.findProgress(ARCHIVE_ID)).isEmpty();
+    restartNode();
+    simulation.runFor(PURGE_DELAY);
+    assertThat(node.getLogStart()).isEqualTo(25);
+    assertThat(node.registry.getRetainedLog().archivePositions()).containsEntry(ARCHIVE_ID, 25L);
+  }
+
+  @Test
+  void keepsLogAfterItsOwnPositionAlthoughAPeerHasALaterOne() {
+    node.reportProgress(0, 5);
+    node.appendRecords(20, 1);
+    mergePeerProgress(15);
+    simulation.runFor(PURGE_DELAY);
+    assertThat(node.getLogStart()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void aReturningPeerWithALaterPositionDoesNotUndoARelease(int ownPosition) {
+    reportPositionBeforeLogStart();
+    node.reportProgress(0, ownPosition);
+    node.appendRecords(20, 1);
+    CompletableFuture<Void> release = node.registry.releaseArchives();
+    simulation.runFor(Duration.ofSeconds(1));
+    TestNode peer = mergePeerProgress(25);
+    simulation.await(release);
+    node.registry.mergeArchives(peer.registry.listKnownArchives());
+    assertThat(node.registry.listKnownArchives().archives()).isEmpty();
+    simulation.runFor(PURGE_DELAY);
+    peer.registry.mergeArchives(node.registry.listKnownArchives());
+    assertThat(peer.registry.listKnownArchives().archives()).isEmpty();
+  }
+
+  private void reportPositionBeforeLogStart() {
+    node.appendRecords(20, 1);
+    simulation.runFor(PURGE_DELAY);
+    assertThat(node.getLogStart()).isEqualTo(19);
+    node.reportProgress(0, 3);
+  }
+
+  private TestNode mergePeerProgress(long position) {
+    var peer = new TestNode(new SimulatedDisk(simulation));
+    peer.reportProgress(0, position);
+    node.registry.mergeArchives(peer.registry.listKnownArchives());
+    return peer;
+  }
+
   private void assertRestartKeepsLogUntilAReport() {
     long start = node.getLogStart();
     restartNode();

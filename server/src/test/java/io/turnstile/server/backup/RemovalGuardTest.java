@@ -51,6 +51,12 @@ final class RemovalGuardTest {
   }
 
   @Test
+  void aNodeThatHasTheLogButNoPositionOfTheArchiveDoesNotCount() {
+    addNodes(UNREAD_LOG, new RetainedLog(5, Map.of()));
+    assertThat(simulation.await(canRemove(1, 0))).isFalse();
+  }
+
+  @Test
   void removesANodeThatDoesNotAnswer() {
     addNodes(UNREAD_LOG, JOINER_LOG);
     links.isolateHost(getAddress(0).host());
