@@ -130,6 +130,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A restart made a node purge log that an archive had not read](bug-archive-position-lost-at-restart.md)
 - [The shipped archive unit could not start on the documented secrets](bug-archive-unit-lacked-password.md)
 - [`log archive` exited if one endpoint stopped while it started](bug-archiver-exited-if-endpoint-stopped.md)
+- [The archiver ignored a restored cluster while an old replica ran](bug-archiver-followed-old-replica.md)
 - [The archiver stopped after a certificate rotation](bug-archiver-ignored-rotated-certificates.md)
 - [A running archiver did not notice overwritten bytes or a lost closed segment](bug-archiver-missed-damage.md)
 - [The archiver waited silently beside a restored cluster](bug-archiver-silent-after-restore.md)

@@ -146,6 +146,32 @@ final class ArchiveTest {
   }
 
   @Test
+  void archiverExitsIfAnotherClusterTakesAnEndpointWhileAnOldReplicaAnswers() throws Exception {
+    LocalCluster cluster = testCluster.start(1);
+    LocalNode voter = cluster.getNode(0);
+    cluster.waitUntilServing(
+        cluster.addNodes(1, new LocalCluster.NodeOptions(List.of("--never-vote"), List.of())),
+        TestCluster.TIMEOUT);
+    testCluster.runClientCommand("backup", "--output", getPath("backup")).assertSuccess();
+    startArchiver();
+    executeSql(voter, "CREATE TABLE history (id bigint); INSERT INTO history VALUES (1)");
+    waitUntilArchived("history written=1");
+
+    voter.kill();
+    new SystemDisk().deleteRecursively(voter.getDataDirectory());
+    restoreNode(voter, "archive", Stream.of("--new-cluster"));
+    // The default seeds include the replica, which belongs to the old cluster.
+    cluster.startNode(
+        voter,
+        new LocalCluster.NodeOptions(
+            List.of("--join", voter.getPeerAddress().toString()), List.of()));
+    cluster.waitUntilServing(List.of(voter), TestCluster.TIMEOUT);
+    waitUntil("the archiver exits", () -> !archivers.getLast().isAlive());
+    assertThat(archivers.getLast().exitValue()).isEqualTo(ExitCode.MISMATCH);
+    waitUntil("the new cluster reports a lag", () -> getArchiveLagSeconds(voter) > 0);
+  }
+
+  @Test
   void joinerLearnsOfAStoppedArchiveAndTheLastNodeWithItsLogIsNotRemoved() throws Exception {
     LocalCluster cluster = testCluster.start(1);
     archiveWithDocumentedSecrets(cluster);

@@ -16,6 +16,7 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.server.NodeStatus;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
@@ -52,7 +53,6 @@ final class ArchiveWriter implements AutoCloseable {
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration ENDPOINT_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SEARCH_RETRY_INTERVAL = Duration.ofSeconds(2);
 
   /** Without a pin, a change log purges only after a reset, and these limits prevent that too. */
@@ -65,6 +65,7 @@ final class ArchiveWriter implements AutoCloseable {
   private final Network network;
   private final LogArchive archive;
   private final ArchiveSources sources;
+  private final EndpointPoller endpointPoller;
   private final TableNames tableNames;
 
   /** How often each member has refused to continue the archive's present end. */
@@ -81,7 +82,6 @@ final class ArchiveWriter implements AutoCloseable {
   private SegmentedChangeLog part;
   private boolean hasReadCatalog;
   private long nextReportNanos = System.nanoTime();
-  private long nextEndpointCheckNanos = System.nanoTime();
   private long nextCertificateReloadNanos = System.nanoTime();
   private String lastCertificateProblem = "";
   private long nextWarningNanos = System.nanoTime();
@@ -97,6 +97,7 @@ final class ArchiveWriter implements AutoCloseable {
     network = cluster.network();
     archive = new LogArchive(disk, directory);
     sources = new ArchiveSources(network, cluster.listMemberAddresses());
+    endpointPoller = new EndpointPoller(cluster.endpoints());
     tableNames = new TableNames(disk, directory);
     archiveId = ArchiveIdentity.loadOrCreate(environment, directory);
     part = archive.openLastPart(environment, LOG_CONFIGURATION);
@@ -154,6 +155,9 @@ final class ArchiveWriter implements AutoCloseable {
         return getEnd().position();
       }
       if (source.isEmpty() || !source.get().getEnd().isAfter(getEnd().position())) {
+        if (target.isEmpty()) {
+          checkEndpoints();
+        }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     }
@@ -188,36 +192,38 @@ final class ArchiveWriter implements AutoCloseable {
   }
 
   /**
-   * Learns the members from {@code --endpoints} again, and fails if another cluster serves there.
+   * Learns the members from {@code --endpoints} again, and fails if another cluster serves there,
+   * unless the archive's own also does and has a sequencer. A replica answers long after its voters
+   * are lost.
    */
-  private void checkEndpointsIfDue() {
-    if (System.nanoTime() - nextEndpointCheckNanos < 0) {
-      return;
-    }
-    nextEndpointCheckNanos = System.nanoTime() + ENDPOINT_CHECK_INTERVAL.toNanos();
-    ClusterConnection current;
-    try {
-      current = ClusterConnection.open(cluster.endpoints());
-    } catch (CommandException e) {
-      logger.debug("Cannot check --endpoints: {}", e.getMessage());
-      return;
-    }
-    try (current) {
-      if (current.status().clusterId().equals(cluster.status().clusterId())) {
-        sources.addMemberAddresses(current.listMemberAddresses());
-      } else if (current.status().state() == JoinStatus.State.SERVING) {
-        // That cluster then keeps its log, and raises the alert until it has an archive.
-        new ArchiveSources(current.network(), current.listMemberAddresses())
-            .reportProgress(BackupProtocol.ArchiveProgress.createUnknown(archiveId))
-            .join();
-        throw new CommandException(
-            ExitCode.MISMATCH,
-            "directory=%s is an archive of cluster %s; --endpoints now has cluster %s. Archive to a new directory, take a backup, and run 'turnstile log release'"
-                .formatted(
-                    archive.directory(),
-                    cluster.status().clusterId(),
-                    current.status().clusterId()));
+  private void checkEndpoints() {
+    List<Source> answeringSources = sources.listSources();
+    boolean hasSequencer = answeringSources.stream().anyMatch(source -> source.log().isSequencer());
+    List<NodeStatus> otherStatuses = new ArrayList<>();
+    for (NodeStatus status : endpointPoller.takeStatuses()) {
+      if (!status.clusterId().equals(cluster.status().clusterId())) {
+        if (status.state() == JoinStatus.State.SERVING) {
+          otherStatuses.add(status);
+        }
+      } else if (hasSequencer) {
+        return;
+      } else if (answeringSources.isEmpty()) {
+        sources.addMemberAddresses(ClusterConnection.listMemberAddresses(status));
       }
+    }
+    if (otherStatuses.isEmpty()) {
+      return;
+    }
+    try (var other = ClusterConnection.open(cluster.endpoints(), otherStatuses.getFirst())) {
+      // That cluster then keeps its log, and raises the alert until it has an archive.
+      new ArchiveSources(other.network(), other.listMemberAddresses())
+          .reportProgress(BackupProtocol.ArchiveProgress.createUnknown(archiveId))
+          .join();
+      throw new CommandException(
+          ExitCode.MISMATCH,
+          "directory=%s is an archive of cluster %s; --endpoints now has cluster %s. Archive to a new directory, take a backup, and run 'turnstile log release'"
+              .formatted(
+                  archive.directory(), cluster.status().clusterId(), other.status().clusterId()));
     }
   }
 
@@ -284,9 +290,6 @@ final class ArchiveWriter implements AutoCloseable {
     } else {
       handleUnreachableMembers(
           "no member with the archive's history answers: " + sources.getLastFailure(), shouldWait);
-    }
-    if (oldest == null) {
-      checkEndpointsIfDue();
     }
     LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
   }

@@ -36,6 +36,11 @@ record ClusterConnection(EndpointOptions endpoints, NettyNetwork network, NodeSt
     try (NodeClient client = endpoints.createClient()) {
       status = endpoints.selectStatus(client).getValue();
     }
+    return open(endpoints, status);
+  }
+
+  /** Connects to the cluster of the endpoint that has answered {@code status}. */
+  static ClusterConnection open(EndpointOptions endpoints, NodeStatus status) {
     if (status.members().isEmpty()) {
       throw createNotServingError(status);
     }
@@ -50,6 +55,10 @@ record ClusterConnection(EndpointOptions endpoints, NettyNetwork network, NodeSt
   }
 
   List<Address> listMemberAddresses() {
+    return listMemberAddresses(status);
+  }
+
+  static List<Address> listMemberAddresses(NodeStatus status) {
     return status.members().stream().map(member -> Address.parse(member.peerAddress())).toList();
   }
 
