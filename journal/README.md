@@ -141,6 +141,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Cursors, portals and settings retained memory that no budget counted](bug-cursor-parameters-uncharged.md)
 - [A damaged log entry stalled the archive without an alert](bug-damaged-log-stalled-archive.md)
 - [A subquery kept its memory after a deferred error](bug-deferred-error-keeps-memory.md)
+- [`log dump --table` omitted the commits before a rename](bug-dump-missed-renamed-table.md)
 - [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)
 - [A frozen source stalled the archive for a minute](bug-frozen-source-stalls-archive.md)
 - [A source whose log reads hung slowed the archive to one read a minute](bug-hung-reads-slowed-archive.md)

@@ -172,6 +172,42 @@ final class ArchiveTest {
   }
 
   @Test
+  void dumpSelectsTheCommitsBeforeARenameByEitherName() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    executeSql(node, "CREATE TABLE payments (id int); INSERT INTO payments VALUES (1), (2), (3)");
+    archiveOnce("after-create", "--start-at-end").assertSuccess();
+    archiveOnce("without-names", "--start-at-end").assertSuccess();
+    // As for an archive that reads the catalog only after the rename.
+    Files.delete(directory.resolve("without-names/table-names"));
+    long deletePosition = testCluster.getStatus(node).appliedPosition() + 1;
+    executeSql(node, "DELETE FROM payments");
+    executeSql(node, "ALTER TABLE payments RENAME TO payments_old; CREATE TABLE payments (id int)");
+    executeSql(node, "INSERT INTO payments_old VALUES (1), (2), (3), (4), (5), (6), (7)");
+    for (String name : List.of("with-create", "after-create", "without-names")) {
+      archiveOnce(name).assertSuccess();
+      for (long fromPosition : List.of(deletePosition, 0L)) {
+        assertThat(dumpTable(name, "payments", fromPosition))
+            .as("archive=%s fromPosition=%d", name, fromPosition)
+            .contains("deleted=3")
+            .doesNotContain("payments_old written=7");
+        assertThat(dumpTable(name, "payments_old", fromPosition))
+            .as("archive=%s fromPosition=%d", name, fromPosition)
+            .contains("deleted=3", "payments_old written=7");
+      }
+    }
+  }
+
+  private String dumpTable(String archiveName, String tableName, long fromPosition) {
+    return runCommand(
+            "log",
+            "dump",
+            "--archive=" + getPath(archiveName),
+            "--table=" + tableName,
+            "--from=" + fromPosition)
+        .assertSuccess();
+  }
+
+  @Test
   void joinerLearnsOfAStoppedArchiveAndTheLastNodeWithItsLogIsNotRemoved() throws Exception {
     LocalCluster cluster = testCluster.start(1);
     archiveWithDocumentedSecrets(cluster);

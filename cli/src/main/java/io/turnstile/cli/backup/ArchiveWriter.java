@@ -337,7 +337,7 @@ final class ArchiveWriter implements AutoCloseable {
         }
         logChange("Archiving the log of address=" + source.address());
         readCatalogOnce(source);
-        batches.forEach(batch -> batch.decodeRecords().forEach(tableNames::addCatalogWrites));
+        batches.forEach(tableNames::addBatch);
         tableNames.writeIfChanged();
         appendBatches(batches);
         if (!batches.isEmpty() || !lacksDueRecord(source)) {
@@ -465,16 +465,17 @@ final class ArchiveWriter implements AutoCloseable {
   /** Finds the names of the tables that are older than the archive. */
   private void readCatalogOnce(Source source) {
     if (!hasReadCatalog) {
-      sources
-          .waitForResponse(
-              source,
-              network.call(
-                  source.address(),
-                  BackupProtocol.READ_CATALOG,
-                  new RpcMethod.Empty(),
-                  ClusterConnection.CALL_TIMEOUT))
-          .values()
-          .forEach(tableNames::addCatalogValue);
+      tableNames.addCatalog(
+          sources
+              .waitForResponse(
+                  source,
+                  network.call(
+                      source.address(),
+                      BackupProtocol.READ_CATALOG,
+                      new RpcMethod.Empty(),
+                      ClusterConnection.CALL_TIMEOUT))
+              .values(),
+          source.getEnd());
       hasReadCatalog = true;
     }
   }
@@ -522,6 +523,8 @@ final class ArchiveWriter implements AutoCloseable {
         "A forced recovery has discarded the end of directory={}, which stays readable; archiving again after position={}",
         archive.listPartDirectories().getLast(),
         start.position());
+    tableNames.recordRecovery(start.position(), getEnd().position());
+    tableNames.writeIfChanged();
     part.close();
     part = SegmentedChangeLog.open(environment, archive.getNextPartDirectory(), LOG_CONFIGURATION);
     scrubbers.add(part.enableVerification());

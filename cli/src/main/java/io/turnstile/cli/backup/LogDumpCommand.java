@@ -157,7 +157,7 @@ public final class LogDumpCommand implements Callable<Integer> {
       Map<String, RowCounter.Counts> tables =
           record instanceof LogRecord.Commit commit
               ? counter.countRows(
-                  commit, batch.getEpochMicros() != 0 && commit.userName().isEmpty())
+                  commit, position + 1, batch.getEpochMicros() != 0 && commit.userName().isEmpty())
               : Map.of();
       if (++position >= fromPosition
           && position <= toPosition
@@ -186,6 +186,7 @@ public final class LogDumpCommand implements Callable<Integer> {
                 table ->
                     tableName == null
                         || tableName.equals(table.getKey())
+                        || table.getValue().otherNames.contains(tableName)
                         || table.getValue().possibleNames.contains(tableName))
             .anyMatch(table -> hasMinRowCount(table.getValue()));
   }
@@ -230,6 +231,9 @@ public final class LogDumpCommand implements Callable<Integer> {
                   .put("written", counts.writtenRowCount)
                   .put("deleted", counts.deletedRowCount)
                   .put("cleared", counts.isCleared);
+          if (!counts.otherNames.isEmpty()) {
+            counts.otherNames.forEach(tableJson.putArray("otherNames")::add);
+          }
           if (!counts.possibleNames.isEmpty()) {
             counts.possibleNames.forEach(tableJson.putArray("possibleNames")::add);
           }
@@ -247,6 +251,10 @@ public final class LogDumpCommand implements Callable<Integer> {
         (name, counts) ->
             text.append("; ")
                 .append(name)
+                .append(
+                    counts.otherNames.isEmpty()
+                        ? ""
+                        : " (also named " + String.join(", ", counts.otherNames) + ")")
                 .append(
                     counts.possibleNames.isEmpty()
                         ? ""

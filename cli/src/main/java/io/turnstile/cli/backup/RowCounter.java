@@ -8,10 +8,12 @@ import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Counts the rows that each commit changes in each table. It must see the commits in log order. */
 final class RowCounter {
@@ -26,8 +28,16 @@ final class RowCounter {
     /** Whether the relation was replaced or dropped before the archive read the catalog. */
     boolean isUnnamed;
 
-    /** For an unnamed relation that is cleared: the catalog entries that the commit changes. */
-    Set<String> possibleNames = Set.of();
+    /**
+     * The catalog entries that a commit changes, if it clears this unnamed relation, or may have
+     * renamed it before the archive read the catalog.
+     */
+    final Set<String> possibleNames = new TreeSet<>();
+
+    /** The further names that a renamed table has at this commit or later. */
+    final Set<String> otherNames = new TreeSet<>();
+
+    private final Set<Long> relationIds = new HashSet<>();
 
     private void addRow(boolean isDeletion) {
       deletedRowCount += isDeletion ? 1 : 0;
@@ -49,8 +59,8 @@ final class RowCounter {
    *
    * @param isInternal whether the commit's rows, if any, only move out of a published stage
    */
-  Map<String, Counts> countRows(LogRecord.Commit commit, boolean isInternal) {
-    tableNames.addCatalogWrites(commit);
+  Map<String, Counts> countRows(LogRecord.Commit commit, long position, boolean isInternal) {
+    tableNames.addDumpedCommit(commit);
     Map<String, Counts> tables = new TreeMap<>();
     for (Mutation mutation : commit.mutations()) {
       long relationId = Keys.getRelationId(mutation.key());
@@ -72,11 +82,17 @@ final class RowCounter {
       }
     }
     tables.remove("");
+    for (Counts counts : tables.values()) {
+      for (long relationId : counts.relationIds) {
+        counts.otherNames.addAll(tableNames.listOtherNames(relationId, position));
+        counts.possibleNames.addAll(tableNames.listPossibleNames(relationId, position));
+      }
+    }
     List<Counts> unnamed =
         tables.values().stream().filter(counts -> counts.isUnnamed && counts.isCleared).toList();
     if (!unnamed.isEmpty()) {
       Set<String> changedNames = TableNames.listChangedNames(commit);
-      unnamed.forEach(counts -> counts.possibleNames = changedNames);
+      unnamed.forEach(counts -> counts.possibleNames.addAll(changedNames));
     }
     return tables;
   }
@@ -100,6 +116,7 @@ final class RowCounter {
             Catalog.isUserRelation(relationId) ? tableNames.getName(relationId) : systemName,
             _ -> new Counts());
     counts.isUnnamed = Catalog.isUserRelation(relationId) && !tableNames.hasName(relationId);
+    counts.relationIds.add(relationId);
     return counts;
   }
 }

@@ -1,7 +1,10 @@
 package io.turnstile.cli.backup;
 
+import io.turnstile.log.Batch;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.MalformedDataException;
@@ -10,34 +13,74 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.transaction.snapshot.Keys;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last known table name of each relation ID, for {@code log dump}. An index has the empty name.
+ * The last known and the former table names of each relation ID, for {@code log dump}. An index has
+ * the empty name.
  */
 final class TableNames {
-  record Entry(long relationId, String name) {}
+  /**
+   * A relation's last known name.
+   *
+   * @param catalogPosition where the catalog had this name, or 0 if the name comes from the log
+   */
+  record Entry(long relationId, String name, long catalogPosition) {}
 
-  record StoredNames(List<Entry> entries) {}
+  /**
+   * Names that relations had before {@code endPosition}.
+   *
+   * @param isCertain false for the names in a commit that may have renamed one of the relations
+   */
+  record FormerNames(
+      List<Long> relationIds, List<String> names, long endPosition, boolean isCertain) {}
+
+  /**
+   * The file's content.
+   *
+   * @param discardedEndPosition the highest archived position that a forced recovery has discarded
+   */
+  record StoredNames(
+      List<Entry> entries, List<FormerNames> formerNames, long discardedEndPosition) {}
+
+  record Version1Entry(long relationId, String name) {}
+
+  record Version1(List<Version1Entry> entries) {}
 
   private final StateFile<StoredNames> file;
-  private final Map<Long, String> names = new TreeMap<>();
+  private final Map<Long, Entry> entries = new TreeMap<>();
+  private final Set<FormerNames> formerNames = new LinkedHashSet<>();
+  private final Map<Long, List<FormerNames>> formerNamesByRelationId = new HashMap<>();
+
+  /** The names in the commits that a dump has read, which take precedence over the last ones. */
+  private final Map<Long, String> dumpedNames = new HashMap<>();
+
+  private long discardedEndPosition;
+  private long lastCatalogPosition;
   private boolean hasChanged;
 
   /** Reads the names that an archive in {@code directory} has stored, if any. */
   TableNames(Disk disk, Path directory) {
     file =
-        new StateFile<>(disk, directory.resolve("table-names"), 1, Codec.derive(StoredNames.class));
+        new StateFile<>(disk, directory.resolve("table-names"), 2, Codec.derive(StoredNames.class));
     try {
-      file.read()
+      file.readAnyVersion(Function.identity(), Map.of(1, TableNames::readVersion1))
           .ifPresent(
-              stored ->
-                  stored.entries().forEach(entry -> names.put(entry.relationId(), entry.name())));
+              stored -> {
+                stored.entries().forEach(entry -> entries.put(entry.relationId(), entry));
+                stored.formerNames().forEach(this::addFormerNames);
+                discardedEndPosition = stored.discardedEndPosition();
+              });
     } catch (MalformedDataException e) {
       LoggerFactory.getLogger(TableNames.class)
           .warn("Ignoring the stored table names: {}", e.getMessage());
@@ -45,12 +88,46 @@ final class TableNames {
   }
 
   String getName(long relationId) {
-    String name = names.get(relationId);
-    return name == null ? "relation-" + relationId : name;
+    Entry entry = entries.get(relationId);
+    return dumpedNames.getOrDefault(
+        relationId, entry == null ? "relation-" + relationId : entry.name());
   }
 
   boolean hasName(long relationId) {
-    return names.containsKey(relationId);
+    return entries.containsKey(relationId) || dumpedNames.containsKey(relationId);
+  }
+
+  /**
+   * Returns the names that the relation has at {@code position} or later, except {@link #getName}.
+   */
+  Set<String> listOtherNames(long relationId, long position) {
+    Set<String> names = listFormerNames(relationId, position, true);
+    Entry entry = entries.get(relationId);
+    if (entry != null && !entry.name().isEmpty() && !entry.name().equals(getName(relationId))) {
+      names.add(entry.name());
+    }
+    return names;
+  }
+
+  /**
+   * Returns the names that the relation may have lost between {@code position} and the catalog
+   * read.
+   */
+  Set<String> listPossibleNames(long relationId, long position) {
+    return listFormerNames(relationId, position, false);
+  }
+
+  private Set<String> listFormerNames(long relationId, long position, boolean isCertain) {
+    Set<String> names = new TreeSet<>();
+    for (FormerNames former : formerNamesByRelationId.getOrDefault(relationId, List.of())) {
+      if (former.isCertain() == isCertain && position < former.endPosition()) {
+        names.addAll(former.names());
+      }
+    }
+    if (!names.isEmpty()) {
+      names.remove(getName(relationId));
+    }
+    return names;
   }
 
   /** Returns the tables that {@code commit} redefines, and the catalog entries that it deletes. */
@@ -70,33 +147,121 @@ final class TableNames {
     return changedNames;
   }
 
-  void addCatalogWrites(LogRecord record) {
-    if (record instanceof LogRecord.Commit commit) {
-      for (Mutation mutation : commit.mutations()) {
-        if (mutation.kind() == Mutation.Kind.PUT
-            && Keys.getRelationId(mutation.key()) == Catalog.RELATION_ID) {
-          addCatalogValue(mutation.value());
-        }
+  /** Makes {@link #getName} follow the commits of a dump. Changes no stored name. */
+  void addDumpedCommit(LogRecord.Commit commit) {
+    dumpedNames.putAll(decodeNames(streamCatalogWrites(commit)));
+  }
+
+  /**
+   * Adds the unknown relations of the catalog at {@code position}. The log has the other changes.
+   */
+  void addCatalog(List<byte[]> values, LogPosition position) {
+    lastCatalogPosition = position.value();
+    decodeNames(values.stream())
+        .forEach(
+            (relationId, name) ->
+                entries.putIfAbsent(relationId, new Entry(relationId, name, position.value())));
+    hasChanged = true;
+  }
+
+  /** Records the names in a batch that is being archived. */
+  void addBatch(Batch batch) {
+    long position = batch.getPreviousCursor().position().value();
+    for (LogRecord record : batch.decodeRecords()) {
+      position++;
+      if (record instanceof LogRecord.Commit commit) {
+        addCommit(commit, position);
       }
     }
   }
 
-  void addCatalogValue(byte[] value) {
-    if (Catalog.decodeEntry(value) instanceof TableDefinition table) {
-      table.indexes().forEach(index -> names.put(index.relationId(), ""));
-      names.put(table.indexes().getFirst().relationId(), table.name());
+  private void addCommit(LogRecord.Commit commit, long position) {
+    List<Long> uncertainRelationIds = new ArrayList<>();
+    for (Map.Entry<Long, String> write : decodeNames(streamCatalogWrites(commit)).entrySet()) {
+      long relationId = write.getKey();
+      String name = write.getValue();
+      Entry previous = entries.put(relationId, new Entry(relationId, name, 0));
       hasChanged = true;
+      if (position <= (previous == null ? lastCatalogPosition : previous.catalogPosition())) {
+        if (!name.isEmpty()) {
+          uncertainRelationIds.add(relationId);
+        }
+      } else if (previous != null && !previous.name().isEmpty() && !previous.name().equals(name)) {
+        addFormerNames(
+            new FormerNames(
+                List.of(relationId),
+                List.of(previous.name()),
+                Math.max(position, discardedEndPosition) + 1,
+                true));
+      }
     }
+    if (!uncertainRelationIds.isEmpty()) {
+      // A rename deletes or redefines the catalog entry of the former name.
+      List<String> names = List.copyOf(listChangedNames(commit));
+      if (names.size() > 1) {
+        addFormerNames(new FormerNames(uncertainRelationIds, names, position, false));
+      }
+    }
+  }
+
+  /**
+   * Notes that a forced recovery has discarded the positions after {@code start} through {@code
+   * end}. A name that was lost there stays in use in the new history.
+   */
+  void recordRecovery(LogPosition start, LogPosition end) {
+    discardedEndPosition = Math.max(discardedEndPosition, end.value());
+    for (FormerNames former : List.copyOf(formerNames)) {
+      if (former.endPosition() > start.value()) {
+        addFormerNames(
+            new FormerNames(
+                former.relationIds(), former.names(), Long.MAX_VALUE, former.isCertain()));
+      }
+    }
+    hasChanged = true;
   }
 
   void writeIfChanged() {
     if (hasChanged) {
       file.write(
           new StoredNames(
-              names.entrySet().stream()
-                  .map(entry -> new Entry(entry.getKey(), entry.getValue()))
-                  .toList()));
+              List.copyOf(entries.values()), List.copyOf(formerNames), discardedEndPosition));
       hasChanged = false;
     }
+  }
+
+  private void addFormerNames(FormerNames former) {
+    if (formerNames.add(former)) {
+      for (long relationId : former.relationIds()) {
+        formerNamesByRelationId.computeIfAbsent(relationId, _ -> new ArrayList<>()).add(former);
+      }
+    }
+  }
+
+  private static Stream<byte[]> streamCatalogWrites(LogRecord.Commit commit) {
+    return commit.mutations().stream()
+        .filter(mutation -> mutation.kind() == Mutation.Kind.PUT)
+        .filter(mutation -> Keys.getRelationId(mutation.key()) == Catalog.RELATION_ID)
+        .map(Mutation::value);
+  }
+
+  private static Map<Long, String> decodeNames(Stream<byte[]> catalogValues) {
+    Map<Long, String> names = new TreeMap<>();
+    catalogValues.forEach(
+        value -> {
+          if (Catalog.decodeEntry(value) instanceof TableDefinition table) {
+            table.indexes().forEach(index -> names.put(index.relationId(), ""));
+            names.put(table.indexes().getFirst().relationId(), table.name());
+          }
+        });
+    return names;
+  }
+
+  private static StoredNames readVersion1(BinaryReader reader) {
+    return new StoredNames(
+        Codec.derive(Version1.class).read(reader).entries().stream()
+            .map(entry -> new Entry(entry.relationId(), entry.name(), 0))
+            .toList(),
+        List.of(),
+        0);
   }
 }
