@@ -11,7 +11,8 @@ because an archive can move back. `node remove` counts only nodes that have a po
 
 **`log release`** had the same cause, found by reading: a node released its stale position, and a returning peer's later one registered the archive
 again. It now releases the latest position that it has seen on a peer since its start. If no node that runs the release has seen that position, it
-cannot be told from a resumed archive, so the log is kept and the release must be repeated.
+cannot be told from a resumed archive, so the log is kept and the release must be repeated. That case is open:
+`ArchiveRegistryTest.aPeerThatAloneSawTheLastRunDoesNotUndoARelease`.
 
 **Cost.** After a real gap, nodes keep their log within the disk limit until `log release`. `node remove` can refuse for a second after a node's return.
 

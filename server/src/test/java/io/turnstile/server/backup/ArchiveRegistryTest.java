@@ -14,6 +14,7 @@ import io.turnstile.log.Terms;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -234,6 +235,18 @@ final class ArchiveRegistryTest {
     simulation.runFor(PURGE_DELAY);
     peer.registry.mergeArchives(node.registry.listKnownArchives());
     assertThat(peer.registry.listKnownArchives().archives()).isEmpty();
+  }
+
+  @Test
+  void aPeerThatAloneSawTheLastRunDoesNotUndoARelease() {
+    var peer = new TestNode(new SimulatedDisk(simulation));
+    node.appendRecords(20, 1);
+    node.reportProgress(0, 5);
+    peer.reportProgress(0, 10);
+    simulation.await(node.registry.releaseArchives());
+    node.registry.mergeArchives(peer.registry.listKnownArchives());
+    KnownIssue.expectFailure(
+        () -> assertThat(node.registry.listKnownArchives().archives()).isEmpty());
   }
 
   private void reportPositionBeforeLogStart() {
