@@ -52,6 +52,7 @@ final class SegmentWriter {
 
   private Optional<SegmentVerifier> verifier = Optional.empty();
   private Optional<SegmentScrubber> scrubber = Optional.empty();
+  private Optional<Object> fileKey = Optional.empty();
   private long fileSizeBytes;
   private boolean isFileDirty;
   private boolean isDirectoryDirty;
@@ -304,6 +305,7 @@ final class SegmentWriter {
       }
       file = disk.openForWriting(path);
       fileSizeBytes = file.getSizeBytes();
+      fileKey = disk.findFileKey(path);
       verifier.ifPresent(enabled -> enabled.recordOpen(path));
     }
     return file;
@@ -324,7 +326,7 @@ final class SegmentWriter {
       syncOrHalt(openFile()::sync, getPath(segments.getLast()));
       isFileDirty = false;
     }
-    if (file != null && verifier.isEmpty() && isDeleted(getPath(segments.getLast()))) {
+    if (file != null && verifier.isEmpty() && isUnlinked(getPath(segments.getLast()))) {
       restoreLastSegment(file);
     }
     if (isDirectoryDirty) {
@@ -333,16 +335,19 @@ final class SegmentWriter {
     }
   }
 
-  /** A failed lookup is no evidence of a deletion, and must not stop the writes. */
-  private boolean isDeleted(Path path) {
+  /**
+   * Returns whether {@code path} no longer names the open file. A failed lookup is no evidence of
+   * that, and must not stop the writes.
+   */
+  private boolean isUnlinked(Path path) {
     try {
-      return !disk.exists(path);
+      return !disk.exists(path) || !disk.findFileKey(path).equals(fileKey);
     } catch (UncheckedIOException e) {
       return false;
     }
   }
 
-  /** Copies a segment that another process has deleted from its open file back to its path. */
+  /** Copies a segment that another process has deleted or replaced back to its path. */
   private void restoreLastSegment(DiskFile deletedFile) {
     Segment segment = segments.getLast();
     Path temporaryPath = LogRecovery.getTemporaryPath(directory);
@@ -360,7 +365,8 @@ final class SegmentWriter {
     isDirectoryDirty = true;
     closeFile();
     var _ = openFile();
-    logger.warn("Restored the open log segment path={}, which was deleted", getPath(segment));
+    logger.warn(
+        "Restored the open log segment path={}, which was deleted or replaced", getPath(segment));
   }
 
   private void syncDirectory() {

@@ -83,6 +83,28 @@ final class ConsensusLogTest {
   }
 
   @Test
+  void keepsSyncedBatchesAfterTheOpenSegmentIsMovedAwayAndBack() {
+    createLog(1);
+    appendAfter(0, 1);
+    log.flush();
+    Path path = SegmentFile.listFiles(disk, DIRECTORY).getLast();
+    Path otherPath = DIRECTORY.resolve("moved");
+    disk.rename(path, otherPath);
+    appendAfter(1, 1);
+    log.flush();
+    disk.rename(otherPath, path);
+    disk.syncDirectory(DIRECTORY);
+
+    appendAfter(2, 1);
+    log.flush();
+    process.kill();
+    disk.losePower();
+    openLog();
+
+    assertThat(log.getState().last()).isEqualTo(getCursor(3));
+  }
+
+  @Test
   void readersSeeOnlyCommittedBatches() {
     createLog(1);
     List<Batch> notified = new ArrayList<>();

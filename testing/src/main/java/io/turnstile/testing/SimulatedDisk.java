@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -167,6 +168,11 @@ public final class SimulatedDisk implements Disk {
   public boolean exists(Path path) {
     beginOperation(Operation.LOOKUP, path);
     return tree.findInode(path) != null;
+  }
+
+  @Override
+  public Optional<Object> findFileKey(Path path) {
+    return Optional.of(getFile(path));
   }
 
   @Override
