@@ -23,6 +23,6 @@ leader to truncate its log, which never ends if the leader is dead. Or it could 
 then fails. Every ordinary failover under contention would then give unknown outcomes that no client can retry, to cover a case that is beyond the
 fault model and has already lost the winner's commit. Neither was built.
 
-**What changed.** No fix: the manual now states the risk.
+**What changed.** No fix: `recover` and the manual now state the risk, and the command prints the positions.
 
-**Test.** `HistorySimulationTest.recoveryFromAFormerLeaderCommitsNoRefusedTransaction`, an expected failure.
+**Test.** `HistorySimulationTest.recoveryFromAFormerLeaderCommitsNoRefusedTransaction`, an expected failure. `RecoverCommandTest` checks the output.

@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "recover",
     description = {
-      "Continue after too many voters are lost for good. This can lose acknowledged transactions.",
+      "Continue after too many voters are lost for good. This can lose acknowledged transactions, and commit refused ones.",
       "Without --accept-loss-after, it only prints what it would do."
     },
     defaultValueProvider = OptionDefaults.class)
@@ -54,6 +54,9 @@ final class RecoverCommand implements Runnable {
           plan.sourceNodeId(), plan.keptPosition(), plan.knownCommittedPosition());
       output.printf(
           "Possibly lost: transactions that a later leader committed at positions %d to %d, even if acknowledged.%n",
+          plan.knownCommittedPosition() + 1, plan.keptPosition());
+      output.printf(
+          "Possibly committed in their place: transactions at positions %d to %d whose clients got an error that means \"not committed\", such as 40001.%n",
           plan.knownCommittedPosition() + 1, plan.keptPosition());
     } else {
       output.printf(

@@ -13,7 +13,7 @@ final class RecoverCommandTest {
   void promisesEveryTransactionOfACommittedLog() {
     assertThat(formatPlan(70, 70))
         .contains("Kept: every transaction through position 70", "--accept-loss-after 70")
-        .doesNotContain("later leader");
+        .doesNotContain("later leader", "Possibly committed");
   }
 
   @Test
@@ -21,6 +21,12 @@ final class RecoverCommandTest {
     assertThat(formatPlan(70, 20))
         .contains("a later leader committed at positions 21 to 70", "--accept-loss-after 70")
         .doesNotContain("Kept: every transaction");
+  }
+
+  @Test
+  void reportsThatAnUncommittedSuffixCanHaveRefusedTransactions() {
+    assertThat(formatPlan(70, 20))
+        .contains("Possibly committed in their place: transactions at positions 21 to 70", "40001");
   }
 
   private static String formatPlan(long keptPosition, long knownCommittedPosition) {
