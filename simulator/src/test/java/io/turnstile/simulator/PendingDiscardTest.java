@@ -15,6 +15,7 @@ import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +103,39 @@ final class PendingDiscardTest {
     assertThat(lagging.getFirst().getCore().getStore().findShardCursor(0)).isPresent();
     nodes.getLast().getProcess().setPaused(false);
     lagging.forEach(this::waitUntilServing);
+  }
+
+  @Test
+  void voterSkipsNoLogWhileTheDiskOfItsReplacementIsFull() {
+    checkSkipWaitsForReplacement(
+        replica -> replica.getDisk().setFull(true), replica -> replica.getDisk().setFull(false));
+  }
+
+  /** The replica's repair needs a commit, so it ends only after the absent voter has returned. */
+  @Test
+  void voterSkipsNoLogWhileItsReplacementLacksShards() {
+    checkSkipWaitsForReplacement(
+        replica ->
+            simulation.await(
+                replica.runCommand(
+                    core -> core.getLifecycle().replaceShards(List.of(1), "it is damaged"))),
+        _ -> nodes.get(1).getProcess().setPaused(false));
+  }
+
+  /** A restarted replica serves only after a commit, which needs the skip. */
+  @Test
+  void voterSkipsItsLogIfItsReplacementHasRestarted() {
+    startNodes(3);
+    SimulatedNode lagging = nodes.get(2);
+    SimulatedNode replica = addReplicaWhileLagging(lagging, List.copyOf(nodes.subList(0, 2)));
+    nodes.get(1).getProcess().setPaused(true);
+    replica.killProcess();
+    replica.startProcess();
+
+    lagging.getProcess().setPaused(false);
+
+    waitUntilServing(replica);
+    waitUntilServing(lagging);
   }
 
   /** Of five voters, only the leader would have data, although three have acknowledged it. */
@@ -197,6 +231,26 @@ final class PendingDiscardTest {
 
     waitUntilServing(lagging);
     assertThat(listResetCounts(List.of(lagging))).isEqualTo(resetCounts);
+  }
+
+  private void checkSkipWaitsForReplacement(
+      Consumer<SimulatedNode> injectFault, Consumer<SimulatedNode> resumeCommits) {
+    startNodes(3);
+    SimulatedNode lagging = nodes.get(2);
+    List<Integer> resetCounts = listResetCounts(List.of(lagging));
+    SimulatedNode replica = addReplicaWhileLagging(lagging, List.copyOf(nodes.subList(0, 2)));
+    nodes.get(1).getProcess().setPaused(true);
+    injectFault.accept(replica);
+    lagging.getProcess().setPaused(false);
+
+    simulation.runFor(TIMEOUT);
+
+    assertThat(listResetCounts(List.of(lagging))).isEqualTo(resetCounts);
+    assertThat(lagging.getCore().getStore().findShardCursor(0)).isPresent();
+    resumeCommits.accept(replica);
+    waitUntilServing(lagging);
+    waitUntilServing(replica);
+    lagging.checkContents();
   }
 
   /** Pauses {@code lagging}, and returns before the new replica could replace it as a voter. */

@@ -40,6 +40,9 @@ public final class ConsensusProtocol {
 
   public static final RpcMethod<SkipRequest, SkipResponse> SKIP =
       RpcMethod.of("consensus.skip", TrafficClass.CONTROL, SkipRequest.class, SkipResponse.class);
+  public static final RpcMethod<DiskRequest, DiskResponse> CHECK_DISK =
+      RpcMethod.of(
+          "consensus.checkDisk", TrafficClass.CONTROL, DiskRequest.class, DiskResponse.class);
 
   public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       RpcMethod.of("consensus.probe", TrafficClass.COMMIT, ProbeRequest.class, ProbeResponse.class);
@@ -242,6 +245,11 @@ public final class ConsensusProtocol {
    * demote the voter afterwards. A voter without data must not remain in a majority.
    */
   public record SkipResponse(Optional<CommitPoint> point) {}
+
+  /** Asks whether a replica's disk would take batches, whatever the state of its recovery gate. */
+  public record DiskRequest(int targetNodeId) implements Request {}
+
+  public record DiskResponse(boolean canAppend) {}
 
   /** Makes the target the only voter in {@code term}, with its log through {@code keptPosition}. */
   public record RecoverRequest(

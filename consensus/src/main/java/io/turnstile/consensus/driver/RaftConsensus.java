@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -418,6 +419,12 @@ public final class RaftConsensus implements Consensus {
                 .map(leader -> leader.commitFence().thenApply(FenceResponse::new))
                 .orElseGet(RaftConsensus::failAsFollower));
     registerHandler(ConsensusProtocol.SKIP, request -> handleSkip(node, request));
+    registerHandler(
+        ConsensusProtocol.CHECK_DISK,
+        _ ->
+            CompletableFuture.completedFuture(
+                new ConsensusProtocol.DiskResponse(
+                    node.findDiskProblem().or(log::findAppendPause).isEmpty())));
     registerHandler(ConsensusProtocol.RECOVER, request -> handleRecover(node, request));
   }
 
@@ -530,20 +537,56 @@ public final class RaftConsensus implements Consensus {
     return result;
   }
 
+  /**
+   * Requires a log that this one continues, a writable disk and every shard. It does not require
+   * that {@code member} serves, because a restarted node serves only after a commit.
+   */
   private CompletableFuture<Boolean> probeReplacement(RaftNode node, Member member) {
+    int shardCount = membershipView.getCommittedMembership().orElseThrow().shardCount();
+    CompletableFuture<Boolean> logCheck =
+        checkResponse(
+            node,
+            member,
+            ConsensusProtocol.POLL,
+            new ConsensusProtocol.PollRequest(member.nodeId(), /* minimumTerm= */ 0),
+            response ->
+                response.state().filter(state -> !isPurged(state.committedPosition())).isPresent());
+    CompletableFuture<Boolean> diskCheck =
+        checkResponse(
+            node,
+            member,
+            ConsensusProtocol.CHECK_DISK,
+            new ConsensusProtocol.DiskRequest(member.nodeId()),
+            ConsensusProtocol.DiskResponse::canAppend);
+    CompletableFuture<Boolean> shardCheck =
+        checkResponse(
+            node,
+            member,
+            ConsensusProtocol.LIST_SHARDS,
+            new ConsensusProtocol.ShardsRequest(member.nodeId()),
+            response -> response.shardIndexes().size() == shardCount);
+    return logCheck
+        .thenCombine(diskCheck, Boolean::logicalAnd)
+        .thenCombine(shardCheck, Boolean::logicalAnd);
+  }
+
+  /**
+   * Completes on the event loop with whether {@code member} answers and meets {@code condition}.
+   */
+  private static <RequestT extends Request, ResponseT> CompletableFuture<Boolean> checkResponse(
+      RaftNode node,
+      Member member,
+      RpcMethod<RequestT, ResponseT> method,
+      RequestT request,
+      Predicate<ResponseT> condition) {
     var result = new CompletableFuture<Boolean>();
     node.getIo()
         .send(
             Voter.of(member),
-            ConsensusProtocol.POLL,
-            new ConsensusProtocol.PollRequest(member.nodeId(), /* minimumTerm= */ 0),
+            method,
+            request,
             ConsensusTuning.RPC,
-            response ->
-                result.complete(
-                    response
-                        .state()
-                        .filter(state -> !isPurged(state.committedPosition()))
-                        .isPresent()),
+            response -> result.complete(condition.test(response)),
             _ -> result.complete(false));
     return result;
   }
