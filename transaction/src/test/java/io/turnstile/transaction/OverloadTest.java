@@ -166,6 +166,92 @@ final class OverloadTest {
   }
 
   @Test
+  void commitFailsIfEverySessionEndsDuringItsTransfer() {
+    cluster.nodes.get(1).endpoint.setRequestBytesPerSecond(32 << 10);
+    CompletableFuture<LogPosition> commit = commitBulkValue(createKey(1, 1));
+
+    // The transfer needs 32 s.
+    electLeaders(6, Duration.ofSeconds(10));
+
+    assertThat(commit).isDone();
+    cluster.assertFails(commit, TransactionException.Reason.NOT_SERVING);
+    cluster.commitPut(1, createKey(2, 1), 1);
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(cluster.beginStrict(2).get(createKey(1, 1))).isNull();
+  }
+
+  @Test
+  void unfragmentedCommitFailsIfItsCallTimesOutInEverySession() {
+    TestCluster.Node node = cluster.nodes.get(1);
+    Transaction transaction = cluster.beginStrict(1);
+    transaction.put(createKey(1, 1), new byte[1800]);
+    // The call needs 7 s, so each session ends with the commit's outcome unknown.
+    node.endpoint.setRequestBytesPerSecond(256);
+    CompletableFuture<LogPosition> commit = transaction.commit();
+
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(commit).isDone();
+    cluster.assertFails(commit, TransactionException.Reason.NOT_SERVING);
+    assertThat(node.origin.getStatistics().getSessionCount()).isGreaterThan(4);
+    node.endpoint.setRequestBytesPerSecond(Double.POSITIVE_INFINITY);
+    cluster.commitPut(1, createKey(2, 1), 1);
+    assertThat(cluster.beginStrict(2).get(createKey(1, 1))).isNull();
+  }
+
+  @Test
+  void commitFailsIfEveryTermEndsBeforeItIsLogged() {
+    Transaction transaction = cluster.beginStrict(1);
+    transaction.put(createKey(1, 1), new byte[1]);
+    cluster.isQuorumStalled = true;
+    CompletableFuture<LogPosition> commit = transaction.commit();
+
+    for (int i = 0; i < 6; i++) {
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      // The new session must open, and the repeated commit must be lost again.
+      cluster.isQuorumStalled = false;
+      long sessionCount = cluster.nodes.get(1).origin.getStatistics().getSessionCount();
+      cluster.electLeader(i % 2 == 0 ? 2 : 0, Duration.ZERO);
+      while (cluster.nodes.get(1).origin.getStatistics().getSessionCount() == sessionCount) {
+        cluster.simulation.runFor(Duration.ofNanos(100_000));
+      }
+      cluster.isQuorumStalled = true;
+    }
+
+    assertThat(commit).isDone();
+    cluster.assertFails(commit, TransactionException.Reason.NOT_SERVING);
+  }
+
+  @Test
+  void commitOutlastsManySessionsThatEndWithinTheRecoveryTimeout() {
+    cluster.nodes.get(1).endpoint.setRequestBytesPerSecond(32 << 10);
+    CompletableFuture<LogPosition> commit = commitBulkValue(createKey(1, 1));
+
+    electLeaders(6, Duration.ofSeconds(4));
+
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void commitOutlastsFewSessionsThatEndBeyondTheRecoveryTimeout() {
+    cluster.nodes.get(1).endpoint.setRequestBytesPerSecond(32 << 10);
+    CompletableFuture<LogPosition> commit = commitBulkValue(createKey(1, 1));
+
+    electLeaders(3, Duration.ofSeconds(20));
+
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(commit).isCompleted();
+  }
+
+  private void electLeaders(int electionCount, Duration interval) {
+    for (int i = 0; i < electionCount; i++) {
+      cluster.simulation.runFor(interval);
+      cluster.electLeader(i % 2 == 0 ? 2 : 0, Duration.ZERO);
+    }
+  }
+
+  @Test
   void sessionOpensWhileEachCommitTakesLongerThanACall() {
     cluster.fsyncMicros = 7_000_000;
     cluster.electLeader(2, Duration.ZERO);

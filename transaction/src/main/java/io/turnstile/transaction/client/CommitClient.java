@@ -20,6 +20,7 @@ import io.turnstile.transaction.snapshot.ReadGate;
 import io.turnstile.transaction.snapshot.SnapshotSource;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,12 +48,23 @@ public final class CommitClient implements SessionClient.Listener {
   /** How long an operation waits for a session, or for the scan that resolves it. */
   static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
+  /**
+   * An operation that has lost this many sessions is sent again only within {@link
+   * #RECOVERY_TIMEOUT} of the first loss.
+   */
+  private static final int MAX_LOST_SESSION_COUNT = 4;
+
   private static final Duration LOG_RESET_RETRY_DELAY = Duration.ofMillis(100);
 
   private static final long ANY_RECOVERY_COUNT = -1;
 
   /** A {@code CancelWait} or {@code Release} of the operation that has {@code outcome}. */
   private record Interruption(Operation operation, CompletableFuture<Outcome> outcome) {}
+
+  /**
+   * The lost sessions of a commit that was refused as stale, which its next submission inherits.
+   */
+  private record SessionLosses(int count, long firstLossNanos, long refusalNanos) {}
 
   private final OriginContext context;
   private final NodeStart nodeStart;
@@ -70,6 +82,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final SendQueue sendQueue = new SendQueue();
   private final Map<Long, PendingOperation> awaitingReply = new LinkedHashMap<>();
   private final Map<Long, Interruption> interruptionsByTransactionId = new ConcurrentHashMap<>();
+  private final Map<Long, SessionLosses> sessionLossesByTransactionId = new HashMap<>();
   private long sessionRecoveryCount;
   private long nextRequestId;
   private long nextSendNanos;
@@ -271,6 +284,9 @@ public final class CommitClient implements SessionClient.Listener {
                 .toList();
         lockChains.startChain(pending.getTransactionId(), stale, successors);
       }
+      if (reply.outcome() instanceof Outcome.Stale) {
+        saveSessionLosses(pending);
+      }
       if (reply.outcome() instanceof Outcome.Success success) {
         cloneDetector.recordOutcomePosition(success.position());
       }
@@ -297,7 +313,7 @@ public final class CommitClient implements SessionClient.Listener {
     List<PendingOperation> undecided = new ArrayList<>(quorumCommits.removeAll());
     undecided.addAll(awaitingReply.values());
     for (PendingOperation pending : undecided.reversed()) {
-      pending.waitingSinceNanos = context.getNowNanos();
+      pending.recordSessionLoss(context.getNowNanos());
       if (pending.hasWrites()) {
         cloneDetector.recordUndecidedCommit(pending.getTransactionId());
         resolver.addFirst(pending);
@@ -306,6 +322,7 @@ public final class CommitClient implements SessionClient.Listener {
       }
     }
     awaitingReply.clear();
+    failExhaustedOperations();
     for (Interruption interruption : interruptionsByTransactionId.values()) {
       if (!interruption.outcome().isDone()) {
         enqueue(interruption.operation(), ANY_RECOVERY_COUNT);
@@ -350,6 +367,7 @@ public final class CommitClient implements SessionClient.Listener {
     cancelSendTimer();
     isSendScheduled.set(false);
     for (PendingOperation pending; (pending = submitted.poll()) != null; ) {
+      restoreSessionLosses(pending);
       sendQueue.addLast(pending);
     }
     sendUnsent();
@@ -412,15 +430,64 @@ public final class CommitClient implements SessionClient.Listener {
   private void resubmitCommits(List<PendingOperation> commits) {
     for (PendingOperation pending : commits) {
       pending.waitingSinceNanos = context.getNowNanos();
-      sendQueue.addLast(pending);
+      if (hasExhaustedRetries(pending)) {
+        failExhausted(pending);
+      } else {
+        sendQueue.addLast(pending);
+      }
     }
     sendUnsent();
   }
 
+  /**
+   * Bounds the wait of operations whose sessions keep opening and ending, as each restarts the
+   * timeout of {@link #expireOperations}. A commit that may be logged is left to the resolver.
+   */
+  private void failExhaustedOperations() {
+    sendQueue.removeMatching(this::hasExhaustedRetries).forEach(this::failExhausted);
+  }
+
+  /** A new term can refuse a resent commit as stale, which must not reset its limit. */
+  private void saveSessionLosses(PendingOperation pending) {
+    if (pending.lostSessionCount > 0 && pending.hasWrites()) {
+      sessionLossesByTransactionId.put(
+          pending.getTransactionId(),
+          new SessionLosses(
+              pending.lostSessionCount, pending.firstSessionLossNanos, context.getNowNanos()));
+    }
+  }
+
+  private void restoreSessionLosses(PendingOperation pending) {
+    if (!sessionLossesByTransactionId.isEmpty() && pending.hasWrites()) {
+      SessionLosses losses = sessionLossesByTransactionId.remove(pending.getTransactionId());
+      if (losses != null) {
+        pending.lostSessionCount = losses.count();
+        pending.firstSessionLossNanos = losses.firstLossNanos();
+      }
+    }
+  }
+
+  private boolean hasExhaustedRetries(PendingOperation pending) {
+    return pending.hasOutcome()
+        && pending.lostSessionCount >= MAX_LOST_SESSION_COUNT
+        && context.getNowNanos() - pending.firstSessionLossNanos > RECOVERY_TIMEOUT.toNanos();
+  }
+
+  private void failExhausted(PendingOperation pending) {
+    pending.outcome.completeExceptionally(
+        new TransactionException(
+            Reason.NOT_SERVING,
+            "a request of sizeBytes=%d got no reply from a sequencer in sessionCount=%d sessions"
+                .formatted(pending.messageBytes, pending.lostSessionCount)));
+  }
+
   /** An operation that waits for credit in an open session is slowed, and never refused. */
   private void expireOperations() {
+    long oldestNanos = context.getNowNanos() - RECOVERY_TIMEOUT.toNanos();
+    sessionLossesByTransactionId
+        .values()
+        .removeIf(losses -> losses.refusalNanos() - oldestNanos < 0);
     if (!sessionClient.isOpen() || context.changeLog().getBounds().isEmpty()) {
-      long oldestNanos = context.getNowNanos() - RECOVERY_TIMEOUT.toNanos();
       failMatching(
           // An open session keeps its locks, so it must still get each release.
           pending ->

@@ -37,6 +37,12 @@ final class PendingOperation {
   /** The position of the first {@link #scanStart}; no submission is logged at or before it. */
   long firstScanPosition = Long.MAX_VALUE;
 
+  /** The number of sessions that ended before the operation had an outcome. */
+  int lostSessionCount;
+
+  /** The end of the first of those sessions. Unlike {@link #waitingSinceNanos}, it never resets. */
+  long firstSessionLossNanos;
+
   PendingOperation(Operation operation, long recoveryCount, long nowNanos) {
     this.recoveryCount = recoveryCount;
     this.operation = operation;
@@ -66,6 +72,13 @@ final class PendingOperation {
   /** Returns the transaction ID of a commit. */
   long getTransactionId() {
     return ((Operation.Commit) operation).transactionId();
+  }
+
+  void recordSessionLoss(long nowNanos) {
+    waitingSinceNanos = nowNanos;
+    if (lostSessionCount++ == 0) {
+      firstSessionLossNanos = nowNanos;
+    }
   }
 
   /** Makes the next transmission start from the first fragment. */

@@ -104,7 +104,7 @@ final class SendQueue {
     Stream.concat(smallOperations.stream(), bulkCommits.stream())
         .forEach(
             pending -> {
-              pending.waitingSinceNanos = nowNanos;
+              pending.recordSessionLoss(nowNanos);
               pending.discardEncoding();
             });
   }
