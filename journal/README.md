@@ -309,6 +309,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A retry after `DEALLOCATE ALL` got `26000`](bug-retry-after-deallocate.md)
 - [A transaction with `FETCH`, `CLOSE` or `PREPARE` was not retried](bug-retry-with-cursor.md)
 - [Scans over large rows exhausted the heap](bug-scans-over-large-rows.md)
+- [The charge for settings survived `DISCARD ALL`](bug-settings-charge-survives-discard.md)
 - [A stack overflow disabled a feature until a restart](bug-stack-overflow.md)
 - [A query after asyncpg's `prepare()` read an old snapshot](bug-stale-read-after-prepare.md)
 - [A starting node reset connections to its ports](bug-starting-node-resets-connections.md)

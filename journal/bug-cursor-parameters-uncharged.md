@@ -14,7 +14,7 @@ Found by reading, during work on the connections' allowances.
 | The same | The undo actions of a retry | They are charged. If that fails, the output is sent, and the node does not retry. |
 | A plan that is too large for the cache | A finished portal | The portal drops its result. |
 | An allowance each | Portals that a write had started, and a `SKIP LOCKED` cursor that was repeated | They are charged like other suspended portals. |
-| Up to 256 settings | The session | They are charged beyond 16 KiB, at their largest size. |
+| Up to 256 settings | The session | They are charged beyond 16 KiB, at their largest size in the transaction. |
 | Copies of literals | `PREPARE` | They are charged. |
 
 **Cost.** Those uses can get `53200`. While memory is short, a Parse that replaces a large statement also closes that statement's finished unnamed portal.

@@ -101,6 +101,21 @@ final class RetainedStateTest extends ServerTestBase {
     assertThat(client.query("SHOW app.name" + (index - 1))).contains("42704");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT|DISCARD ALL", "COMMIT|RESET ALL", "RESET ALL|COMMIT", "ROLLBACK"})
+  void chargeForSettingsEndsWithTheTransactionThatDiscardsThem(String commands) throws IOException {
+    client.query("BEGIN");
+    for (int index = 0; index < 200; index++) {
+      client.query("SET app.name" + index + " = '" + "x".repeat(1000) + "'");
+    }
+    for (String command : commands.split("\\|", -1)) {
+      assertThat(queryMemory.getUsedBytes()).isGreaterThan(200 * 1000);
+      assertThat(client.query(command)).doesNotContain("E:");
+    }
+    // The session keeps the 200 names.
+    assertThat(queryMemory.getUsedBytes()).isLessThan(200 * 128);
+  }
+
   @Test
   void holdableCursorDoesNotRetainItsTransaction() throws Exception {
     client.query("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 3)");

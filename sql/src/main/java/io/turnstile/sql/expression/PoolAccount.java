@@ -34,6 +34,15 @@ public final class PoolAccount implements AutoCloseable {
     usedBytes -= byteCount;
   }
 
+  /** Returns the memory that {@link #release} has made available to the pool. */
+  public void returnUnusedBytes() {
+    if (reservedBytes > usedBytes) {
+      pool.release(reservedBytes - usedBytes);
+      reservedBytes = usedBytes;
+    }
+    var _ = allowance.coverBytes(usedBytes - reservedBytes);
+  }
+
   /** Charges all present and later use to the pool, and {@code fixedBytes} once. */
   public void endAllowance(long fixedBytes) {
     if (hasAllowance) {

@@ -61,8 +61,12 @@ final class Settings {
    */
   private final SequencedSet<String> customNames = new LinkedHashSet<>();
 
-  /** {@link #memory} is charged for its growth since the start, until {@link #close}. */
+  private final long startupStateBytes;
+
+  /** The maximum in this transaction. {@link #memory} is charged for its excess over the start. */
   private long largestStateBytes;
+
+  private boolean hasChangedInTransaction;
 
   private boolean canChangeLogging = true;
 
@@ -96,7 +100,8 @@ final class Settings {
     canChangeLogging = role == Role.ADMIN;
     startupSettings.forEach((name, value) -> setValue(Strings.toLowerCase(name), value, false));
     startupValues = state.sessionValues;
-    largestStateBytes = state.estimateHeapBytes();
+    startupStateBytes = state.estimateHeapBytes();
+    largestStateBytes = startupStateBytes;
     idleLockTimeout = findTimeout("turnstile.idle_lock_timeout");
   }
 
@@ -172,8 +177,20 @@ final class Settings {
     };
   }
 
+  /** Reduces the charge to the current state. Call it when no earlier state can be restored. */
+  void releaseEarlierStates() {
+    if (hasChangedInTransaction) {
+      hasChangedInTransaction = false;
+      long stateBytes = Math.clamp(state.estimateHeapBytes(), startupStateBytes, largestStateBytes);
+      memory.release(RETAINED_STATE_COUNT * (largestStateBytes - stateBytes));
+      memory.returnUnusedBytes();
+      largestStateBytes = stateBytes;
+    }
+  }
+
   /** Ends the session. */
   void close() {
+    largestStateBytes = startupStateBytes;
     memory.close();
   }
 
@@ -198,6 +215,7 @@ final class Settings {
       return;
     }
     state = newState;
+    hasChangedInTransaction = true;
     hasUnreportedChange = true;
     outputStyle =
         new OutputStyle(

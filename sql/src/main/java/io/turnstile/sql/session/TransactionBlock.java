@@ -357,6 +357,10 @@ final class TransactionBlock {
     // A cleared list would keep its capacity.
     savepoints = new ArrayList<>();
     savepointMemory.close();
+    // Both fields would retain the settings from before the transaction.
+    initialSettings = settings.getState();
+    restoreSessionState = () -> {};
+    settings.releaseEarlierStates();
     status = TransactionStatus.IDLE;
   }
 
