@@ -328,6 +328,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A canceled schema change committed half of its work](bug-canceled-schema-change-commits.md)
 - [A condition on a view's computed column lost its index](bug-computed-column-loses-index.md)
 - [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
+- [A correlated condition scanned a volatile subquery for each outer row](bug-correlated-condition-rescans.md)
 - [A custom setting became unknown after its transaction](bug-custom-setting-forgotten.md)
 - [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)

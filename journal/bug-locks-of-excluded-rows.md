@@ -11,6 +11,7 @@ row with invalid data is left to it. A row that changed before its lock still ma
 
 **Still open.** PostgreSQL also pushes a volatile condition, and passes `DISTINCT`, windows, set-returning functions, set operations and, on the way to
 a nested subquery, `GROUP BY`. Each needs its own rule for which columns are safe, and none was attempted.
+`WITH c AS (... FOR UPDATE) ... WHERE id IN (TABLE c) AND id = 2` also locks every row, because `IN` reads all of `c`. PostgreSQL stops at the match, and locks two.
 
 **Cost.** Such a subquery is planned twice. Under a correlated condition it runs again for each outer row.
 

@@ -37,6 +37,8 @@ SELECT id FROM (SELECT * FROM seat FOR UPDATE) q WHERE id = (SELECT max(id) FROM
 SELECT count(*) FROM (SELECT * FROM seat FOR UPDATE) q WHERE 1 = 2 | 0 | 1;2;3;4;5
 SELECT (SELECT price FROM (SELECT * FROM seat FOR UPDATE) q WHERE id = g) FROM generate_series(2, 3) g | 2;3 | 1;4;5
 SELECT (SELECT q.id FROM seat s, (SELECT * FROM seat FOR UPDATE) q WHERE s.id = g AND q.id = s.id) FROM generate_series(2, 3) g | 2;3 | 1;4;5
+SELECT count((SELECT price FROM (SELECT * FROM seat FOR UPDATE) q WHERE g <> 0 AND id = 4 / g)) FROM generate_series(0, 2) g | 2 | 1;3;5
+SELECT (SELECT id FROM (SELECT * FROM seat FOR UPDATE SKIP LOCKED) q WHERE price = g LIMIT 1) FROM generate_series(2, 3) g | 2;3 | 1;4;5
 SELECT id FROM (SELECT * FROM seat WHERE id <> 3 FOR UPDATE) q WHERE 2 / (id - 3) = 2 | 4 | 1;2;3;5
 UPDATE seat SET price = 9 FROM (SELECT id, price FROM seat FOR UPDATE) old WHERE old.id = seat.id AND seat.id = 3 RETURNING old.price | 3 | 1;2;4;5
 SELECT q.id FROM seat a JOIN seat b ON b.id = a.price JOIN (SELECT * FROM seat FOR UPDATE) q ON q.id = b.id WHERE a.price = 2::int8 | 2 | 1;3;4;5
@@ -119,6 +121,55 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   void someQueriesStillTakeAdvisoryLocksForUnreadRows(String query) {
     String freeKeys = listFreeAdvisoryKeysAfter(query);
     KnownIssue.expectFailure(() -> assertThat(freeKeys).isEqualTo("2;3;4;5"));
+  }
+
+  @Test
+  void lockingWithQueryUnderInStillLocksAllRows() {
+    try (Transaction holder = database.begin()) {
+      String query =
+          "WITH c AS (SELECT id FROM seat ORDER BY id FOR UPDATE) SELECT id FROM seat WHERE id IN (TABLE c) AND id = 2";
+      assertThat(database.query(holder, query)).isEqualTo("2");
+      String freeIds = listUnlockedIds();
+      KnownIssue.expectFailure(() -> assertThat(freeIds).isEqualTo("3;4;5"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT id, random() r FROM item) q ON q.id = o.id",
+        "(SELECT id, random() r FROM item) q ON o.id = q.id",
+        "(SELECT code, random() r FROM item) q ON q.code = o.id",
+        "(SELECT * FROM (SELECT id, random() r FROM item) a ORDER BY -id) q ON q.id = o.id",
+        "(SELECT id, code r FROM item FOR UPDATE) q ON q.id = o.id",
+        "(SELECT code, id r FROM item FOR UPDATE SKIP LOCKED) q ON q.code = o.id"
+      })
+  void correlatedEqualityDoesNotScanTheSubqueryForEachOuterRow(String joinClause) {
+    assertThat(countReadsPerOuterRow(joinClause)).isLessThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT id, random() r FROM item) q ON q.id + 0 = o.id",
+        "(SELECT id, random() r FROM item) q ON q.id = o.id + 0",
+        "(SELECT code, random() r FROM item GROUP BY code) q ON q.code = o.id"
+      })
+  void someCorrelatedEqualitiesStillScanTheSubqueryForEachOuterRow(String joinClause) {
+    long readCount = countReadsPerOuterRow(joinClause);
+    KnownIssue.expectFailure(() -> assertThat(readCount).isLessThan(10));
+  }
+
+  private long countReadsPerOuterRow(String joinClause) {
+    database.query("CREATE TABLE item (id int PRIMARY KEY, code int)");
+    database.query("INSERT INTO item SELECT n, n FROM generate_series(1, 200) n");
+    long initialCount = database.getTransactionManager().getEntryReadCount();
+    assertThat(
+            database.query(
+                "SELECT count((SELECT r FROM (SELECT 1) one LEFT JOIN %s)) FROM item o"
+                    .formatted(joinClause)))
+        .isEqualTo("200");
+    return (database.getTransactionManager().getEntryReadCount() - initialCount) / 200;
   }
 
   private String listUnlockedIds() {

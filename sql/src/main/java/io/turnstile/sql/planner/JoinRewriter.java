@@ -118,6 +118,8 @@ final class JoinRewriter {
     List<Expression> pushedConditions =
         conjuncts.stream()
             .filter(conjunct -> !conjunct.isVolatile())
+            // An outer value would invalidate the cached rows of the subquery.
+            .filter(conjunct -> conjunct.getSlots().stream().allMatch(fromSlots::get))
             .flatMap(conjunct -> translateComparison(conjunct, projection).stream())
             .toList();
     return pushedConditions.isEmpty()
@@ -303,7 +305,7 @@ final class JoinRewriter {
         : -1;
   }
 
-  /** Translates a comparison of a column with constants, in either order of its operands. */
+  /** Translates a comparison of a column with constants or an outer column, in either order. */
   private Optional<Expression> translateComparison(Expression conjunct, Projection projection) {
     return translateCondition(conjunct, projection)
         .or(
@@ -323,10 +325,10 @@ final class JoinRewriter {
         : condition;
   }
 
-  private static Optional<Expression> translateCondition(
-      Expression condition, Projection projection) {
+  private Optional<Expression> translateCondition(Expression condition, Projection projection) {
     return switch (condition) {
-      case Comparison comparison when isConstant(comparison.right()) ->
+      case Comparison comparison
+          when isConstant(comparison.right()) || isOuterColumn(comparison.right()) ->
           findInput(comparison.left(), projection)
               .map(left -> new Comparison(comparison.operator(), left, comparison.right()));
       case Membership membership when isConstant(membership.right().source().getOperands()) ->
@@ -338,6 +340,14 @@ final class JoinRewriter {
           translateCondition(operands.getLast(), projection);
       default -> Optional.empty();
     };
+  }
+
+  /** Excludes a computed value, which could fail in an index probe before its guard applies. */
+  private boolean isOuterColumn(List<Expression> operands) {
+    return operands.size() == 1
+        && operands.getFirst().stripRelabeling() instanceof Leaves.Column column
+        && !fromSlots.get(column.slot())
+        && !state.isComputed(column);
   }
 
   private static boolean isConstant(List<Expression> expressions) {
