@@ -96,6 +96,24 @@ final class VerifyReportTest {
   }
 
   @Test
+  void copiesOutvoteNoWitnessWhoseOriginDisprovesIt() {
+    Scan copy = createCopyScan(3, SEATS, 1, 3);
+    Scan source = createWitnessScan(1, ORDERS);
+    Scan earlierCopy = createCopyScan(2, ORDERS, 1, 2);
+    assertThat(isConclusive(source, earlierCopy, copy)).isTrue();
+    assertThat(
+            isConclusive(source, earlierCopy, new Scan(3, true, copy.shards(), copy.origins(), "")))
+        .isFalse();
+  }
+
+  @Test
+  void wrongCopyWithoutAnOriginIsOutvoted() {
+    boolean isConclusive =
+        isConclusive(createScan(1, SEATS), createScan(2, ORDERS), createScan(3, SEATS));
+    KnownIssue.expectFailure(() -> assertThat(isConclusive).isTrue());
+  }
+
+  @Test
   void twoWitnessesOutvoteAnyNumberOfCopies() {
     var report =
         VerifyReport.compare(
