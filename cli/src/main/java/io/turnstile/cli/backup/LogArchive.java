@@ -11,6 +11,7 @@ import io.turnstile.log.LogInspector;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.SegmentScrubber;
 import io.turnstile.log.SegmentedChangeLog;
+import io.turnstile.log.Terms;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
@@ -261,10 +262,27 @@ record LogArchive(Disk disk, Path directory) {
       boolean mayFollowBackup =
           part.equals(parts.getLast())
               || !getStart(part).isBefore(backup.position())
-              || findCursor(List.of(part), backup.position()).equals(Optional.of(backup));
+              || containsBackup(part, backup);
       segmentCount += mayFollowBackup ? part.deleteSegmentsBefore(limit) : deletePart(part);
     }
     return segmentCount;
+  }
+
+  /** Throws if {@code part} is damaged, unless its history ends before that of {@code backup}. */
+  private boolean containsBackup(LogInspector part, Cursor backup) {
+    try {
+      return findCursor(List.of(part), backup.position()).equals(Optional.of(backup));
+    } catch (MalformedDataException e) {
+      long recoveryCount =
+          Terms.getRecoveryCount(part.findCommitPoint().orElseThrow(() -> e).term());
+      List<Batch> lastBatches = new ArrayList<>();
+      visitBatches(backup.position(), backup.position(), batch -> !lastBatches.add(batch));
+      if (lastBatches.stream()
+          .anyMatch(batch -> Terms.getRecoveryCount(batch.getTerm()) > recoveryCount)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** Renames first, so that an interruption leaves no part that looks damaged. */

@@ -2,6 +2,7 @@ package io.turnstile.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.cli.CommandException;
 import io.turnstile.log.Batch;
@@ -13,7 +14,9 @@ import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.SegmentedChangeLog;
+import io.turnstile.log.Terms;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -34,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LogArchiveTest {
   private static final Path DIRECTORY = Path.of("/archive");
   private static final int BATCH_COUNT = 60;
+  private static final long RECOVERED_TERM = Terms.RECOVERY_GAP + 1;
   private static final LogRecord COMMIT =
       new LogRecord.Commit(new LogKey(1, 1, LogPosition.ZERO), List.of());
   private static final ChangeLogConfiguration CONFIGURATION =
@@ -212,6 +216,49 @@ final class LogArchiveTest {
         .isEqualTo(listEnds(history.subList(30, history.size())));
     assertThat(listBatchesAfter(DIRECTORY.resolve("log-000001"), backup))
         .isEqualTo(listEnds(batches.subList(30, BATCH_COUNT)));
+  }
+
+  @Test
+  void pruningDeletesADamagedPartFromBeforeTheRecoveryOfItsBackup() {
+    List<Path> oldSegments = listSegments(archive);
+    List<Batch> recovered = writePart(archive, batches.get(19).getEndCursor(), RECOVERED_TERM);
+    oldSegments.forEach(segment -> disk.corruptByte(segment, 30, 1));
+    Cursor backup = recovered.get(9).getEndCursor();
+
+    assertThat(archive.deleteBefore(backup)).isGreaterThanOrEqualTo(oldSegments.size());
+
+    assertThat(archive.listPartDirectories()).containsExactly(DIRECTORY.resolve("log-000002"));
+    assertThat(listBatchesAfter(DIRECTORY, backup))
+        .isEqualTo(listEnds(recovered.subList(10, BATCH_COUNT)));
+  }
+
+  @Test
+  void pruningKeepsADamagedPartThatMayFollowItsBackup() {
+    List<Path> oldSegments = listSegments(archive);
+    List<Batch> history = new ArrayList<>(batches.subList(5, 40));
+    history.addAll(
+        writePart(
+            new LogArchive(disk, Path.of("/new")),
+            history.getLast().getEndCursor(),
+            RECOVERED_TERM));
+    appendPart(archive, history);
+    oldSegments.forEach(segment -> disk.corruptByte(segment, 30, 1));
+
+    assertThatThrownBy(() -> archive.deleteBefore(batches.get(29).getEndCursor()))
+        .isInstanceOf(MalformedDataException.class);
+
+    assertThat(listSegments(archive)).containsAll(oldSegments);
+  }
+
+  @Test
+  void pruningDeletesAnObsoletePartWithoutSegments() {
+    List<Path> oldSegments = listSegments(archive);
+    List<Batch> recovered = writePart(archive, batches.get(19).getEndCursor(), RECOVERED_TERM);
+    oldSegments.forEach(disk::deleteRecursively);
+
+    Throwable failure = catchThrowable(() -> archive.deleteBefore(recovered.get(9).getEndCursor()));
+
+    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
   }
 
   @Test
@@ -396,6 +443,10 @@ final class LogArchiveTest {
   }
 
   private List<Batch> writePart(LogArchive target, Cursor start) {
+    return writePart(target, start, 1);
+  }
+
+  private List<Batch> writePart(LogArchive target, Cursor start, long term) {
     List<Batch> written = new ArrayList<>();
     var builder = new BatchBuilder();
     try (var log = SegmentedChangeLog.open(process, target.getNextPartDirectory(), CONFIGURATION)) {
@@ -409,7 +460,7 @@ final class LogArchiveTest {
                         new LogRecord.Commit(new LogKey(key, 1, LogPosition.ZERO), List.of())));
         written.add(
             builder.buildAndClear(
-                1, log.getCommitPoint().cursor(), index + random.nextLong(1, 10)));
+                term, log.getCommitPoint().cursor(), index + random.nextLong(1, 10)));
         new LogCopier(log).appendBatch(written.getLast());
       }
     }
