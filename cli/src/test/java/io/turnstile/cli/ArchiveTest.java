@@ -9,6 +9,7 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -195,6 +196,20 @@ final class ArchiveTest {
             .contains("deleted=3", "payments_old written=7");
       }
     }
+  }
+
+  @Test
+  void dumpSelectsTheCommitsBeforeATruncationByALaterName() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    executeSql(node, "CREATE TABLE payments (id int); INSERT INTO payments VALUES (1), (2), (3)");
+    executeSql(node, "DELETE FROM payments");
+    executeSql(node, "TRUNCATE payments");
+    executeSql(node, "ALTER TABLE payments RENAME TO receipts");
+    archiveOnce("archive").assertSuccess();
+
+    assertThat(dumpTable("archive", "payments", 0)).contains("deleted=3");
+    String output = dumpTable("archive", "receipts", 0);
+    KnownIssue.expectFailure(() -> assertThat(output).contains("deleted=3"));
   }
 
   private String dumpTable(String archiveName, String tableName, long fromPosition) {
