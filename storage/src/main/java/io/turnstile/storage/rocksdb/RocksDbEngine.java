@@ -7,6 +7,7 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardException;
 import io.turnstile.storage.buffer.BaseEngine;
 import io.turnstile.storage.buffer.SortedRecords;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,7 @@ final class RocksDbEngine implements BaseEngine {
   private final NativeGuard guard;
   private final SpaceReclaimer reclaimer;
   private final SmallFileMerger merger;
+  private final ManifestGuard manifestGuard;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
   private final Set<RocksDbIterator> openIterators = ConcurrentHashMap.newKeySet();
@@ -62,6 +64,7 @@ final class RocksDbEngine implements BaseEngine {
     this.onClosed = onClosed;
     guard = new NativeGuard(directory);
     reclaimer = new SpaceReclaimer(database, guard, reclaimExecutor);
+    manifestGuard = new ManifestGuard(directory, database);
     merger = new SmallFileMerger(database, guard, reclaimExecutor);
   }
 
@@ -138,6 +141,7 @@ final class RocksDbEngine implements BaseEngine {
   @Override
   public void flush() {
     flushMemtable(true);
+    guard.run(this::repairManifest);
   }
 
   @Override
@@ -162,7 +166,26 @@ final class RocksDbEngine implements BaseEngine {
 
   @Override
   public byte[] getDurableState() {
-    return guard.call(() -> readState(database, directory));
+    return guard.call(
+        () -> {
+          // In this order, the check covers the flush that wrote the state.
+          byte[] state = readState(database, directory);
+          repairManifest();
+          return state;
+        });
+  }
+
+  /** A failed repair is no evidence of damage, and closing the shard would prevent a retry. */
+  private void repairManifest() throws RocksDBException {
+    try {
+      manifestGuard.repairIfUnlinked();
+    } catch (IOException | RocksDBException e) {
+      checkBackgroundErrors();
+      throw new ShardException(
+          ShardException.Kind.TRANSIENT,
+          "cannot check or rewrite the MANIFEST in directory=" + directory + ": " + e,
+          e);
+    }
   }
 
   @Override
@@ -204,6 +227,7 @@ final class RocksDbEngine implements BaseEngine {
   public byte[] createCheckpoint(Path checkpointDirectory) {
     return guard.call(
         () -> {
+          repairManifest();
           try (Checkpoint checkpoint = Checkpoint.create(database)) {
             try {
               checkpoint.createCheckpoint(checkpointDirectory.toString());

@@ -44,6 +44,9 @@ final class RocksDbSettings implements AutoCloseable {
    */
   static final int FILTERED_PREFIX_BYTES = 19;
 
+  /** Every checkpoint copies the manifest, which by default grows to 1 GiB. */
+  static final long MAX_MANIFEST_BYTES = 4 << 20;
+
   private final Cache cache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter = new BloomFilter(10);
@@ -82,8 +85,7 @@ final class RocksDbSettings implements AutoCloseable {
             .setSkipStatsUpdateOnDbOpen(true)
             .setMaxBackgroundJobs(3)
             .setBytesPerSync(1 << 20)
-            // Every checkpoint copies the manifest, which by default grows to 1 GiB.
-            .setMaxManifestFileSize(4 << 20)
+            .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
             .setRateLimiter(pacer.getLimiter())
             // Otherwise RocksDB takes this from the rate limiter.
             .setDelayedWriteRate(16 << 20)

@@ -1,0 +1,124 @@
+package io.turnstile.storage.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.storage.ShardException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Tests an engine whose open MANIFEST another process changes. */
+final class ManifestGuardTest {
+  enum Fault {
+    DELETE,
+    REPLACE
+  }
+
+  @TempDir Path directory;
+  private RocksDbEngineFactory factory;
+  private RocksDbEngine engine;
+  private Path shardDirectory;
+
+  @BeforeEach
+  void openEngine() {
+    factory = new RocksDbEngineFactory(Path.of("target", "native"), 64 << 20, 2 << 20);
+    shardDirectory = directory.resolve("shard");
+    factory.createEngine(shardDirectory, new byte[] {0});
+    engine = factory.openDatabase(shardDirectory, /* shouldCreate= */ false);
+    assertThat(engine.getDurableState()).containsExactly(0);
+  }
+
+  @AfterEach
+  void closeFactory() {
+    factory.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recoversTheDurableStateFromTheFiles(Fault fault) throws IOException {
+    for (byte state = 1; state <= 3; state++) {
+      injectFault(fault);
+      flushState(state);
+      assertThat(engine.getDurableState()).containsExactly(state);
+      assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(state);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void rewritesTheManifestOfAnIdleShardOnce(Fault fault) throws IOException {
+    Path faultyPath = injectFault(fault);
+    assertThat(engine.getDurableState()).containsExactly(0);
+    Path rewrittenPath = readManifestPath();
+    assertThat(rewrittenPath).isNotEqualTo(faultyPath);
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
+
+    flushState((byte) 1);
+    assertThat(engine.getDurableState()).containsExactly(1);
+    assertThat(readManifestPath()).isEqualTo(rewrittenPath);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void createsACheckpoint(Fault fault) throws IOException {
+    injectFault(fault);
+    engine.write(List.of(), new byte[] {1});
+    Path checkpointDirectory = directory.resolve("checkpoint");
+    assertThat(engine.createCheckpoint(checkpointDirectory)).containsExactly(1);
+    assertThat(factory.readCheckpointState(checkpointDirectory)).containsExactly(1);
+  }
+
+  @Test
+  void keepsAnIntactManifest() throws IOException {
+    Path path = readManifestPath();
+    for (byte state = 1; state <= 30; state++) {
+      flushState(state);
+      assertThat(engine.getDurableState()).containsExactly(state);
+    }
+    assertThat(readManifestPath()).isEqualTo(path);
+  }
+
+  @Test
+  void reportsNoDurableStateAndNoDamageWhileTheRepairFails() throws IOException {
+    Path movedDirectory = Files.move(shardDirectory, directory.resolve("moved"));
+    assertThatThrownBy(engine::getDurableState)
+        .isInstanceOfSatisfying(
+            ShardException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(ShardException.Kind.TRANSIENT));
+
+    Files.move(movedDirectory, shardDirectory);
+    Path path = readManifestPath();
+    flushState((byte) 1);
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(1);
+    assertThat(readManifestPath()).isEqualTo(path);
+  }
+
+  private void flushState(byte state) {
+    engine.write(List.of(), new byte[] {state});
+    engine.flush();
+  }
+
+  private Path readManifestPath() throws IOException {
+    return shardDirectory.resolve(Files.readString(shardDirectory.resolve("CURRENT")).strip());
+  }
+
+  private Path injectFault(Fault fault) throws IOException {
+    Path path = readManifestPath();
+    switch (fault) {
+      case DELETE -> Files.delete(path);
+      case REPLACE ->
+          Files.move(
+              Files.copy(path, directory.resolve("copy")), path, StandardCopyOption.ATOMIC_MOVE);
+    }
+    return path;
+  }
+}
