@@ -160,6 +160,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A second `setval` did not move a sequence back](bug-second-setval-ignored.md)
 - [A repeated `setval` skipped its value](bug-repeated-setval-skips-value.md)
 - [A node that missed an archiver's run purged unread log](bug-stale-archive-position-purged-log.md)
+- [A restarted replica deleted unread log to copy instead of replaying](bug-rejoin-copy-deleted-unread-log.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity

@@ -9,6 +9,8 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.server.backup.BackupSource;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.snapshot.SnapshotProtocol;
@@ -17,11 +19,13 @@ import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transport.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -138,6 +142,56 @@ final class RejoinSimulationTest {
     waitUntilAllServe();
     assertThat(getStatus(replica).lastRestartReason()).contains("copying is faster than replay");
     assertThat(getStatus(replica).reusedBytes()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaReplaysALongBacklogIfAnArchiveHasNotReadItsLog(boolean isArchiveReleased) {
+    SimulatedNode source = startVoters().getFirst();
+    SimulatedNode replica = addReplicas(1).getFirst();
+    registerBackupHandlers(replica);
+    LogPosition archivePosition = replica.getCore().getChangeLog().getLastBounds().end().position();
+    callNode(
+        source,
+        replica,
+        BackupProtocol.REPORT_ARCHIVE,
+        new BackupProtocol.ArchiveProgress(new UUID(1, 1), 0, archivePosition));
+    simulation.runFor(Duration.ofSeconds(2));
+    if (isArchiveReleased) {
+      callNode(source, replica, BackupProtocol.RELEASE_ARCHIVES, new RpcMethod.Empty());
+    }
+    replica.getCore().getChangeLog().sync();
+    stopNode(replica);
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    ChangeLog sourceLog = source.getCore().getChangeLog();
+    var _ = sourceLog.createPin(LogPosition.ZERO);
+    waitUntil(() -> sourceLog.estimateBytesAfter(position) > 100_000);
+
+    replica.startProcess();
+    registerBackupHandlers(replica);
+    waitUntilAllServe();
+
+    if (isArchiveReleased) {
+      assertThat(getStatus(replica).lastRestartReason()).contains("copying is faster than replay");
+    } else {
+      assertThat(replica.getCore().getChangeLog().getLastBounds().start().position())
+          .as(getStatus(replica).lastRestartReason())
+          .isLessThanOrEqualTo(archivePosition);
+    }
+  }
+
+  private static void registerBackupHandlers(SimulatedNode node) {
+    var _ =
+        BackupSource.registerHandlers(
+            node.getProcess(), node.getNetwork(), node.getCore(), SimulatedNode.DATA_DIRECTORY);
+  }
+
+  private <Q, R> void callNode(
+      SimulatedNode caller, SimulatedNode target, RpcMethod<Q, R> method, Q request) {
+    var _ =
+        simulation.await(
+            caller.runCommand(
+                _ -> caller.getNetwork().call(target.getAddress(), method, request, TIMEOUT)));
   }
 
   @Test

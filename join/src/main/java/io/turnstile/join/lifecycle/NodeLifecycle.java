@@ -42,6 +42,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -192,6 +193,14 @@ public final class NodeLifecycle {
 
   public WitnessMarker getWitnessMarker() {
     return witnessMarker;
+  }
+
+  /**
+   * A restarted node prefers replay to a faster copy if the thread-safe {@code hasUnarchivedLog}
+   * returns true. Precedes {@link #start}.
+   */
+  public void setUnarchivedLogCheck(BooleanSupplier hasUnarchivedLog) {
+    rejoinPlanner.setUnarchivedLogCheck(hasUnarchivedLog);
   }
 
   /** Replaces {@code --max-copy-rate}; empty means no limit. Callable on any thread. */

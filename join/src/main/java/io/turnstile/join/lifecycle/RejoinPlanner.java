@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ final class RejoinPlanner {
 
   private final JoinDependencies node;
   private final long minSkippedLogBytes;
+  private volatile BooleanSupplier hasUnarchivedLog = () -> false;
 
   RejoinPlanner(JoinDependencies node, CopyLimits limits, JoinProgress progress) {
     this.node = node;
@@ -58,7 +60,11 @@ final class RejoinPlanner {
                 CompletableFuture.completedFuture(measureBacklog(request, progress.isServing())));
   }
 
-  /** Completes with a reason if copying is cheaper, and never fails. */
+  void setUnarchivedLogCheck(BooleanSupplier hasUnarchivedLog) {
+    this.hasUnarchivedLog = hasUnarchivedLog;
+  }
+
+  /** Completes with a reason if copying is cheaper and no archive needs the log. Never fails. */
   CompletableFuture<Optional<String>> findReasonToCopy(int nodeId) {
     Membership view = node.membershipView().getMembership().orElse(null);
     ChangeLog.Bounds bounds = node.changeLog().getBounds().orElse(null);
@@ -80,6 +86,8 @@ final class RejoinPlanner {
             .whenComplete((_, _) -> firstAnswer.cancel(false));
     return firstAnswer
         .thenCompose(backlog -> compareCosts(backlog, view.shardCount()))
+        // A copy resets the log, which can be the only one that continues an archive.
+        .thenApply(reason -> reason.filter(_ -> !hasUnarchivedLog.getAsBoolean()))
         .exceptionally(_ -> Optional.empty());
   }
 

@@ -103,6 +103,7 @@ public final class ArchiveRegistry {
   private long lastWriteNanos;
   private boolean hasWriteFailed;
   private volatile long lagMillis;
+  private volatile LogPosition pinnedPosition = LogPosition.ZERO;
   private volatile RetainedLog retainedLog = new RetainedLog(Long.MAX_VALUE, Map.of());
 
   ArchiveRegistry(Environment environment, ConsensusLog changeLog, Path dataDirectory) {
@@ -133,6 +134,14 @@ public final class ArchiveRegistry {
   /** Thread-safe. */
   public RetainedLog getRetainedLog() {
     return retainedLog;
+  }
+
+  /** Returns whether an archive may need a batch of this node's log. Thread-safe. */
+  boolean hasUnarchivedLog() {
+    return changeLog
+        .getBounds()
+        .filter(bounds -> pinnedPosition.isBefore(bounds.end().position()))
+        .isPresent();
   }
 
   /** Omits a peer's progress, which the archiver would take for that of a clone. */
@@ -291,10 +300,11 @@ public final class ArchiveRegistry {
     }
     List<ArchiveProgress> archives = listArchives();
     // An archive that seems to be beyond a gap may have advanced without reaching this node.
-    pin.moveTo(
+    pinnedPosition =
         Stream.concat(archives.stream(), stored.archives().stream())
             .map(archive -> findRetainedPosition(archive).orElse(bounds.start().position()))
-            .reduce(LogPosition.MAX, LogPosition::min));
+            .reduce(LogPosition.MAX, LogPosition::min);
+    pin.moveTo(pinnedPosition);
     Map<UUID, Long> archivePositions = new TreeMap<>();
     for (ArchiveProgress archive : archives) {
       findRetainedPosition(archive)

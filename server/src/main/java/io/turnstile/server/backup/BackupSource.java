@@ -62,6 +62,7 @@ public final class BackupSource {
         eventLoop,
         _ -> CompletableFuture.completedFuture(readCatalog(core.getStore())));
     var archives = new ArchiveRegistry(environment, core.getChangeLog(), dataDirectory);
+    core.getLifecycle().setUnarchivedLogCheck(archives::hasUnarchivedLog);
     eventLoop.scheduleRepeatedly(Duration.ofMillis(200), archives::runMaintenance);
     eventLoop.scheduleRepeatedly(
         PEER_POLL_INTERVAL,
