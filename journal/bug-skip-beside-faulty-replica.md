@@ -13,6 +13,6 @@ A failed or unanswered request counts as a refusal.
 **Cost.** One new peer method. Writes wait until the replica's disk has space, another replica qualifies, or the absent voter returns. A replica cannot repair its shards meanwhile, because that needs a commit.
 
 **Limit.** The probe misses damage that the replica has not detected, and a restarted replica that has chosen to copy its intact shards again.
-Both are equivalent to [a replacement that fails after its answer](bug-skip-beside-dead-replica.md). That interval can last about 30 s: a promotion that times out during the stall excludes even a healthy replica for so long.
+Both are equivalent to [a replacement that fails after its answer](bug-skip-beside-dead-replica.md). [The promotion follows the skip directly](bug-promotion-delayed-after-skip.md).
 
 **Test.** `PendingDiscardTest.voterSkipsNoLogWhileTheDiskOfItsReplacementIsFull`, `voterSkipsNoLogWhileItsReplacementLacksShards` and `voterSkipsItsLogIfItsReplacementHasRestarted`.

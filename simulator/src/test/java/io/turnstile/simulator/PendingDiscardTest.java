@@ -138,6 +138,25 @@ final class PendingDiscardTest {
     waitUntilServing(lagging);
   }
 
+  /** The replica's recovery gate needs a commit, so it refuses appends until the skip. */
+  @Test
+  void replacementIsNotExcludedFromPromotionAfterTheSkip() {
+    startNodes(3);
+    SimulatedNode skipping = nodes.get(2);
+    List<Integer> resetCounts = listResetCounts(List.of(skipping));
+    SimulatedNode replica = addReplicaWhileLagging(skipping, List.copyOf(nodes.subList(0, 2)));
+    nodes.get(1).getProcess().setPaused(true);
+    skipping.getProcess().setPaused(false);
+    simulation.runUntil(() -> !listResetCounts(List.of(skipping)).equals(resetCounts), TIMEOUT);
+
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
+        .contains(replica.getHeldNodeId());
+    waitUntilServing(skipping);
+    skipping.checkContents();
+  }
+
   /** Of five voters, only the leader would have data, although three have acknowledged it. */
   @Test
   void laggingVotersKeepTheirShardsWhileOneRepairingVoterOfFiveIsUnreachable() {

@@ -63,6 +63,10 @@ public final class VoterManager {
   private final Map<Integer, Long> candidateTicks = new TreeMap<>();
 
   private long lastPlanTick;
+
+  /** The last planning tick at which {@link Leader#isStalled} held, or 0. */
+  private long lastStallTick;
+
   private @Nullable RemovalCheck removalCheck;
   private @Nullable Membership lastMembership;
 
@@ -109,6 +113,12 @@ public final class VoterManager {
     lastPlanTick = node.getTick();
     exclusionTicks.values().removeIf(tick -> node.hasElapsed(tick, EXCLUSION_PERIOD));
     endExclusionsOfRepairedNodes(membership);
+    if (leader.isStalled()) {
+      // A learner refuses appends until its recovery gate opens, which needs a commit. So its
+      // timeout is no evidence of a fault, and only the exclusions of demoted nodes remain.
+      lastStallTick = node.getTick();
+      exclusionTicks.keySet().retainAll(demotionPositions.keySet());
+    }
     for (int nodeId : List.copyOf(pendingDemotions.keySet())) {
       if (!leader.isVoterOrLearner(nodeId)) {
         completeDemotion(nodeId);
@@ -291,7 +301,8 @@ public final class VoterManager {
   private void continuePromotion(Voter candidate) {
     if (candidate.nodeId() != leader.getLearnerNodeId()) {
       leader.startLearner(candidate);
-    } else if (!leader.hasProgressedWithin(candidate.nodeId(), LEARNER_TIMEOUT)) {
+    } else if (!leader.hasProgressedWithin(candidate.nodeId(), LEARNER_TIMEOUT)
+        && node.hasElapsed(lastStallTick, LEARNER_TIMEOUT)) {
       logger.warn(
           "Not promoting nodeId={}, which took no part of the log for {} s",
           candidate.nodeId(),
