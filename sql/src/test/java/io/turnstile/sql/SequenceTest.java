@@ -173,6 +173,17 @@ class SequenceTest {
     assertThat(takeValues(database, 1)).containsExactly(100L);
   }
 
+  @Test
+  void secondSetvalCanUseTheValueBeforeAnUnusedFirstOne() {
+    database.query("CREATE SEQUENCE s INCREMENT 5");
+    try (var session = new TestSession(database)) {
+      session.execute("SELECT nextval('s')");
+      session.execute("SELECT setval('s', 101, false)");
+      session.execute("SELECT setval('s', 100, true)");
+    }
+    assertThat(takeValues(database, 1)).containsExactly(105L);
+  }
+
   private List<Long> takeValuesAroundSetval(TestSession session, Runnable change) {
     database.query("CREATE SEQUENCE s");
     session.execute("SELECT nextval('s')");

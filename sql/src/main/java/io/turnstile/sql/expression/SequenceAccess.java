@@ -135,14 +135,23 @@ public final class SequenceAccess {
               sequence,
               earlier.allocation,
               origin.counterId(),
-              isUsed ? value : value - Long.signum(sequence.parameters().increment()));
+              getUsedBound(sequence, value, isUsed));
     }
     long usedCount = counters.countUsedNumbers(counterId, transaction, context);
     long lastValue = sequence.getLastValue(usedCount);
-    return startsAfter(origin, lastValue, sequence.parameters())
+    boolean isLastValueUsed = usedCount > 0 || sequence.origin().isUsed();
+    return startsAfter(
+            origin, getUsedBound(sequence, lastValue, isLastValueUsed), sequence.parameters())
         ? origin
-        : new SequenceDefinition.Origin(
-            origin.counterId(), lastValue, usedCount > 0 || sequence.origin().isUsed());
+        : new SequenceDefinition.Origin(origin.counterId(), lastValue, isLastValueUsed);
+  }
+
+  /** Returns {@code value} if it is used, and otherwise the integer before it, if there is one. */
+  private static long getUsedBound(SequenceDefinition sequence, long value, boolean isUsed) {
+    int direction = Long.signum(sequence.parameters().increment());
+    return isUsed || value == (direction > 0 ? Long.MIN_VALUE : Long.MAX_VALUE)
+        ? value
+        : value - direction;
   }
 
   /**
