@@ -159,6 +159,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`restore --before-time` failed on damage in a segment that precedes the backup](bug-restore-time-needs-old-segments.md)
 - [A second `setval` did not move a sequence back](bug-second-setval-ignored.md)
 - [A repeated `setval` skipped its value](bug-repeated-setval-skips-value.md)
+- [A `setval` just before an unused start was ignored](bug-setval-before-unused-start.md)
 - [A node that missed an archiver's run purged unread log](bug-stale-archive-position-purged-log.md)
 - [A restarted replica deleted unread log to copy instead of replaying](bug-rejoin-copy-deleted-unread-log.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
@@ -378,6 +379,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)
 - [`ALTER SEQUENCE` stopped inserts on every node](bug-reservation-deadlock.md)
 - [A large commit over a slow link got neither a result nor an error](bug-resent-commit-never-times-out.md)
+- [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
 - [Clients waited without an error while a batch's transfer kept restarting](bug-restarted-transfer-never-times-out.md)
 - [An autocommit `INSERT` got `40001` beside `ALTER SEQUENCE`](bug-retired-counter-not-retried.md)
 - [Returning replicas with different old files make the sources upload more than one copy](bug-returning-replicas-upload-more.md)

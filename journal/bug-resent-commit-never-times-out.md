@@ -13,7 +13,7 @@ change log, so the error means that it did not commit.
 
 **Result.** With real processes, one run each: `57P03` after 58 s for 3 MB at 800 kbit/s, and after 47 s for 1.2 MB at 400 kbit/s.
 
-**Cost.** An operation that waits through four failovers in more than 30 s fails, although a fifth session might have served it.
+**Cost.** An operation that loses four sessions in more than 30 s fails, although a fifth might have served it. That [also hit lock waiters](bug-lock-waiters-fail-after-failovers.md).
 
 **Not changed.** A transfer does not resume in the next session, which would need a protocol change. One that keeps its session has no time limit.
 

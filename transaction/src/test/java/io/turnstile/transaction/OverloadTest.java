@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerStatistics;
+import io.turnstile.testing.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -242,6 +244,48 @@ final class OverloadTest {
 
     cluster.simulation.runFor(Duration.ofMinutes(2));
     assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void lockRequestsKeepWaitingThroughManyFailovers() {
+    List<CompletableFuture<Boolean>> locks = queueLockRequests(createKey(1, 1), 8);
+
+    electLeaders(6, Duration.ofSeconds(10));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(locks).noneMatch(CompletableFuture::isCompletedExceptionally);
+    // Each failover drops the lock, and one waiter takes it.
+    assertThat(locks).filteredOn(lock -> !lock.isDone()).hasSize(1);
+  }
+
+  @Test
+  void commitKeepsWaitingForALockThroughManyFailovers() {
+    assertThat(commitBehindLocksDuringFailovers(new byte[1])).isNotCompletedExceptionally();
+  }
+
+  @Test
+  void bulkCommitKeepsWaitingForALockThroughManyFailovers() {
+    CompletableFuture<LogPosition> commit = commitBehindLocksDuringFailovers(BULK_VALUE);
+    KnownIssue.expectFailure(() -> assertThat(commit).isNotCompletedExceptionally());
+  }
+
+  private CompletableFuture<LogPosition> commitBehindLocksDuringFailovers(byte[] value) {
+    queueLockRequests(createKey(1, 1), 8);
+    Transaction transaction = cluster.beginStrict(1);
+    transaction.put(createKey(1, 1), value);
+    CompletableFuture<LogPosition> commit = transaction.commit();
+
+    electLeaders(6, Duration.ofSeconds(10));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    return commit;
+  }
+
+  private List<CompletableFuture<Boolean>> queueLockRequests(byte[] key, int requestCount) {
+    List<CompletableFuture<Boolean>> locks = new ArrayList<>();
+    for (int i = 0; i < requestCount; i++) {
+      locks.add(cluster.beginStrict(1).lock(List.of(key), true));
+    }
+    return locks;
   }
 
   private void electLeaders(int electionCount, Duration interval) {

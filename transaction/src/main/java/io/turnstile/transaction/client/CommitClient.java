@@ -321,6 +321,9 @@ public final class CommitClient implements SessionClient.Listener {
         sendQueue.addFirst(pending);
       }
     }
+    awaitingReply.values().stream()
+        .filter(this::isWaitingForLock)
+        .forEach(pending -> pending.lostSessionCount = 0);
     awaitingReply.clear();
     failExhaustedOperations();
     for (Interruption interruption : interruptionsByTransactionId.values()) {
@@ -398,6 +401,7 @@ public final class CommitClient implements SessionClient.Listener {
     for (PendingOperation pending; sizeBytes < maxBytes && (pending = findSendable()) != null; ) {
       SendQueue.Part part = sendQueue.pollPart(pending, maxBytes);
       if (part.isLast()) {
+        pending.sentNanos = context.getNowNanos();
         pending.scanStart = logEnd;
         pending.firstScanPosition = Math.min(pending.firstScanPosition, logEnd.position().value());
         if (pending.hasOutcome()) {
@@ -465,6 +469,15 @@ public final class CommitClient implements SessionClient.Listener {
         pending.firstSessionLossNanos = losses.firstLossNanos();
       }
     }
+  }
+
+  /**
+   * Returns whether the sequencer kept responding for longer than a call can take, without a reply
+   * to {@code pending}. A bulk commit is excluded, because its replication can take that long.
+   */
+  private boolean isWaitingForLock(PendingOperation pending) {
+    return !CommitBytes.isBulk(pending.writeBytes)
+        && lastResponseNanos - pending.sentNanos > CommitProtocol.SESSION_TIMEOUT.toNanos();
   }
 
   private boolean hasExhaustedRetries(PendingOperation pending) {

@@ -37,7 +37,10 @@ final class PendingOperation {
   /** The position of the first {@link #scanStart}; no submission is logged at or before it. */
   long firstScanPosition = Long.MAX_VALUE;
 
-  /** The number of sessions that ended before the operation had an outcome. */
+  /** When the last fragment was last sent. */
+  long sentNanos;
+
+  /** The number of sessions that ended without its outcome, since it last waited for a lock. */
   int lostSessionCount;
 
   /** The end of the first of those sessions. Unlike {@link #waitingSinceNanos}, it never resets. */
