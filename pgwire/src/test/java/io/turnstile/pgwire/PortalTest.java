@@ -207,6 +207,24 @@ final class PortalTest extends ServerTestBase {
     assertThat(client.query("FETCH 1 c")).endsWith("E:22012 Z:E");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "LIMIT 3 FOR UPDATE SKIP LOCKED"})
+  void lockingCursorRaisesAnOutputErrorWhenItsRowIsFetched(String clause) throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    client.query("DECLARE c CURSOR FOR SELECT 10 / (2 - id) FROM items ORDER BY id " + clause);
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:10 C:FETCH 1 Z:T");
+    assertThat(client.query("UPDATE items SET id = 4 WHERE id = 3")).endsWith("C:UPDATE 1 Z:T");
+    assertThat(client.query("FETCH 1 c")).endsWith("E:22012 Z:E");
+  }
+
+  @Test
+  void lockingCursorStillRaisesTheConditionErrorOfALaterRow() throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0)");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM items WHERE 10 / (2 - id) > 0 FOR UPDATE");
+    String response = client.query("FETCH 1 c");
+    KnownIssue.expectFailure(() -> assertThat(response).isEqualTo("T D:1 C:FETCH 1 Z:T"));
+  }
+
   @Test
   void skipLockedCursorDefersTheRefusalOfAnUnsupportedValue() throws IOException {
     client.query("CREATE TABLE notes (id int PRIMARY KEY, due text)");

@@ -230,7 +230,12 @@ final class DataStatement implements SqlStatement {
     var result = new PlanResult(plan, frame, properties);
     if (!properties.effects().isEmpty()) {
       try {
-        result.materialize();
+        if (context.isFetchedInParts()
+            && SKIP_LOCKED_QUERY_EFFECTS.containsAll(properties.effects())) {
+          result.materializeDeferringError();
+        } else {
+          result.materialize();
+        }
         for (CommonTableScan modification : plan.modifications().reversed()) {
           modification.open(frame).close();
         }

@@ -97,6 +97,15 @@ final class PlanResult implements StatementResult {
     bufferRowsWhile(() -> true);
   }
 
+  /** Like {@link #materialize}, but a data error after the first row is raised at its fetch. */
+  void materializeDeferringError() {
+    detachFromTransaction();
+    // After a skipped row the caller computes the rows again, and requires all to be locked.
+    if (failure != null && (bufferedRows.isEmpty() || hasSkippedChangedRow())) {
+      throw failure;
+    }
+  }
+
   private void bufferRowsWhile(BooleanSupplier condition) {
     try {
       while (condition.getAsBoolean()) {
