@@ -215,6 +215,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The clock decided between two recoveries](bug-two-recoveries-ordered-by-clock.md)
 - [The survivor of `recover` still expected the discarded positions](bug-unready-after-recover.md)
 - [An unsupported date in an unfetched row failed a cursor](bug-unsupported-value-fails-cursor.md)
+- [A locking cursor raised the error of a later row](bug-locking-cursor-early-error.md)
 - [A voter that could not store its term stayed ready](bug-unwritable-vote-file.md)
 - [`verify` made the only correct node copy wrong rows](bug-verify-outvoted-correct-copy.md)
 - [`verify` made the correct one of two voters copy wrong data](bug-verify-deletes-correct-voter.md)
@@ -333,6 +334,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A condition on a view's computed column lost its index](bug-computed-column-loses-index.md)
 - [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
 - [A correlated condition scanned a volatile subquery for each outer row](bug-correlated-condition-rescans.md)
+- [A lookup evaluated its key before the guard](bug-key-evaluated-before-guard.md)
 - [A custom setting became unknown after its transaction](bug-custom-setting-forgotten.md)
 - [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)

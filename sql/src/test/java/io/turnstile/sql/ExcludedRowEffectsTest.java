@@ -160,6 +160,26 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
     KnownIssue.expectFailure(() -> assertThat(readCount).isLessThan(10));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"i.id", "i.code"})
+  void guardedKeyErrorDoesNotScanTheTable(String column) {
+    String joinClause =
+        "item i ON o.id %% 2 <> 0 AND %s = o.id / (o.id %% 2) CROSS JOIN (SELECT 1 r) q"
+            .formatted(column);
+    assertThat(countReadsPerOuterRow(joinClause)).isLessThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "seat WHERE 0 <> 0 AND id IN (SELECT 4 / (3 - id) FROM seat FOR UPDATE)",
+        "(SELECT id FROM seat WHERE id = 4 / 0 LIMIT 1 FOR UPDATE) q WHERE 0 <> 0"
+      })
+  void lockingSubqueryStillFailsBesideAFalseGuard(String fromClause) {
+    String sqlState = database.tryExecute("SELECT id FROM " + fromClause).sqlState();
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
+  }
+
   private long countReadsPerOuterRow(String joinClause) {
     database.query("CREATE TABLE item (id int PRIMARY KEY, code int)");
     database.query("INSERT INTO item SELECT n, n FROM generate_series(1, 200) n");

@@ -69,6 +69,7 @@ class PostgresDifferentialTest {
         "edge-cases",
         "referential-actions",
         "strictness",
+        "guards",
         "volatility",
         "types",
         "windows-and-recursion",

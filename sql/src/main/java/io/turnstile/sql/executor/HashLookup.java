@@ -1,11 +1,13 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,45 +15,82 @@ import org.jspecify.annotations.Nullable;
  * is built once. It is the inner side of a hash join, and also serves correlated subqueries.
  * Without keys it materializes its input.
  *
+ * <p>A key or probe with a data error matches every row, unless {@code guards} exclude all. A
+ * filter above must repeat the equalities, and so raises that error unless an earlier condition is
+ * false.
+ *
  * @param firstProbeSlot if not -1, the first probe passes on all input rows and builds nothing, so
- *     that a single probe needs no memory; a filter above must then repeat the condition
+ *     that a single probe needs no memory
  */
 public record HashLookup(
     PlanNode input,
     List<Expression> keys,
     List<Expression> probes,
+    Guards guards,
     int[] slots,
     ResultCache cache,
     int firstProbeSlot)
     implements PlanNode {
+  /** The rows of {@code input}; {@code failedRows} are those whose key has a data error. */
+  private record HashTable(
+      Map<Object, List<@Nullable Object[]>> rowsByKey, List<@Nullable Object[]> failedRows) {}
+
   @Override
   public RowCursor open(Frame frame) {
     if (firstProbeSlot >= 0 && frame.getSlots()[firstProbeSlot] == null) {
       frame.getSlots()[firstProbeSlot] = true;
       return input.open(frame);
     }
-    Map<Object, List<@Nullable Object[]>> table =
-        cache.getResult(frame, memory -> buildTable(frame, memory));
-    List<@Nullable Object[]> rows =
-        table.get(HashKeys.createKey(probes, frame.evaluateAll(probes)));
-    return rows == null ? () -> false : RowCursor.ofRows(frame, slots, rows);
+    HashTable table = cache.getResult(frame, memory -> buildTable(frame, memory));
+    @Nullable Object[] values = tryEvaluate(frame, probes);
+    Stream<@Nullable Object[]> candidates;
+    if (values != null) {
+      List<@Nullable Object[]> rows =
+          table.rowsByKey.getOrDefault(HashKeys.createKey(probes, values), List.of());
+      if (table.failedRows.isEmpty()) {
+        return RowCursor.ofRows(frame, slots, rows);
+      }
+      candidates = rows.stream();
+    } else {
+      candidates = table.rowsByKey.values().stream().flatMap(List::stream);
+    }
+    return guards.excludesAllRows(frame)
+        ? () -> false
+        : RowCursor.ofRows(
+            frame, slots, Stream.concat(candidates, table.failedRows.stream()).toList());
   }
 
-  private Map<Object, List<@Nullable Object[]>> buildTable(Frame frame, MemoryReservation memory) {
-    Map<Object, List<@Nullable Object[]>> table = new HashMap<>();
+  private HashTable buildTable(Frame frame, MemoryReservation memory) {
+    var table = new HashTable(new HashMap<>(), new ArrayList<>());
     try (RowCursor cursor = input.open(frame)) {
       while (cursor.advance()) {
-        @Nullable Object[] values = frame.evaluateAll(keys);
-        if (!HashKeys.hasNull(values)) {
+        @Nullable Object[] values = tryEvaluate(frame, keys);
+        if (values == null || !HashKeys.hasNull(values)) {
           @Nullable Object[] row = frame.saveSlots(slots);
           List<@Nullable Object[]> rows =
-              table.computeIfAbsent(HashKeys.createKey(keys, values), _ -> new ArrayList<>(1));
+              values == null
+                  ? table.failedRows
+                  : table.rowsByKey.computeIfAbsent(
+                      HashKeys.createKey(keys, values), _ -> new ArrayList<>(1));
           memory.add(row, rows.isEmpty() ? 2 * MemoryReservation.HASH_ENTRY_BYTES : Integer.BYTES);
           rows.add(row);
         }
       }
     }
     return table;
+  }
+
+  /** Returns null if one of {@code expressions} has a data error. */
+  private static @Nullable Object @Nullable [] tryEvaluate(
+      Frame frame, List<Expression> expressions) {
+    try {
+      return frame.evaluateAll(expressions);
+    } catch (SqlException e) {
+      if (!SubqueryExpressions.canSuppressError(frame, e, expressions)) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   @Override

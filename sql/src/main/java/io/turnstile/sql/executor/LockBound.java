@@ -89,6 +89,7 @@ public record LockBound(
           Limit _,
           LockBound _,
           Filter _,
+          GuardedScan _,
           ChangedRowFilter _,
           Distinct _,
           NestedLoop _,

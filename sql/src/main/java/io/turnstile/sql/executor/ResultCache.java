@@ -43,6 +43,10 @@ public record ResultCache(int slot, int[] dependencySlots) {
     return result;
   }
 
+  boolean hasError(Frame frame) {
+    return frame.getSlots()[slot] instanceof Entry entry && entry.result instanceof DeferredError;
+  }
+
   void discardResult(Frame frame) {
     if (frame.getSlots()[slot] instanceof Entry entry) {
       entry.memory.close();

@@ -45,6 +45,7 @@ public final class SharedScan {
   }
 
   private final TableScan scan;
+  private final Guards guards;
   private final List<Expression> sharedConditions = new ArrayList<>();
 
   /**
@@ -57,8 +58,12 @@ public final class SharedScan {
   private final Map<ScanKey, PassedRange> passedRanges = new ConcurrentHashMap<>();
 
   private SharedScan(
-      TableScan scan, List<Expression> conditions, Predicate<Expression> isImmutable) {
+      TableScan scan,
+      List<Expression> conditions,
+      Guards guards,
+      Predicate<Expression> isImmutable) {
     this.scan = scan;
+    this.guards = guards;
     for (Expression condition : conditions) {
       boolean isBound =
           condition instanceof Predicates.Comparison comparison
@@ -72,15 +77,25 @@ public final class SharedScan {
 
   /** Returns empty unless {@code input} is a filtered forward scan of a primary key. */
   public static Optional<SharedScan> tryCreate(PlanNode input, Predicate<Expression> isImmutable) {
+    return input instanceof GuardedScan guarded
+        ? tryCreate(guarded.input(), guarded.guards(), isImmutable)
+        : tryCreate(input, new Guards(List.of()), isImmutable);
+  }
+
+  private static Optional<SharedScan> tryCreate(
+      PlanNode input, Guards guards, Predicate<Expression> isImmutable) {
     return input instanceof StreamingOperators.Filter(TableScan scan, List<Expression> conditions)
             && scan.index().getDefinition().isPrimary()
             && !scan.isReverse()
             && !scan.output().isTracked()
-        ? Optional.of(new SharedScan(scan, conditions, isImmutable))
+        ? Optional.of(new SharedScan(scan, conditions, guards, isImmutable))
         : Optional.empty();
   }
 
   Optional<Cursor> tryOpen(Frame frame, SkipLockedQueue.Ticket ticket) {
+    if (guards.excludesAllRows(frame)) {
+      return Optional.empty();
+    }
     List<ScanRange> ranges = scan.conditions().computeRanges(frame, scan.index());
     if (ranges.size() != 1) {
       return Optional.empty();

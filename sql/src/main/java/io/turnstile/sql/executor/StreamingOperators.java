@@ -159,7 +159,7 @@ public final class StreamingOperators {
     }
 
     /** An error must not leave a part of the side effects or row locks of a subquery. */
-    private static boolean containsVolatileSubquery(Expression expression) {
+    static boolean containsVolatileSubquery(Expression expression) {
       return (expression instanceof SubqueryExpressions.Subplan subplan
               && subplan.query().isVolatile())
           || expression.operands().stream().anyMatch(Projection::containsVolatileSubquery);
@@ -234,6 +234,12 @@ public final class StreamingOperators {
    */
   public record PushedCondition(Expression condition, Projection outputs)
       implements Predicates.BooleanExpression {
+    /** Wraps a {@code condition} that reads no output of a projection. */
+    public static Expression of(Expression condition) {
+      return new PushedCondition(
+          condition, new Projection(ValuesScan.SINGLE_ROW, List.of(), new int[0]));
+    }
+
     /** Keeps only the outputs of {@code projection} that {@code condition} reads. */
     public static PushedCondition of(Expression condition, Projection projection) {
       BitSet readSlots = condition.getSlots();

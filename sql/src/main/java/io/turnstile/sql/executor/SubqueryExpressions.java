@@ -4,6 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves.DeferredError;
 import io.turnstile.sql.expression.Predicates.BooleanExpression;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -19,6 +20,29 @@ import org.jspecify.annotations.Nullable;
 /** The expressions over a subquery, a list or an array. */
 public final class SubqueryExpressions {
   private SubqueryExpressions() {}
+
+  /**
+   * Returns whether {@code error} is a data error, and no subquery in {@code expressions} has
+   * failed after a part of its side effects or row locks.
+   */
+  static boolean canSuppressError(Frame frame, SqlException error, List<Expression> expressions) {
+    return DeferredError.isDeferrable(error)
+        && expressions.stream()
+            .noneMatch(
+                expression -> expression.isVolatile() || hasPartialEffects(frame, expression));
+  }
+
+  private static boolean hasPartialEffects(Frame frame, Expression expression) {
+    boolean hasFailed =
+        switch (expression) {
+          case Subplan subplan -> subplan.query.isVolatile() && subplan.cache.hasError(frame);
+          case Membership membership -> membership.right.hasPartialEffects(frame);
+          case Quantification quantification -> quantification.right.hasPartialEffects(frame);
+          default -> false;
+        };
+    return hasFailed
+        || expression.operands().stream().anyMatch(operand -> hasPartialEffects(frame, operand));
+  }
 
   /** What a {@link Subplan} makes of its rows. */
   public enum SubplanKind {
@@ -113,6 +137,12 @@ public final class SubqueryExpressions {
       }
     }
 
+    private boolean hasPartialEffects(Frame frame) {
+      return source instanceof RowSource.OfQuery(Subplan subplan)
+          && subplan.query.isVolatile()
+          && (cache == null || cache.hasError(frame));
+    }
+
     private RowSet createSet(Frame frame, MemoryReservation memory) {
       return new RowSet(
           source.evaluateRows(frame, row -> memory.add(row, MemoryReservation.HASH_ENTRY_BYTES)));
@@ -185,7 +215,19 @@ public final class SubqueryExpressions {
   public record Membership(List<Expression> left, CachedRows right) implements BooleanExpression {
     @Override
     public @Nullable Object evaluate(Frame frame) {
-      @Nullable Object[] values = frame.evaluateAll(left);
+      @Nullable Object[] values;
+      try {
+        values = frame.evaluateAll(left);
+      } catch (SqlException e) {
+        // PostgreSQL does not evaluate left for an empty subquery, whose conditions can guard it.
+        if (right.source instanceof RowSource.OfQuery(Subplan subplan)
+            && !subplan.query.isVolatile()
+            && canSuppressError(frame, e, left)
+            && evaluateRight(frame).isEmpty()) {
+          return false;
+        }
+        throw e;
+      }
       return right.evaluate(frame).contains(frame, left, values);
     }
 

@@ -1,17 +1,19 @@
 package io.turnstile.sql.planner;
 
 import io.turnstile.sql.executor.DisjunctionScan;
+import io.turnstile.sql.executor.GuardedScan;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Predicates.Junction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table through one path for each operand of the {@code OR} in {@code condition}. */
-record DisjunctionPath(Junction condition, List<ScanPath> branches, double cost)
+record DisjunctionPath(Junction condition, List<ScanPath> branches, BitSet tableSlots, double cost)
     implements ScanPath {
   private static final int MAX_BRANCH_COUNT = 1000;
 
@@ -55,6 +57,7 @@ record DisjunctionPath(Junction condition, List<ScanPath> branches, double cost)
     return new DisjunctionPath(
         (Junction) condition,
         branches,
+        source.getSlots(),
         Math.min(cost, MAX_FULL_SCAN_FRACTION * AccessPath.TABLE_ROW_COUNT));
   }
 
@@ -116,6 +119,14 @@ record DisjunctionPath(Junction condition, List<ScanPath> branches, double cost)
   @Override
   public PlanNode createScan() {
     return new DisjunctionScan(
-        branches.stream().map(ScanPath::createScan).toList(), condition.operands());
+        IntStream.range(0, branches.size())
+            .mapToObj(
+                i ->
+                    GuardedScan.of(
+                        branches.get(i).createScan(),
+                        Junction.splitConjuncts(condition.operands().get(i)),
+                        tableSlots))
+            .toList(),
+        condition.operands());
   }
 }

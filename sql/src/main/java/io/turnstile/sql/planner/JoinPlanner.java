@@ -1,6 +1,8 @@
 package io.turnstile.sql.planner;
 
 import io.turnstile.sql.executor.CacheReset;
+import io.turnstile.sql.executor.GuardedScan;
+import io.turnstile.sql.executor.Guards;
 import io.turnstile.sql.executor.HashLookup;
 import io.turnstile.sql.executor.Memoize;
 import io.turnstile.sql.executor.PlanNode;
@@ -9,8 +11,10 @@ import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.NullExtension;
+import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
 import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.expression.Predicates.Comparison;
 import io.turnstile.sql.planner.Relation.JoinTree;
@@ -49,6 +53,8 @@ final class JoinPlanner {
       Supplier<PlanNode> nodeFactory) {}
 
   private record Conjunct(Expression expression, BitSet slots) {}
+
+  private record FilterStages(List<Expression> beforeLookup, List<Expression> afterLookup) {}
 
   private final PlanningState state;
   private final JoinTree tree;
@@ -114,13 +120,24 @@ final class JoinPlanner {
             .map(first -> completeGreedily(first, conjuncts))
             .min(Comparator.comparingDouble(this::getTotalCost))
             .orElseThrow();
-    PlanNode node = steps.getFirst().nodeFactory.get();
+    PlanNode node = createNode(steps.getFirst());
     for (Step step : steps.subList(1, steps.size())) {
-      node = new NestedLoop(node, step.nodeFactory.get());
+      node = new NestedLoop(node, createNode(step));
     }
     return new Result(
         Filter.of(node, tree.conjuncts().stream().filter(Expression::isVolatile).toList()),
         steps.getFirst().isOrdered);
+  }
+
+  private static PlanNode createNode(Step step) {
+    PlanNode node = step.nodeFactory.get();
+    // A suppressed error must not leave a part of the side effects or row locks of a subquery.
+    return JoinRewriter.containsVolatileQuery(step.relation)
+        ? node
+        : GuardedScan.of(
+            node,
+            step.conjuncts.stream().map(Conjunct::expression).toList(),
+            step.relation.getSlots());
   }
 
   private double getTotalCost(List<Step> steps) {
@@ -177,6 +194,9 @@ final class JoinPlanner {
             .map(Conjunct::expression)
             .toList();
     List<Comparison> hashConditions = findHashConditions(conditions, slots);
+    // A correlated subquery's hash table also has rows that its conditions on the outer row
+    // exclude.
+    boolean shouldDeferErrors = previous == null && !isInnerSide;
     return switch (relation) {
       case TableSource table -> {
         ScanPath path =
@@ -214,15 +234,11 @@ final class JoinPlanner {
             outerRowCount,
             false,
             () -> {
-              PlanNode input = Filter.of(localPath.createScan(), localConditions);
-              Set<Expression> appliedConditions = createIdentitySet(localConditions);
-              PlanNode lookup =
-                  createLookup(input, relation, hashConditions, state.allocateSlots(1));
+              FilterStages stages = splitConditions(conditions, localConditions, shouldDeferErrors);
+              PlanNode input = Filter.of(localPath.createScan(), stages.beforeLookup);
               return Filter.of(
-                  lookup,
-                  conditions.stream()
-                      .filter(condition -> !appliedConditions.contains(condition))
-                      .toList());
+                  createLookup(input, relation, conditions, state.allocateSlots(1)),
+                  stages.afterLookup);
             });
       }
       case Relation.Derived derived -> {
@@ -243,18 +259,18 @@ final class JoinPlanner {
             false,
             () -> {
               PlanNode node = derived.node().pruneOutputs(state::isUsed);
+              FilterStages stages =
+                  splitConditions(conditions, localConditions, shouldCache && shouldDeferErrors);
               // An output or a hash key can fail on a row that the relation's own conditions
               // exclude.
-              PlanNode filtered = node.tryFilterEarly(localConditions);
+              PlanNode filtered = node.tryFilterEarly(stages.beforeLookup);
               if (filtered == null && !shouldCache) {
                 return Filter.of(node, conditions);
               }
-              PlanNode input = filtered != null ? filtered : Filter.of(node, localConditions);
+              PlanNode input = filtered != null ? filtered : Filter.of(node, stages.beforeLookup);
               return Filter.of(
-                  shouldCache ? createLookup(input, relation, hashConditions, -1) : input,
-                  conditions.stream()
-                      .filter(condition -> !localConditions.contains(condition))
-                      .toList());
+                  shouldCache ? createLookup(input, relation, conditions, -1) : input,
+                  stages.afterLookup);
             });
       }
       case Relation.OuterJoined outerJoined ->
@@ -269,6 +285,36 @@ final class JoinPlanner {
                     new JoinPlanner(state, outerJoined.tree(), List.of(), false, this).plan().node;
                 return Filter.of(new NullExtension(inner, slots.stream().toArray()), conditions);
               });
+    };
+  }
+
+  /**
+   * Puts {@code localConditions} before a hash lookup, and the other {@code conditions} after it.
+   * If {@code shouldDeferErrors}, a local one fails only on a row that satisfies those others.
+   */
+  private FilterStages splitConditions(
+      List<Expression> conditions, List<Expression> localConditions, boolean shouldDeferErrors) {
+    var stages = new FilterStages(new ArrayList<>(), new ArrayList<>(conditions));
+    stages.afterLookup.removeAll(createIdentitySet(localConditions));
+    for (Expression condition : localConditions) {
+      if (shouldDeferErrors && canFail(condition)) {
+        stages.beforeLookup.add(PushedCondition.of(condition));
+        stages.afterLookup.add(condition);
+      } else {
+        stages.beforeLookup.add(condition);
+      }
+    }
+    return stages;
+  }
+
+  /** Returns false only if {@code expression} raises no data error on any row. */
+  private boolean canFail(Expression expression) {
+    return switch (expression.stripRelabeling()) {
+      case Leaves.Column column -> state.isComputed(column);
+      case Leaves.Constant _, Leaves.BoundLiteral _, Leaves.Parameter _ -> false;
+      case Comparison _, Predicates.Junction _, Predicates.Negation _, Predicates.ValueTest _ ->
+          expression.operands().stream().anyMatch(this::canFail);
+      default -> true;
     };
   }
 
@@ -312,7 +358,8 @@ final class JoinPlanner {
   }
 
   private PlanNode createLookup(
-      PlanNode input, Relation relation, List<Comparison> conditions, int firstProbeSlot) {
+      PlanNode input, Relation relation, List<Expression> conjuncts, int firstProbeSlot) {
+    List<Comparison> conditions = findHashConditions(conjuncts, relation.getSlots());
     ResultCache cache = state.allocateCache(relation.getRequiredSlots());
     if (relation instanceof Relation.Derived derived
         && derived.isVolatile()
@@ -323,6 +370,7 @@ final class JoinPlanner {
         input,
         conditions.stream().map(condition -> condition.left().getFirst()).toList(),
         conditions.stream().map(condition -> condition.right().getFirst()).toList(),
+        Guards.of(conjuncts, relation.getSlots()),
         state.retainUsed(relation.getSlots()),
         cache,
         firstProbeSlot);

@@ -134,7 +134,7 @@ final class JoinRewriter {
             derived.isVolatile());
   }
 
-  private static boolean containsVolatileQuery(Relation relation) {
+  static boolean containsVolatileQuery(Relation relation) {
     return switch (relation) {
       case Relation.Derived derived -> derived.isVolatile();
       case Relation.OuterJoined(JoinTree inner) ->
