@@ -13,6 +13,6 @@ While that fails, the error is transient and the durable position stays. The Jav
 
 **Cost.** One list of live files and one path lookup for each check, about once a second for each shard. Not measured.
 
-**Limit.** A crash between the fault and the next check can still leave a shard that does not open. So can overwritten bytes, or a deleted `CURRENT`. Only a peer or a backup repairs those.
+**Limit.** A crash between the fault and the next check can still leave a shard that does not open. So can overwritten bytes. Only a peer or a backup repairs those.
 
 **Test.** `ManifestGuardTest`.

@@ -2,13 +2,17 @@ package io.turnstile.storage.rocksdb;
 
 import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -17,19 +21,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes RocksDB write a new MANIFEST if another process has deleted or replaced the open one.
- * Appends to the unlinked file succeed, but a restart cannot read them. Thread-safe.
+ * Makes RocksDB write a new MANIFEST if another process has deleted or replaced the open one, or
+ * the CURRENT file that names it. Appends to the unlinked file succeed, but a restart cannot read
+ * them. Thread-safe.
  */
 final class ManifestGuard {
   private static final Logger logger = LoggerFactory.getLogger(ManifestGuard.class);
   private static final String NAME_PREFIX = "/MANIFEST-";
+  private static final Pattern CURRENT_PATTERN =
+      Pattern.compile("(?<name>MANIFEST-(?<number>[0-9]{1,18}))\n");
   private static final byte[] UNUSED_KEY = {0, 'm'};
 
   /** RocksDB's default for {@code max_manifest_space_amp_pct}. */
   private static final int DEFAULT_AMPLIFICATION_PERCENT = 500;
 
   /** The MANIFEST that RocksDB has open, and how much of it is synced. */
-  private record Manifest(Path path, long sizeBytes) {}
+  private record Manifest(Path path, long number, long sizeBytes) {}
 
   private final Path directory;
   private final RocksDB database;
@@ -44,6 +51,7 @@ final class ManifestGuard {
   /** Returns normally only if a restart would find every flush that ended before this call. */
   synchronized void repairIfUnlinked() throws IOException, RocksDBException {
     if (isUnlinked()) {
+      requireTableFiles();
       forceRollover();
       if (isUnlinked()) {
         throw new IOException("the open MANIFEST is still deleted or replaced after a rollover");
@@ -54,7 +62,7 @@ final class ManifestGuard {
 
   private boolean isUnlinked() throws IOException, RocksDBException {
     Manifest manifest = getOpenManifest();
-    while (!matchesFile(manifest)) {
+    while (!matchesFile(manifest) || !isNamedByCurrentFile(manifest)) {
       // RocksDB deletes the previous file after its own rollover.
       Manifest latest = getOpenManifest();
       if (latest.path().equals(manifest.path())) {
@@ -81,6 +89,31 @@ final class ManifestGuard {
         && Objects.equals(attributes.fileKey(), checkedFileKey);
   }
 
+  /** During its own rollover, RocksDB names the next MANIFEST before it reports that as open. */
+  private boolean isNamedByCurrentFile(Manifest manifest) throws IOException {
+    Matcher current;
+    try {
+      current =
+          CURRENT_PATTERN.matcher(
+              Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1));
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+    return current.matches()
+        && Long.parseLong(current.group("number")) >= manifest.number()
+        && Files.exists(directory.resolve(current.group("name")));
+  }
+
+  /** A MANIFEST that lists absent files would destroy an older copy in {@code directory}. */
+  private void requireTableFiles() throws IOException {
+    for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
+      Path path = Path.of(table.path(), table.fileName());
+      if (Files.size(path) != table.size()) {
+        throw new IOException("path=" + path + " does not have sizeBytes=" + table.size());
+      }
+    }
+  }
+
   private Manifest getOpenManifest() throws RocksDBException {
     RocksDB.LiveFiles liveFiles = database.getLiveFiles(false);
     String name =
@@ -88,7 +121,10 @@ final class ManifestGuard {
             .filter(file -> file.startsWith(NAME_PREFIX))
             .findAny()
             .orElseThrow();
-    return new Manifest(directory.resolve(name.substring(1)), liveFiles.manifestFileSize);
+    return new Manifest(
+        directory.resolve(name.substring(1)),
+        Long.parseLong(name.substring(NAME_PREFIX.length())),
+        liveFiles.manifestFileSize);
   }
 
   /** A flush that finds the MANIFEST above its size limit writes a complete new one. */

@@ -102,6 +102,39 @@ final class ManifestGuardTest {
     assertThat(readManifestPath()).isEqualTo(path);
   }
 
+  @Test
+  void rewritesACurrentFileThatNamesAnEarlierManifest() throws IOException {
+    Path currentPath = shardDirectory.resolve("CURRENT");
+    Path manifestPath = readManifestPath();
+    Path movedManifest = Files.move(manifestPath, directory.resolve("manifest"));
+    Path movedCurrent = Files.move(currentPath, directory.resolve("current"));
+    flushState((byte) 1);
+    Files.move(movedManifest, manifestPath);
+    Files.move(movedCurrent, currentPath, StandardCopyOption.ATOMIC_MOVE);
+
+    flushState((byte) 2);
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(2);
+  }
+
+  @Test
+  void rewritesADeletedCurrentFile() throws IOException {
+    Files.delete(shardDirectory.resolve("CURRENT"));
+    flushState((byte) 1);
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(1);
+  }
+
+  @Test
+  void keepsTheManifestOfAnOlderCopyThatReplacedTheDirectory() throws IOException {
+    Path copyDirectory = directory.resolve("checkpoint");
+    assertThat(engine.createCheckpoint(copyDirectory)).containsExactly(0);
+    flushState((byte) 1);
+    Files.move(shardDirectory, directory.resolve("moved"));
+    Files.move(copyDirectory, shardDirectory);
+
+    assertThatThrownBy(engine::getDurableState).isInstanceOf(ShardException.class);
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
+  }
+
   private void flushState(byte state) {
     engine.write(List.of(), new byte[] {state});
     engine.flush();
