@@ -1,9 +1,11 @@
 package io.turnstile.storage.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.storage.ShardException;
+import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,14 +127,29 @@ final class ManifestGuardTest {
 
   @Test
   void keepsTheManifestOfAnOlderCopyThatReplacedTheDirectory() throws IOException {
+    replaceDirectoryWithOlderCopy();
+
+    assertThatThrownBy(engine::getDurableState).isInstanceOf(ShardException.class);
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
+  }
+
+  @Test
+  void olderCopyThatReplacedTheDirectorySurvivesAClose() throws IOException {
+    replaceDirectoryWithOlderCopy();
+    engine.close();
+
+    KnownIssue.expectFailure(
+        () ->
+            assertThatCode(() -> factory.readCheckpointState(shardDirectory))
+                .doesNotThrowAnyException());
+  }
+
+  private void replaceDirectoryWithOlderCopy() throws IOException {
     Path copyDirectory = directory.resolve("checkpoint");
     assertThat(engine.createCheckpoint(copyDirectory)).containsExactly(0);
     flushState((byte) 1);
     Files.move(shardDirectory, directory.resolve("moved"));
     Files.move(copyDirectory, shardDirectory);
-
-    assertThatThrownBy(engine::getDurableState).isInstanceOf(ShardException.class);
-    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
   }
 
   private void flushState(byte state) {
