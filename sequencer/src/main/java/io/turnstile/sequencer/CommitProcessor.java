@@ -123,7 +123,9 @@ final class CommitProcessor {
     long[] blockingHashes = lockHashes.build().toArray();
     boolean shouldLockAll = wasRestarted(submission);
     if (blockingHashes.length == 0
-        || (!shouldLockAll && submission.commit().postponedLocks().values().length == 0)) {
+        || (!shouldLockAll
+            && blockingHashes.length <= LockService.LOCK_ALLOWANCE_COUNT
+            && submission.commit().postponedLocks().values().length == 0)) {
       return blockingHashes;
     }
     Set<Long> writtenHashes = submission.getLockableHashes().boxed().collect(Collectors.toSet());
@@ -136,8 +138,9 @@ final class CommitProcessor {
   }
 
   /**
-   * Returns the keys to lock, in order. If the lock table is too full, those are only the first
-   * contended keys, and the commit is checked against the others when it is decided again.
+   * Returns the keys to lock, in order. If the lock table is too full, those are only the first few
+   * keys and the first contended ones, and the commit is checked against the others when it is
+   * decided again.
    */
   private long[] chooseKeyLocks(
       Submission submission, boolean shouldLockAll, LongPredicate isContended) {
@@ -152,8 +155,10 @@ final class CommitProcessor {
     long[] postponedHashes = submission.commit().postponedLocks().values();
     if (!locks.hasCapacityForOptionalLocks(
         submission.getOrCreateState(), postponedHashes.length + hashes.length)) {
-      return LongStream.of(hashes)
-          .filter(isContended)
+      return LongStream.concat(
+              LongStream.concat(LongStream.of(postponedHashes), LongStream.of(hashes))
+                  .limit(Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT),
+              LongStream.of(hashes).filter(isContended))
           .limit(LockService.LOCK_ALLOWANCE_COUNT)
           .toArray();
     }
@@ -249,8 +254,9 @@ final class CommitProcessor {
     TransactionState state = submission.getOrCreateState();
     OriginSession session = submission.session();
     long requestId = submission.requestId();
+    long retainedBytes = submission.countRetainedBytes();
     long classBytes =
-        CommitBytes.isBulk(submission.sizeBytes()) ? waitingBytes.bulk() : waitingBytes.small();
+        CommitBytes.isBulk(retainedBytes) ? waitingBytes.bulk() : waitingBytes.small();
     if (classBytes >= maxWaitingBytes
         && locks.isAnyLockedByOther(new KeyHashes(keyHashes), state)) {
       Runnable requestResend = () -> session.sendReply(requestId, new Outcome.Resend());
@@ -258,7 +264,7 @@ final class CommitProcessor {
     } else {
       dequeueSubmission(state);
       state.queuedSubmission = submission;
-      setWaitingBytes(waitingBytes.plusCommit(submission.sizeBytes()));
+      setWaitingBytes(waitingBytes.plusCommit(retainedBytes));
       acquireLocks(
           session, requestId, state, keyHashes, onGranted, () -> readmission.accept(submission));
     }
@@ -273,7 +279,8 @@ final class CommitProcessor {
       Runnable onGranted,
       Runnable onRestart) {
     state.lockOwner.setPreferredVictim(
-        !state.hasExplicitLocks && state.restartCount < MAX_PREFERRED_RESTART_COUNT);
+        locks.hasOmittedLocks(state)
+            || (!state.hasExplicitLocks && state.restartCount < MAX_PREFERRED_RESTART_COUNT));
     lockTable.acquire(
         state.lockOwner,
         keyHashes,
@@ -296,7 +303,7 @@ final class CommitProcessor {
 
   private void dequeueSubmission(TransactionState state) {
     if (state.queuedSubmission != null) {
-      setWaitingBytes(waitingBytes.minusCommit(state.queuedSubmission.sizeBytes()));
+      setWaitingBytes(waitingBytes.minusCommit(state.queuedSubmission.countRetainedBytes()));
       state.queuedSubmission = null;
     }
   }

@@ -9,12 +9,16 @@ import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.ReadFootprint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,25 +70,72 @@ final class LockService {
       session.sendReply(requestId, new Outcome.LockNotAvailable());
       return;
     }
-    if (exceedsLockLimit(state, lock.keys().values().length)) {
+    long[] keyHashes = lock.keys().values();
+    int newKeyCount = 0;
+    for (long keyHash : keyHashes) {
+      newKeyCount += lockTable.isHeldBy(keyHash, state.lockOwner) ? 0 : 1;
+    }
+    boolean exceedsOptionalLimit =
+        lock.isOptional()
+            && newKeyCount > Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
+            && !hasCapacityForOptionalLocks(state, newKeyCount);
+    if (exceedsOptionalLimit || (newKeyCount > 0 && exceedsLockLimit(state, newKeyCount))) {
       session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
       return;
     }
+    long[] postponedHashes = lock.postponedLocks().values();
+    if (postponedHashes.length > Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
+        && !hasCapacityForOptionalLocks(state, postponedHashes.length + keyHashes.length)) {
+      state.omittedKeyHash = OptionalLong.of(postponedHashes[postponedHashes.length - 1]);
+      postponedHashes = Arrays.copyOf(postponedHashes, Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT);
+    }
+    long[] keptHashes =
+        hasCapacityForOptionalLocks(state, keyHashes.length)
+            ? keyHashes
+            : truncateAfterFirstContendedKey(keyHashes, state);
+    boolean isPartial = keptHashes.length < keyHashes.length;
+    var reads = new ReadFootprint(lock.snapshotPosition(), new KeyHashes(keptHashes), List.of());
     state.hasExplicitLocks = true;
-    state.lockOwner.setPreferredVictim(false);
+    state.lockOwner.setPreferredVictim(hasOmittedLocks(state));
+    // The callback must not capture `lock` or `keyHashes`, which would retain the omitted keys.
     lockTable.acquire(
         state.lockOwner,
-        lock.keys().values(),
+        postponedHashes.length == 0
+            ? keptHashes
+            : LongStream.concat(LongStream.of(postponedHashes), LongStream.of(keptHashes))
+                .toArray(),
         result -> {
-          if (result == LockTable.Result.GRANTED) {
+          if (result != LockTable.Result.GRANTED) {
+            replyLockFailure(session, requestId, state, result);
+          } else if (isPartial) {
             replyWithLastWrite(
                 session,
                 requestId,
-                new ReadFootprint(lock.snapshotPosition(), lock.keys(), List.of()));
+                reads,
+                position -> new Outcome.PartiallyLocked(keptHashes.length, position));
           } else {
-            replyLockFailure(session, requestId, state, result);
+            replyWithLastWrite(session, requestId, reads, Outcome.Success::new);
           }
         });
+  }
+
+  /** The result adds no lock to the table after its wait has begun. */
+  private long[] truncateAfterFirstContendedKey(long[] keyHashes, TransactionState state) {
+    for (int i = 0; i < keyHashes.length; i++) {
+      if (lockTable.isLockedByOther(keyHashes[i], state.lockOwner)) {
+        return Arrays.copyOf(keyHashes, i + 1);
+      }
+    }
+    return keyHashes;
+  }
+
+  /**
+   * Returns whether the transaction still lacks postponed locks that a block would hold. It is then
+   * the preferred victim of a deadlock: its client has no results yet, so its origin retries it.
+   */
+  boolean hasOmittedLocks(TransactionState state) {
+    return state.omittedKeyHash.isPresent()
+        && !lockTable.isHeldBy(state.omittedKeyHash.getAsLong(), state.lockOwner);
   }
 
   void lockAvailableKeys(OriginSession session, long requestId, Operation.LockAvailable lock) {
@@ -116,7 +167,7 @@ final class LockService {
   void protectReads(OriginSession session, long requestId, Operation.ProtectReads protect) {
     protections.protectReads(
         session.getOrCreateTransaction(protect.transactionId()).lockOwner, protect.reads());
-    replyWithLastWrite(session, requestId, protect.reads());
+    replyWithLastWrite(session, requestId, protect.reads(), Outcome.Success::new);
   }
 
   void unlockKeys(OriginSession session, Operation.Unlock unlock) {
@@ -205,11 +256,12 @@ final class LockService {
   }
 
   /**
-   * Returns whether a commit may take locks that it can do without. They leave half of {@code
-   * maxLockCount} to the requests that would otherwise fail.
+   * Returns whether a request may take or queue for locks that it can omit or request later. They
+   * leave half of {@code maxLockCount} to the requests that would otherwise fail.
    */
   boolean hasCapacityForOptionalLocks(TransactionState state, int requestedCount) {
-    return state.lockOwner.getHeldCount() + requestedCount <= LOCK_ALLOWANCE_COUNT
+    return state.lockOwner.getHeldCount() + requestedCount
+            <= Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
         || lockTable.getLockCount() + lockTable.getPendingKeyCount() + requestedCount
             <= maxLockCount / 2;
   }
@@ -219,9 +271,13 @@ final class LockService {
         && lockTable.getLockCount() + requestedCount > maxLockCount;
   }
 
-  private void replyWithLastWrite(OriginSession session, long requestId, ReadFootprint reads) {
+  private void replyWithLastWrite(
+      OriginSession session,
+      long requestId,
+      ReadFootprint reads,
+      LongFunction<Outcome> createOutcome) {
     long position = checker.findLastWrite(reads);
     groupCommit.runAfterCommit(
-        position, _ -> session.sendReply(requestId, new Outcome.Success(position)));
+        position, _ -> session.sendReply(requestId, createOutcome.apply(position)));
   }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.sequencer;
 
+import io.turnstile.log.KeyRange;
 import io.turnstile.sequencer.protocol.EncodedWrites;
 import io.turnstile.sequencer.protocol.Operation;
 import java.util.stream.IntStream;
@@ -20,6 +21,17 @@ record Submission(
 
   long sizeBytes() {
     return writes.getSizeBytes();
+  }
+
+  /** Returns the size of its writes, reads and postponed locks, which a lock wait retains. */
+  long countRetainedBytes() {
+    long hashCount =
+        (long) commit.reads().points().values().length + commit.postponedLocks().values().length;
+    long retainedBytes = sizeBytes() + Long.BYTES * hashCount;
+    for (KeyRange range : commit.reads().ranges()) {
+      retainedBytes += range.start().length + range.end().length;
+    }
+    return retainedBytes;
   }
 
   /** Returns whether locks apply to the write at {@code index}. */

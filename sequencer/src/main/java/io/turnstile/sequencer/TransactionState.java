@@ -2,6 +2,7 @@ package io.turnstile.sequencer;
 
 import io.turnstile.sequencer.conflict.ConflictChecker;
 import io.turnstile.sequencer.lock.LockTable;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the sequencer keeps for an open transaction between its operations. */
@@ -14,6 +15,9 @@ final class TransactionState {
 
   /** Whether the origin asked for a lock. Otherwise a deadlock is resolved without an error. */
   boolean hasExplicitLocks;
+
+  /** The last of the postponed keys that a lock request had to omit. */
+  OptionalLong omittedKeyHash = OptionalLong.empty();
 
   /**
    * How often a deadlock has taken its locks without an error. After that, a commit that must wait

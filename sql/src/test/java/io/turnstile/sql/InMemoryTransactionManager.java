@@ -460,6 +460,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
+    public CompletableFuture<Boolean> lockForImplicitWrite(List<byte[]> keys) {
+      return lockForWrite(keys);
+    }
+
+    @Override
     public void recordLockOrder(List<byte[]> keys) {
       lockOrderCallCount.incrementAndGet();
     }

@@ -137,6 +137,13 @@ public interface Transaction extends AutoCloseable {
   CompletableFuture<Boolean> lockForWrite(List<byte[]> keys);
 
   /**
+   * Like {@link #lockForWrite}, outside a block. All but the first few locks are omitted, without
+   * an error, if they would use the capacity that the sequencer leaves to blocks and to {@link
+   * #lock}.
+   */
+  CompletableFuture<Boolean> lockForImplicitWrite(List<byte[]> keys);
+
+  /**
    * Replaces {@link #lockForWrite} in a statement that only the commit follows. It takes no lock,
    * but a commit that needs one takes these in the order of the calls.
    */

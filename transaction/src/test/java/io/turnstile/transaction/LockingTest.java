@@ -539,7 +539,9 @@ final class LockingTest {
   @ValueSource(booleans = {false, true})
   void commitOmitsPostponedLocksBeyondTheSequencersLimit(boolean areLocksPending) {
     Transaction holder = beginAndLock(0, FIRST_KEY);
-    List<byte[]> otherKeys = new ArrayList<>(createKeys(2, TestCluster.MAX_LOCK_COUNT - 1000));
+    // The sequencer keeps pending keys only up to half of its limit.
+    int otherCount = TestCluster.MAX_LOCK_COUNT / (areLocksPending ? 2 : 1) - 1000;
+    List<byte[]> otherKeys = new ArrayList<>(createKeys(2, otherCount));
     if (areLocksPending) {
       otherKeys.add(FIRST_KEY);
     }
@@ -614,6 +616,135 @@ final class LockingTest {
     cluster.assertFails(
         cluster.beginStrict(2).lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
     simulation.await(batch.commit());
+  }
+
+  @ParameterizedTest(name = "statementCount={0}")
+  @ValueSource(ints = {1, 10})
+  void queuedBatchesLeaveLocksToOtherTransactions(int statementCount) {
+    Transaction holder = beginAndLock(0, FIRST_KEY);
+    List<CompletableFuture<LogPosition>> commits = new ArrayList<>();
+    for (int relationId = 10; relationId < 70; relationId += statementCount) {
+      Transaction batch = beginBatch(1);
+      for (int i = 0; i < statementCount; i++) {
+        updateKeys(batch, createKeys(relationId + i, 1000));
+      }
+      commits.add(batch.lock(List.of(FIRST_KEY), true).thenCompose(_ -> batch.commit()));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    simulation.await(
+        cluster.beginStrict(2).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT / 2), true));
+
+    holder.close();
+    commits.forEach(simulation::await);
+  }
+
+  @Test
+  void batchWhosePostponedLocksWereOmittedIsTheDeadlockVictim() {
+    simulation.await(cluster.beginStrict(0).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
+    Transaction batch = beginBatch(1);
+    updateKeys(batch, createKeys(3, 1000));
+    updateKeys(batch, createKeys(4, 1000));
+    simulation.await(batch.lock(List.of(FIRST_KEY), true));
+    Transaction block = beginAndLock(1, createKey(4, 1));
+    CompletableFuture<Boolean> wait = block.lock(List.of(FIRST_KEY), true);
+
+    cluster.assertFails(batch.commit(), Reason.DEADLOCK);
+
+    assertThat(simulation.await(wait)).isTrue();
+  }
+
+  @Test
+  void requestsThatAreGrantedAtOnceStayWithinTheSequencersLimit() {
+    Transaction holder = cluster.beginStrict(0);
+    List<CompletableFuture<Boolean>> waits = new ArrayList<>();
+    for (int relationId = 10; relationId < 20; relationId++) {
+      List<byte[]> keys = createKeys(relationId, TestCluster.MAX_LOCK_COUNT / 4 - 100);
+      simulation.await(holder.lock(List.of(keys.getFirst()), true));
+      waits.add(cluster.beginStrict(1).lock(keys, true));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(waits).noneMatch(CompletableFuture::isDone);
+
+    holder.close();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(waits).allMatch(CompletableFuture::isDone);
+    assertThat(waits)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSize(6)
+        .allSatisfy(wait -> cluster.assertFails(wait, Reason.LIMIT_EXCEEDED));
+  }
+
+  @Test
+  void largeRequestsForTheSameKeysQueueAndSeeTheLastWrite() {
+    List<byte[]> keys = createKeys(2, TestCluster.MAX_LOCK_COUNT / 4);
+    Transaction holder = beginAndLock(0, keys.getFirst());
+    List<Transaction> waiters =
+        IntStream.range(0, 8).mapToObj(_ -> cluster.beginStrict(1)).toList();
+    List<CompletableFuture<Boolean>> waits =
+        waiters.stream().map(waiter -> waiter.lock(keys, true)).toList();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    holder.put(keys.getFirst(), encodeValue(1));
+    simulation.await(holder.commit());
+
+    for (int i = 0; i < waiters.size(); i++) {
+      assertThat(simulation.await(waits.get(i))).isFalse();
+      cluster.assertFails(
+          cluster.beginStrict(2).lock(List.of(keys.getLast()), false), Reason.LOCK_NOT_AVAILABLE);
+      waiters.get(i).close();
+    }
+  }
+
+  @Test
+  void cancellationBetweenThePartsOfARequestEndsIt() {
+    List<byte[]> keys = createKeys(2, TestCluster.MAX_LOCK_COUNT / 2);
+    Transaction holder = beginAndLock(1, keys.getFirst());
+    beginAndLock(0, keys.getLast());
+    Transaction waiter = cluster.beginStrict(1);
+    CompletableFuture<Boolean> wait = waiter.lock(keys, true);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    holder.close();
+    waiter.cancelLockWait();
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(wait).isDone();
+    cluster.assertFails(wait, Reason.LOCK_NOT_AVAILABLE);
+  }
+
+  @ParameterizedTest(name = "arePostponed={0}")
+  @ValueSource(booleans = {false, true})
+  void implicitWritesLeaveLocksToOtherTransactions(boolean arePostponed) {
+    for (int relationId = 10; relationId < 70; relationId += 10) {
+      Transaction batch = arePostponed ? beginBatch(1) : cluster.beginStrict(1);
+      for (int i = 0; i < 10; i++) {
+        assertThat(simulation.await(batch.lockForImplicitWrite(createKeys(relationId + i, 1000))))
+            .isTrue();
+      }
+      simulation.await(batch.moveToCurrentSnapshot());
+      List<byte[]> singleKey = List.of(createKey(1, relationId));
+      simulation.await(batch.lockForImplicitWrite(singleKey));
+      cluster.assertFails(cluster.beginStrict(2).lock(singleKey, false), Reason.LOCK_NOT_AVAILABLE);
+    }
+
+    simulation.await(
+        cluster.beginStrict(2).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT / 2 - 2000), true));
+  }
+
+  @ParameterizedTest(name = "arePostponed={0}")
+  @ValueSource(booleans = {false, true})
+  void batchLocksItsFirstKeyBeyondTheSequencersLimit(boolean arePostponed) {
+    simulation.await(cluster.beginStrict(0).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
+    Transaction batch = arePostponed ? beginBatch(1) : cluster.beginStrict(1);
+    List<byte[]> keys = createKeys(3, 1000);
+    simulation.await(batch.lockForImplicitWrite(keys));
+
+    simulation.await(batch.lock(List.of(FIRST_KEY), true));
+
+    cluster.assertFails(
+        cluster.beginStrict(2).lock(List.of(keys.getFirst()), false), Reason.LOCK_NOT_AVAILABLE);
   }
 
   private Transaction beginBatch(int nodeIndex) {

@@ -50,9 +50,29 @@ public sealed interface Operation {
       KeyHashes postponedLocks)
       implements Operation {}
 
-  /** Locks all keys, in their order, and reports the position of their last write. */
-  record Lock(long transactionId, long snapshotPosition, KeyHashes keys, boolean shouldWait)
-      implements Operation {}
+  /**
+   * Locks {@code keys}, in their order, and reports the position of their last write.
+   *
+   * @param postponedLocks as in {@link Commit}. They are locked before {@code keys} if the lock
+   *     table has capacity, and the outcome does not cover them
+   * @param isOptional whether the transaction continues after {@link Outcome.TooManyLocks}, which a
+   *     large request then gets at half of the limit
+   */
+  record Lock(
+      long transactionId,
+      long snapshotPosition,
+      KeyHashes keys,
+      boolean shouldWait,
+      KeyHashes postponedLocks,
+      boolean isOptional)
+      implements Operation {
+    /**
+     * How many optional keys of a request are locked even above half of the limit. Every connection
+     * can use this at once, so it is small. The first keys suffice to queue behind a block that
+     * runs the same statements.
+     */
+    public static final int OPTIONAL_KEY_ALLOWANCE_COUNT = 32;
+  }
 
   /** Locks the first {@code count} candidates that are free and unchanged since the snapshot. */
   record LockAvailable(long transactionId, long snapshotPosition, KeyHashes candidates, int count)

@@ -41,6 +41,12 @@ public sealed interface Outcome {
   /** The locks of all transactions would exceed {@code maxLockCount}. None was taken. */
   record TooManyLocks(int maxLockCount) implements Outcome {}
 
+  /**
+   * Only the first {@code keyCount} keys of a lock request were kept while it waited. They are
+   * locked, and {@code position} includes their last write. The origin requests the others again.
+   */
+  record PartiallyLocked(int keyCount, long position) implements Outcome {}
+
   /** The transaction was the youngest in a wait cycle, and has lost its locks. */
   record Deadlock() implements Outcome {}
 

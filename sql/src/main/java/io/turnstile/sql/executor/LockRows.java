@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -279,9 +280,15 @@ public record LockRows(
     if (keys.isEmpty()) {
       return;
     }
-    if (!frame.getContext().isInWritableBlock() && !frame.getContext().canLaterStatementWrite()) {
-      frame.getTransaction().recordLockOrder(keys);
-    } else if (!frame.getContext().await(frame.getTransaction().lockForWrite(keys))) {
+    Transaction transaction = frame.getTransaction();
+    boolean isInBlock = frame.getContext().isInWritableBlock();
+    if (!isInBlock && !frame.getContext().canLaterStatementWrite()) {
+      transaction.recordLockOrder(keys);
+      return;
+    }
+    CompletableFuture<Boolean> isCurrent =
+        isInBlock ? transaction.lockForWrite(keys) : transaction.lockForImplicitWrite(keys);
+    if (!frame.getContext().await(isCurrent)) {
       throw new StaleSnapshotException();
     }
   }

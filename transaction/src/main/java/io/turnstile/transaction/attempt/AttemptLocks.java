@@ -1,6 +1,7 @@
 package io.turnstile.transaction.attempt;
 
 import io.turnstile.log.KeyRange;
+import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +48,9 @@ final class AttemptLocks {
 
   private int writeLockRequestCount;
 
+  /** Whether the last write was outside a block. */
+  private boolean areWriteLocksOptional;
+
   private boolean hasRequestedLocks;
 
   /** When the locks of an idle client yield, if they do. Read by the origin's event loop. */
@@ -68,14 +73,15 @@ final class AttemptLocks {
     return lockKeys(sortKeys(keys), shouldWait);
   }
 
-  /** See {@link Transaction#lockForWrite}. */
-  CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
+  /** See {@link Transaction#lockForWrite} and {@link Transaction#lockForImplicitWrite}. */
+  CompletableFuture<Boolean> lockForWrite(List<byte[]> keys, boolean isOptional) {
+    areWriteLocksOptional = isOptional;
     if (!tryCountWriteLockRequest(keys)) {
       // Once its writes are staged, the whole statement would have to run again.
       return refresher.awaitPrefetchedReadIndex();
     }
     if (refresher.isSnapshotStrict() || refresher.hasPrefetchedReadIndex()) {
-      return lockKeys(sortKeys(keys), true);
+      return lockWrittenKeys(sortKeys(keys), refresher::awaitPrefetchedReadIndex);
     }
     postponedKeys.addAll(sortKeys(keys));
     return TRUE;
@@ -123,27 +129,47 @@ final class AttemptLocks {
     postponedKeys.clear();
     requestedPostponedCount = 0;
     refresher.prefetchReadIndex();
-    return lockKeys(keys, true);
+    return lockWrittenKeys(keys, () -> TRUE);
+  }
+
+  /** {@code onOmitted} gives the result if the sequencer refuses even the first optional keys. */
+  private CompletableFuture<Boolean> lockWrittenKeys(
+      List<byte[]> keys, Supplier<CompletableFuture<Boolean>> onOmitted) {
+    if (!areWriteLocksOptional) {
+      return lockKeys(keys, true);
+    }
+    int keyLockCount = remote.getKeyLockCount();
+    return lockKeys(keys, true, true)
+        .exceptionallyCompose(
+            failure -> {
+              if (!Attempt.hasReason(failure, Reason.LIMIT_EXCEEDED)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              // The refused keys would otherwise count toward the origin's memory.
+              remote.unlockKeysAfter(keyLockCount);
+              int allowanceCount = Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT;
+              return keys.size() > allowanceCount
+                  ? lockWrittenKeys(keys.subList(0, allowanceCount), onOmitted)
+                  : onOmitted.get();
+            });
   }
 
   private CompletableFuture<Boolean> lockKeys(List<byte[]> keys, boolean shouldWait) {
+    return lockKeys(keys, shouldWait, false);
+  }
+
+  private CompletableFuture<Boolean> lockKeys(
+      List<byte[]> keys, boolean shouldWait, boolean isOptional) {
     attempt.lifecycle().limitDuration();
     refresher.addLockedKeys(keys);
-    long position = attempt.getSnapshotPosition();
-    if (!shouldWait || requestedPostponedCount == postponedKeys.size()) {
-      return remote.lock(keys, shouldWait, position);
+    List<byte[]> earlierKeys = List.of();
+    if (shouldWait && requestedPostponedCount < postponedKeys.size()) {
+      // A block would hold the postponed keys by now.
+      earlierKeys =
+          List.copyOf(postponedKeys.subList(requestedPostponedCount, postponedKeys.size()));
+      requestedPostponedCount = postponedKeys.size();
     }
-    // A block would hold the postponed keys by now. They are optional, so a limit only omits them.
-    List<byte[]> orderedKeys =
-        Stream.concat(postponedKeys.stream().skip(requestedPostponedCount), keys.stream()).toList();
-    requestedPostponedCount = postponedKeys.size();
-    return remote
-        .lock(orderedKeys, true, position)
-        .exceptionallyCompose(
-            failure ->
-                Attempt.hasReason(failure, Reason.LIMIT_EXCEEDED)
-                    ? remote.lock(keys, true, position)
-                    : CompletableFuture.failedFuture(failure));
+    return remote.lock(keys, shouldWait, attempt.getSnapshotPosition(), earlierKeys, isOptional);
   }
 
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count) {

@@ -230,7 +230,12 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
-    return runWhileActive(() -> locks.lockForWrite(keys));
+    return runWhileActive(() -> locks.lockForWrite(keys, false));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> lockForImplicitWrite(List<byte[]> keys) {
+    return runWhileActive(() -> locks.lockForWrite(keys, true));
   }
 
   @Override

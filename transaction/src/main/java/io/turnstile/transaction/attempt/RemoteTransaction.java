@@ -62,6 +62,7 @@ public final class RemoteTransaction {
   private volatile boolean hasSequencerState;
   private volatile boolean hasYielded;
   private volatile boolean isReleased;
+  private volatile boolean isLockWaitCanceled;
   private volatile boolean hasUnconfirmedRelease;
 
   private volatile @Nullable CompletableFuture<Outcome> lastOutcome;
@@ -113,27 +114,83 @@ public final class RemoteTransaction {
     lockTimeout = timeout;
   }
 
-  /** Locks {@code keys} in their order, and returns whether none was written after the snapshot. */
-  CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait, long snapshotPosition) {
+  /**
+   * Locks {@code keys} in their order, and returns whether none was written after the snapshot. The
+   * sequencer can omit {@code postponedKeys}, so they are not recorded as locked.
+   */
+  CompletableFuture<Boolean> lock(
+      List<byte[]> keys,
+      boolean shouldWait,
+      long snapshotPosition,
+      List<byte[]> postponedKeys,
+      boolean isOptional) {
     if (hasYielded || sessionCount != context.statistics().getSessionCount()) {
       forgetLocks();
     }
     long[] hashes =
         keys.stream().filter(this::needsLockRequest).mapToLong(KeyHashes::hashKey).toArray();
+    List<byte[]> earlierKeys = postponedKeys.stream().filter(this::needsLockRequest).toList();
     changedHashes.clear();
-    if (hashes.length == 0) {
+    if (hashes.length == 0 && earlierKeys.isEmpty()) {
       return CompletableFuture.completedFuture(requiredPosition <= snapshotPosition);
     }
     if (shouldWait) {
       // A canceled request keeps the locks that it has received.
       Arrays.stream(hashes).forEach(hash -> isLockedByHash.putIfAbsent(hash, false));
     }
-    return submit(new Operation.Lock(id, snapshotPosition, new KeyHashes(hashes), shouldWait))
+    return requestLocks(
+            new Operation.Lock(
+                id,
+                snapshotPosition,
+                new KeyHashes(hashes),
+                shouldWait,
+                KeyHashes.ofKeys(earlierKeys),
+                isOptional))
         .thenApply(
             outcome -> {
               Arrays.stream(hashes).forEach(hash -> isLockedByHash.put(hash, true));
               return requirePosition(outcome) <= snapshotPosition;
             });
+  }
+
+  /** Submits {@code lock}, and its remaining keys after each {@link Outcome.PartiallyLocked}. */
+  private CompletableFuture<Outcome> requestLocks(Operation.Lock lock) {
+    isLockWaitCanceled = false;
+    var result = new CompletableFuture<Outcome>();
+    submitLockPart(lock, result);
+    return result;
+  }
+
+  private void submitLockPart(Operation.Lock lock, CompletableFuture<Outcome> result) {
+    var _ =
+        submit(lock)
+            .whenComplete(
+                (outcome, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                  } else if (outcome
+                      instanceof Outcome.PartiallyLocked(int keyCount, long position)) {
+                    requireAtLeast(position);
+                    long[] hashes = lock.keys().values();
+                    var remainingKeys =
+                        new KeyHashes(Arrays.copyOfRange(hashes, keyCount, hashes.length));
+                    submitLockPart(
+                        new Operation.Lock(
+                            id,
+                            lock.snapshotPosition(),
+                            remainingKeys,
+                            true,
+                            KeyHashes.NONE,
+                            lock.isOptional()),
+                        result);
+                  } else {
+                    result.complete(outcome);
+                  }
+                });
+    if (isLockWaitCanceled) {
+      // The cancellation may have reached the sequencer between two parts.
+      cancelLockWait();
+    }
   }
 
   private boolean needsLockRequest(byte[] key) {
@@ -193,7 +250,8 @@ public final class RemoteTransaction {
   CompletableFuture<Void> lockRelations(Set<Long> relationIds, long snapshotPosition) {
     List<KeyRange> ranges = relationIds.stream().sorted().map(Keys::getRelationRange).toList();
     KeyHashes startKeys = KeyHashes.ofKeys(ranges.stream().map(KeyRange::start).toList());
-    return submit(new Operation.Lock(id, snapshotPosition, startKeys, true))
+    return requestLocks(
+            new Operation.Lock(id, snapshotPosition, startKeys, true, KeyHashes.NONE, false))
         .thenCompose(
             _ -> {
               lockedRelationIds = relationIds;
@@ -265,6 +323,7 @@ public final class RemoteTransaction {
   }
 
   void cancelLockWait() {
+    isLockWaitCanceled = true;
     if (hasSequencerState) {
 
       client.interruptOperation(id, new Operation.CancelWait(id), lastOutcome);

@@ -94,7 +94,8 @@ final class PendingOperation {
     return switch (operation) {
       case Operation.Commit commit -> estimateFootprintBytes(commit.reads());
       case Operation.ProtectReads protect -> estimateFootprintBytes(protect.reads());
-      case Operation.Lock lock -> (long) Long.BYTES * lock.keys().values().length;
+      case Operation.Lock lock ->
+          (long) Long.BYTES * (lock.keys().values().length + lock.postponedLocks().values().length);
       case Operation.Unlock unlock -> (long) Long.BYTES * unlock.keys().values().length;
       case Operation.LockAvailable lock -> (long) Long.BYTES * lock.candidates().values().length;
       default -> 0;
