@@ -138,6 +138,20 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
+  void errorInASavepointReleasesLocksUnlessAPortalNeedsThem() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0)");
+    bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");
+    client.query("SAVEPOINT a");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    assertThat(client.query("SELECT 1 / 0")).endsWith("Z:E");
+    client.query("ROLLBACK TO a");
+    assertThat(replica.lockReleaseRequestCount).hasValue(0);
+    client.addMessage('C', 'P', "p").sync();
+    assertThat(client.query("SELECT 1 / 0")).endsWith("Z:E");
+    assertThat(replica.lockReleaseRequestCount).hasValue(1);
+  }
+
+  @Test
   void portalThatSurvivesARollbackKeepsItsLocks() throws IOException {
     connect().query("INSERT INTO items VALUES (2, 0)");
     bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");

@@ -8,6 +8,7 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +124,15 @@ final class AdvisoryLockTest {
     holder.execute(
         "BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT s; SELECT pg_advisory_xact_lock(2); ROLLBACK TO s");
     assertThat(List.of(isAvailable("1"), isAvailable("2"))).containsExactly(false, true);
+  }
+
+  @Test
+  void errorInASavepointReleasesTheLaterLocks() {
+    holder.execute("BEGIN; SAVEPOINT s; SELECT pg_advisory_xact_lock(1)");
+    assertThat(holder.execute("SELECT 1 / 0").sqlState()).isNotEmpty();
+    boolean isReleased = isAvailable("1");
+    holder.execute("ROLLBACK");
+    KnownIssue.expectFailure(() -> assertThat(isReleased).isTrue());
   }
 
   @Test

@@ -385,6 +385,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
+    public void unlockKeysAfter(Savepoint savepoint) {
+      lockReleaseRequestCount.incrementAndGet();
+    }
+
+    @Override
     public void rollbackWritesTo(Savepoint savepoint) {
       rangeDeletions.tailMap(((Mark) savepoint).writeCount()).clear();
       while (undoLog.size() > ((Mark) savepoint).writeCount) {

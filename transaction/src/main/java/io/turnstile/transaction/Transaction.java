@@ -93,6 +93,12 @@ public interface Transaction extends AutoCloseable {
   void rollbackTo(Savepoint savepoint);
 
   /**
+   * Releases the locks that {@link #rollbackTo} would, once {@link #getLastCall} has completed. It
+   * becomes the last call.
+   */
+  void unlockKeysAfter(Savepoint savepoint);
+
+  /**
    * Makes reads ignore the writes after {@code savepoint}, or none if it is null. The savepoint is
    * not released, and no write before it was rolled back. A scan keeps the value at its start.
    *

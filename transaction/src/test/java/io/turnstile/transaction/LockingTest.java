@@ -747,6 +747,24 @@ final class LockingTest {
         cluster.beginStrict(2).lock(List.of(keys.getFirst()), false), Reason.LOCK_NOT_AVAILABLE);
   }
 
+  @Test
+  void failedStatementReleasesTheLocksAfterItsSavepoint() {
+    beginAndLock(0, createKey(1, 3));
+    Transaction failed = beginAndLock(1, FIRST_KEY);
+    Transaction.Savepoint savepoint = failed.createSavepoint();
+    CompletableFuture<Boolean> wait = failed.lock(List.of(SECOND_KEY, createKey(1, 3)), true);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    failed.cancelLockWait();
+    failed.unlockKeysAfter(savepoint);
+
+    cluster.assertFails(wait, Reason.LOCK_NOT_AVAILABLE);
+    simulation.await(failed.confirmRelease());
+    Transaction other = cluster.beginStrict(2);
+    simulation.await(other.lock(List.of(SECOND_KEY), false));
+    cluster.assertFails(other.lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+  }
+
   private Transaction beginBatch(int nodeIndex) {
     return simulation.await(
         cluster.nodes.get(nodeIndex).origin.begin(new Freshness.Validated(LogPosition.ZERO)));

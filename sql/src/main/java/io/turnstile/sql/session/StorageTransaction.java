@@ -183,6 +183,15 @@ final class StorageTransaction {
     }
   }
 
+  /** Releases the locks that {@link #rollbackTo} would, without a wait for the last call. */
+  void unlockKeysAfter(Transaction.@Nullable Savepoint savepoint) {
+    Transaction current = transaction;
+    if (current != null) {
+      current.unlockKeysAfter(savepoint != null ? savepoint : requireNonNull(initialSavepoint));
+      addLockRelease(current.confirmRelease());
+    }
+  }
+
   /**
    * Waits until other nodes can take the locks that were released, so that no client acts on the
    * end of a transaction that still holds them. An interruption only ends the wait.

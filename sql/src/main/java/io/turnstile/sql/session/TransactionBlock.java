@@ -277,7 +277,15 @@ final class TransactionBlock {
       storage.close();
       storage.awaitLockRelease();
       context.getAdvisoryLocks().endTransaction();
+    } else if (!hasPortalLockedSince(savepoints.getLast().number)) {
+      storage.unlockKeysAfter(savepoints.getLast().writes);
+      storage.awaitLockRelease();
     }
+  }
+
+  /** A portal locks all its rows when it starts, and one that survives will return more of them. */
+  private boolean hasPortalLockedSince(long savepointNumber) {
+    return openPortals.stream().anyMatch(portal -> portal.hasLockedSince(savepointNumber));
   }
 
   void createSavepoint(String name) {
@@ -327,10 +335,7 @@ final class TransactionBlock {
     cursors.closeSince(number);
     closePortalsSince.accept(number);
     hideLaterWrites();
-    // A portal locks all its rows when it starts, and one that survives will return more of them.
-    storage.rollbackTo(
-        savepoints.getLast().writes,
-        openPortals.stream().anyMatch(portal -> portal.hasLockedSince(number)));
+    storage.rollbackTo(savepoints.getLast().writes, hasPortalLockedSince(number));
     storage.awaitLockRelease();
     savepoints.getLast().restoreLocksAndConstraints.run();
     settings.restoreState(savepoints.getLast().settings);

@@ -204,6 +204,12 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void unlockKeysAfter(Savepoint savepoint) {
+    int keyLockCount = ((WriteSet.Mark) savepoint).getKeyLockCount();
+    lastCall = lastCall.whenComplete((_, _) -> remote.unlockKeysAfter(keyLockCount));
+  }
+
+  @Override
   public CompletableFuture<Void> restartFrom(Savepoint savepoint) {
     return runWhileActive(
         () -> {
