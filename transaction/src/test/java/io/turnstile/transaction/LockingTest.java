@@ -632,8 +632,9 @@ final class LockingTest {
     }
     simulation.runFor(Duration.ofSeconds(1));
 
+    // Each of up to 60 batches can exceed the half by OPTIONAL_KEY_ALLOWANCE_COUNT.
     simulation.await(
-        cluster.beginStrict(2).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT / 2), true));
+        cluster.beginStrict(2).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT / 2 - 2000), true));
 
     holder.close();
     commits.forEach(simulation::await);
