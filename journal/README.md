@@ -198,6 +198,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A recovery test's setup failed with one seed in ten](bug-former-leader-test-setup.md)
 - [A voter skipped its log although its replacement was down](bug-skip-beside-dead-replica.md)
 - [A voter skipped its log although its replacement had a full disk or damaged shards](bug-skip-beside-faulty-replica.md)
+- [A lagging replica blocked the replacement of dead voters](bug-lagging-learner-blocks-replacement.md)
 - [A healthy replica was promoted only 25 s after a log skip](bug-promotion-delayed-after-skip.md)
 - [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)
 - [A voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)

@@ -15,10 +15,12 @@ import io.turnstile.log.Voter;
 import io.turnstile.log.VoterEligibility;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +39,8 @@ public final class VoterManager {
   private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
   private static final Duration LEARNER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(30);
+  private static final Duration INITIAL_CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_BACKOFF_EXPONENT = 3;
 
   /** The voters that would remain must answer {@code round} before {@code nodeId} is removed. */
   private record RemovalCheck(int nodeId, long round) {}
@@ -61,6 +65,12 @@ public final class VoterManager {
 
   /** Since when each candidate has been one. */
   private final Map<Integer, Long> candidateTicks = new TreeMap<>();
+
+  /** How often each learner has timed out since no change was due, ordered by last timeout. */
+  private final SequencedMap<Integer, Integer> learnerTimeoutCounts = new LinkedHashMap<>();
+
+  /** When the learner was started, or its catch-up timeout last elapsed. */
+  private long catchUpStartTick;
 
   private long lastPlanTick;
 
@@ -118,6 +128,8 @@ public final class VoterManager {
       // timeout is no evidence of a fault, and only the exclusions of demoted nodes remain.
       lastStallTick = node.getTick();
       exclusionTicks.keySet().retainAll(demotionPositions.keySet());
+      learnerTimeoutCounts.clear();
+      catchUpStartTick = node.getTick();
     }
     for (int nodeId : List.copyOf(pendingDemotions.keySet())) {
       if (!leader.isVoterOrLearner(nodeId)) {
@@ -227,6 +239,7 @@ public final class VoterManager {
       case Change.Remove(int nodeId) -> continueRemoval(nodeId, previousCheck);
       case null -> {
         leader.stopLearner();
+        learnerTimeoutCounts.clear();
 
         if (voters.size() == 1
             && pendingDemotions.containsKey(leaderNodeId)
@@ -273,7 +286,9 @@ public final class VoterManager {
             establishedNodeIds.add(nodeId);
           }
         });
-    return new Pool(candidates, establishedNodeIds, joiningZones);
+    learnerTimeoutCounts.keySet().removeIf(membership::wasRemoved);
+    return new Pool(
+        candidates, establishedNodeIds, joiningZones, List.copyOf(learnerTimeoutCounts.keySet()));
   }
 
   private Node describeVoter(int nodeId, Membership membership) {
@@ -301,6 +316,7 @@ public final class VoterManager {
   private void continuePromotion(Voter candidate) {
     if (candidate.nodeId() != leader.getLearnerNodeId()) {
       leader.startLearner(candidate);
+      catchUpStartTick = node.getTick();
     } else if (!leader.hasProgressedWithin(candidate.nodeId(), LEARNER_TIMEOUT)
         && node.hasElapsed(lastStallTick, LEARNER_TIMEOUT)) {
       logger.warn(
@@ -308,12 +324,35 @@ public final class VoterManager {
           candidate.nodeId(),
           LEARNER_TIMEOUT.toSeconds());
       exclusionTicks.put(candidate.nodeId(), node.getTick());
+      recordLearnerTimeout(candidate.nodeId());
       leader.stopLearner();
     } else if (leader.isLearnerCaughtUp()) {
       List<Voter> voters = new ArrayList<>(leader.getCommittedVoters());
       voters.add(candidate);
       changeVoters(voters);
+      learnerTimeoutCounts.remove(candidate.nodeId());
+    } else if (node.hasElapsed(catchUpStartTick, getCatchUpTimeout(candidate.nodeId()))) {
+      logger.warn(
+          "Learner nodeId={} has not caught up within {} s; other candidates now take precedence",
+          candidate.nodeId(),
+          getCatchUpTimeout(candidate.nodeId()).toSeconds());
+      // Its replication continues unless the next plan selects another candidate.
+      recordLearnerTimeout(candidate.nodeId());
+      catchUpStartTick = node.getTick();
     }
+  }
+
+  /**
+   * Doubles with each timeout of {@code nodeId}, because a change of the learner restarts a
+   * fragmented batch. The limit bounds the wait of a candidate that has stopped lagging.
+   */
+  private Duration getCatchUpTimeout(int nodeId) {
+    int exponent = Math.min(learnerTimeoutCounts.getOrDefault(nodeId, 0), MAX_BACKOFF_EXPONENT);
+    return INITIAL_CATCH_UP_TIMEOUT.multipliedBy(1L << exponent);
+  }
+
+  private void recordLearnerTimeout(int nodeId) {
+    learnerTimeoutCounts.putLast(nodeId, learnerTimeoutCounts.getOrDefault(nodeId, 0) + 1);
   }
 
   private void changeVoters(List<Voter> voters) {

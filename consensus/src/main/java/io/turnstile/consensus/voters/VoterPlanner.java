@@ -46,8 +46,14 @@ final class VoterPlanner {
    * @param establishedNodeIds the candidates that have served long enough to take a healthy voter's
    *     place. Replicas that are added for one sale must not.
    * @param joiningZones the zones of the members that will be candidates once they serve
+   * @param timedOutNodeIds the nodes that have timed out as learners, ordered by their last
+   *     timeout. They are selected in that order, after all other candidates.
    */
-  record Pool(List<Node> candidates, Set<Integer> establishedNodeIds, Set<String> joiningZones) {}
+  record Pool(
+      List<Node> candidates,
+      Set<Integer> establishedNodeIds,
+      Set<String> joiningZones,
+      List<Integer> timedOutNodeIds) {}
 
   /** One change of the configuration. */
   sealed interface Change {
@@ -76,7 +82,8 @@ final class VoterPlanner {
             availableCount - (availableCount + 1) % 2, Math.min(remainingCount, MAX_VOTER_COUNT));
 
     Comparator<Node> candidateOrder =
-        Comparator.comparingLong((Node node) -> countInZone(staying, node.zone()))
+        Comparator.comparingInt((Node node) -> pool.timedOutNodeIds().indexOf(node.nodeId()))
+            .thenComparingLong(node -> countInZone(staying, node.zone()))
             .thenComparingInt(Node::nodeId);
     // The newest voter goes first, which undoes a replacement whose failed voter has returned.
     Optional<Node> removal =
@@ -102,15 +109,17 @@ final class VoterPlanner {
       boolean canWait = staying.size() == voters.size() && voters.size() % 2 == 1;
       addition =
           candidates.stream()
-              .min(candidateOrder)
-              .filter(node -> !canWait || !hasBetterJoiner(staying, node, pool));
+              .filter(node -> !canWait || !hasBetterJoiner(staying, node, pool))
+              // A surplus voter raises the majority, so its removal waits for no slow learner.
+              .filter(node -> !isSurplus || !pool.timedOutNodeIds().contains(node.nodeId()))
+              .min(candidateOrder);
     } else if (removal.isPresent() && voters.size() == MAX_VOTER_COUNT) {
       long removedZoneCount = countInZone(staying, removal.get().zone());
       addition =
           candidates.stream()
               .filter(node -> pool.establishedNodeIds().contains(node.nodeId()))
-              .min(candidateOrder)
-              .filter(node -> removedZoneCount > countInZone(staying, node.zone()) + 1);
+              .filter(node -> removedZoneCount > countInZone(staying, node.zone()) + 1)
+              .min(candidateOrder);
     }
     if (addition.isPresent()) {
       return Optional.of(new Change.Add(addition.get().nodeId()));

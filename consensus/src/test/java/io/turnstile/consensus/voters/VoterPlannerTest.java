@@ -41,7 +41,7 @@ final class VoterPlannerTest {
   @Test
   void newCandidatesDisplaceNoHealthyVoter() {
     List<Node> voters = createNodes(1, "a", "a", "a", "b", "c");
-    var pool = new Pool(createNodes(6, "b", "c", "d"), Set.of(), Set.of());
+    var pool = new Pool(createNodes(6, "b", "c", "d"), Set.of(), Set.of(), List.of());
     assertThat(VoterPlanner.planChange(1, voters, pool)).isEmpty();
     assertThat(VoterPlanner.planChange(1, voters, createPool(pool.candidates())))
         .contains(new Change.Add(8));
@@ -50,10 +50,30 @@ final class VoterPlannerTest {
   @Test
   void growthWaitsForAJoinerInAnEmptierZoneButAReplacementDoesNot() {
     List<Node> voters = new ArrayList<>(createNodes(1, "a", "a", "b"));
-    var pool = new Pool(createNodes(4, "a", "a"), Set.of(), Set.of("c"));
+    var pool = new Pool(createNodes(4, "a", "a"), Set.of(), Set.of("c"), List.of());
     assertThat(VoterPlanner.planChange(1, voters, pool)).isEmpty();
     voters.set(2, new Node(3, "b", Condition.FAILED, false));
     assertThat(VoterPlanner.planChange(1, voters, pool)).contains(new Change.Add(4));
+  }
+
+  @Test
+  void replacementOrdersCandidatesByLastTimeoutBeforeZone() {
+    List<Node> voters = new ArrayList<>(createNodes(1, "a", "b"));
+    voters.add(new Node(3, "c", Condition.FAILED, false));
+    List<Node> candidates = createNodes(4, "c", "a");
+    var pool = new Pool(candidates, Set.of(), Set.of(), List.of(4));
+    assertThat(VoterPlanner.planChange(1, voters, pool)).contains(new Change.Add(5));
+    pool = new Pool(candidates, Set.of(), Set.of(), List.of(4, 5));
+    assertThat(VoterPlanner.planChange(1, voters, pool)).contains(new Change.Add(4));
+  }
+
+  @Test
+  void timedOutLearnerContinuesIfNoOtherCandidateHasASuitableZone() {
+    var pool = new Pool(createNodes(6, "c", "a"), Set.of(6, 7), Set.of("c"), List.of(6));
+    assertThat(VoterPlanner.planChange(1, createNodes(1, "a", "a", "b"), pool))
+        .contains(new Change.Add(6));
+    assertThat(VoterPlanner.planChange(1, createNodes(1, "a", "a", "a", "b", "b"), pool))
+        .contains(new Change.Add(6));
   }
 
   @Test
@@ -123,7 +143,10 @@ final class VoterPlannerTest {
   /** All candidates are established, which allows the most changes. */
   private static Pool createPool(List<Node> candidates) {
     return new Pool(
-        candidates, candidates.stream().map(Node::nodeId).collect(Collectors.toSet()), Set.of());
+        candidates,
+        candidates.stream().map(Node::nodeId).collect(Collectors.toSet()),
+        Set.of(),
+        List.of());
   }
 
   private static List<Node> createNodes(int firstNodeId, String... zones) {
