@@ -385,6 +385,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)
 - [`ALTER SEQUENCE` stopped inserts on every node](bug-reservation-deadlock.md)
 - [A large commit over a slow link got neither a result nor an error](bug-resent-commit-never-times-out.md)
+- [A staged transaction waited twice for a sequencer](bug-staged-write-waits-twice.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
 - [Clients waited without an error while a batch's transfer kept restarting](bug-restarted-transfer-never-times-out.md)
 - [An autocommit `INSERT` got `40001` beside `ALTER SEQUENCE`](bug-retired-counter-not-retried.md)

@@ -8,7 +8,7 @@ two minutes. If it answered later, all of them failed with `57P03` after 30 s. T
 **Cause.** An origin has timeouts only while it has no session. The lagging voter's answers kept the leader in its term, so the sessions stayed open although nothing could commit.
 
 **Fix.** Once the leader has uncommitted batches, and no majority has taken any part of them for 15 s, the sequencer closes all sessions. A new one opens only with a commit. After 30 s more, a commit that was sent fails with
-`40003`, and any other request with `57P03`. A slow transfer counts as progress. A `COPY` whose staged rows were in flight gets `40001`, because it cannot have committed.
+`40003`, and any other request with `57P03`. A slow transfer counts as progress. A `COPY` whose staged rows were in flight [gets `57P03`](bug-staged-write-waits-twice.md), because it cannot have committed.
 
 **Rejected.** A timeout in the open session would keep strict reads available. A client could then get `40003`, look for its transaction, find nothing and repeat it, and both would commit when the third voter returns.
 

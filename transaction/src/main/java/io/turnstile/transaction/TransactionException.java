@@ -22,11 +22,12 @@ public class TransactionException extends RuntimeException {
   private final @Nullable Long relationId;
 
   public TransactionException(Reason reason, String message) {
-    this(reason, message, null);
+    this(reason, message, null, null);
   }
 
-  private TransactionException(Reason reason, String message, @Nullable Long relationId) {
-    super(message, null, false, false);
+  private TransactionException(
+      Reason reason, String message, @Nullable Long relationId, @Nullable Throwable cause) {
+    super(message, cause, false, false);
     this.reason = reason;
     this.relationId = relationId;
   }
@@ -34,7 +35,16 @@ public class TransactionException extends RuntimeException {
   /** Returns the conflict of a transaction whose read of {@code relationId} has changed. */
   public static TransactionException createReadConflict(long relationId) {
     return new TransactionException(
-        Reason.CONFLICT, describeReadConflict("relationId=" + relationId), relationId);
+        Reason.CONFLICT, describeReadConflict("relationId=" + relationId), relationId, null);
+  }
+
+  /** Returns the failure of a sent commit whose outcome {@code cause} has left unknown. */
+  public static TransactionException createUnknownOutcome(Throwable cause) {
+    return new TransactionException(
+        Reason.OUTCOME_UNKNOWN,
+        "the transaction may or may not have committed: " + cause.getMessage(),
+        null,
+        cause);
   }
 
   public static String describeReadConflict(String source) {

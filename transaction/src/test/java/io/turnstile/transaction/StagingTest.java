@@ -340,6 +340,20 @@ final class StagingTest {
   }
 
   /** Inserts every second key from {@code firstKey}, with a uniqueness read of each. */
+  @Test
+  void chunkWithoutASequencerFailsWithoutARetryableConflict() {
+    Transaction load = loadRows(1, 0, ROW_COUNT);
+    for (int i = 0; i < 100; i++) {
+      load.put(createKey(1, 2L * ROW_COUNT + i), encodeValue(1));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.links.isolateHost(cluster.nodes.get(1).descriptor.peerAddress().host());
+
+    cluster.assertFails(
+        load.stageWritesIfNeeded().thenCompose(_ -> load.commit()), Reason.NOT_SERVING);
+    assertThat(cluster.nodes.get(1).origin.getStatistics().getUnknownOutcomeCount()).isPositive();
+  }
+
   private Transaction loadRows(int nodeIndex, int firstKey, int rowCount) {
     Transaction load = cluster.beginStrict(nodeIndex);
     for (int i = 0; i < rowCount; i++) {

@@ -141,14 +141,17 @@ final class CommitResolver {
         failure -> {
           timer.cancel();
           if (runningScans.remove(runningScan)) {
-            commits.forEach(pending -> failUnknown(pending, String.valueOf(failure.getMessage())));
+            commits.forEach(pending -> failUnknown(pending, failure));
           }
         });
   }
 
   /** Fails the commits that satisfy {@code condition} and whose scan has not started. */
   void failMatching(Predicate<PendingOperation> condition, String reason) {
-    unresolved.stream().filter(condition).forEach(pending -> failUnknown(pending, reason));
+    unresolved.stream()
+        .filter(condition)
+        .forEach(
+            pending -> failUnknown(pending, new TransactionException(Reason.NOT_SERVING, reason)));
     unresolved.removeIf(condition);
   }
 
@@ -169,10 +172,8 @@ final class CommitResolver {
     return createLogKey.apply(commit.getTransactionId());
   }
 
-  private void failUnknown(PendingOperation commit, String reason) {
+  private void failUnknown(PendingOperation commit, Throwable cause) {
     context.statistics().unknownOutcomeCount.increment();
-    commit.outcome.completeExceptionally(
-        new TransactionException(
-            Reason.OUTCOME_UNKNOWN, "the transaction may or may not have committed: " + reason));
+    commit.outcome.completeExceptionally(TransactionException.createUnknownOutcome(cause));
   }
 }

@@ -170,6 +170,11 @@ public final class StageWriter implements AutoCloseable {
       Throwable cause = Futures.unwrapFailure(Objects.requireNonNull(failure));
       if (cause instanceof TransactionException exception
           && exception.getReason() == Reason.OUTCOME_UNKNOWN) {
+        if (exception.getCause() instanceof TransactionException outage
+            && outage.getReason() == Reason.NOT_SERVING) {
+          // A conflict would be retried, and wait for a sequencer a second time.
+          throw outage;
+        }
         throw new TransactionException(
             Reason.CONFLICT, "the connection to the sequencer failed during a bulk write");
       }
