@@ -162,6 +162,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A `setval` just before an unused start was ignored](bug-setval-before-unused-start.md)
 - [A node that missed an archiver's run purged unread log](bug-stale-archive-position-purged-log.md)
 - [A restarted replica deleted unread log to copy instead of replaying](bug-rejoin-copy-deleted-unread-log.md)
+- [A stale archive position made a replica replay a damaged backlog](bug-stale-archive-position-prevented-copy.md)
+- [`node remove` counted on a lagging replica](bug-removal-counted-lagging-replica.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity

@@ -7,7 +7,7 @@ unread log. That replica was down during 200 MB of updates. After its restart, `
 
 **Fix.** A node replays if that pin precedes the end of its log. A copy that is required, because no peer continues the log, still resets it.
 
-**Cost.** Such a replica replays a long backlog although a copy would be faster. That also applies if a peer has the same log, or if a running archiver
-was slightly behind when the replica stopped.
+**Cost.** Such a replica replays a long backlog although a copy would be faster. That also applies if a peer has the same log.
+The fix caused [a regression with a running archiver](bug-stale-archive-position-prevented-copy.md).
 
 **Test.** `RejoinSimulationTest.replicaReplaysALongBacklogIfAnArchiveHasNotReadItsLog`.

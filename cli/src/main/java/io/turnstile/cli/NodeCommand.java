@@ -8,6 +8,8 @@ import io.turnstile.server.DataDirectoryLock;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.backup.ArchiveRegistry.RetainedLog;
+import io.turnstile.server.backup.RemovalGuard;
+import io.turnstile.server.backup.RemovalGuard.MissingLog;
 import io.turnstile.server.http.NodeRoutes.CopyRate;
 import io.turnstile.server.http.NodeRoutes.MoveConfirmation;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
@@ -40,7 +42,7 @@ import picocli.CommandLine.TypeConversionException;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class NodeCommand {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration REMOVE_TIMEOUT = Duration.ofSeconds(70);
+  private static final Duration REMOVE_TIMEOUT = Duration.ofSeconds(80);
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(30);
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
@@ -107,7 +109,8 @@ final class NodeCommand {
               arity = "1..*",
               paramLabel = "NODE_ID",
               description = "From 'turnstile node list'.")
-          List<Integer> nodeIds) {
+          List<Integer> nodeIds)
+      throws InterruptedException {
     try (NodeClient client = endpoints.createClient()) {
       Address endpoint = endpoints.selectEndpoint(client);
       NodeStatus status = client.getStatus(endpoint);
@@ -148,37 +151,45 @@ final class NodeCommand {
 
   /** A joiner's log begins at its join, so it lacks what a stopped archive has yet to read. */
   private static void checkUnarchivedLogRemains(
-      NodeClient client, List<MemberStatus> members, List<Integer> nodeIds) {
+      NodeClient client, List<MemberStatus> members, List<Integer> nodeIds)
+      throws InterruptedException {
     Map<Boolean, List<MemberStatus>> membersByRemoval =
         members.stream()
             .filter(member -> member.liveness() == Liveness.LIVE)
             .collect(Collectors.partitioningBy(member -> nodeIds.contains(member.nodeId())));
+    List<RetainedLog> removedLogs =
+        fetchRetainedLogs(client, membersByRemoval.getOrDefault(true, List.of()));
     // The latest, because a node that has missed an archive's last report has an earlier position.
     Map<UUID, Long> archivePositions = new TreeMap<>();
-    for (RetainedLog log :
-        fetchRetainedLogs(client, membersByRemoval.getOrDefault(true, List.of()))) {
+    for (RetainedLog log : removedLogs) {
       log.archivePositions()
           .forEach((id, position) -> archivePositions.merge(id, position, Math::max));
     }
     if (archivePositions.isEmpty()) {
       return;
     }
-    List<RetainedLog> remainingLogs =
-        fetchRetainedLogs(
-            client,
-            membersByRemoval.getOrDefault(false, List.of()).stream()
-                .filter(member -> !member.leaving())
-                .toList());
-    archivePositions.forEach(
-        (archiveId, position) -> {
-          if (remainingLogs.stream()
-              .noneMatch(log -> log.canContinueArchive(archiveId, position))) {
-            throw new CommandException(
-                ExitCode.FAILURE,
-                "no remaining node has the log after position=%d, which archiveId=%s has not read; no node was removed. Run 'turnstile log archive', or 'turnstile log release'"
-                    .formatted(position, archiveId));
-          }
-        });
+    long endPosition =
+        removedLogs.stream().mapToLong(RetainedLog::logEndPosition).max().orElseThrow();
+    List<MemberStatus> remainingMembers =
+        membersByRemoval.getOrDefault(false, List.of()).stream()
+            .filter(member -> !member.leaving())
+            .toList();
+    long deadlineNanos = System.nanoTime() + RemovalGuard.CATCH_UP_TIMEOUT.toNanos();
+    while (true) {
+      // Evaluated before the requests, because one that times out delays the others' answers.
+      boolean canRetry = System.nanoTime() - deadlineNanos < 0;
+      List<RetainedLog> remainingLogs = fetchRetainedLogs(client, remainingMembers);
+      MissingLog missingLog =
+          RemovalGuard.findMissingLog(archivePositions, endPosition, remainingLogs).orElse(null);
+      if (missingLog == null) {
+        return;
+      }
+      if (!missingLog.hasLaggingCopy() || !canRetry) {
+        throw new CommandException(
+            ExitCode.FAILURE, missingLog.formatMessage("no node was removed"));
+      }
+      Thread.sleep(RemovalGuard.CATCH_UP_POLL_INTERVAL);
+    }
   }
 
   /** Omits the members that do not answer. */

@@ -180,6 +180,48 @@ final class RejoinSimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaCopiesOnlyIfTheArchiveHasReadItsLogSinceItStopped(boolean hasArchiveAdvanced) {
+    SimulatedNode source = startVoters().getFirst();
+    SimulatedNode replica = addReplicas(1).getFirst();
+    ChangeLog sourceLog = source.getCore().getChangeLog();
+    var _ = sourceLog.createPin(LogPosition.ZERO);
+    LogPosition archivePosition = replica.getCore().getChangeLog().getLastBounds().end().position();
+    for (SimulatedNode node : List.of(source, replica)) {
+      registerBackupHandlers(node);
+      reportArchivePosition(source, node, archivePosition);
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    replica.getCore().getChangeLog().sync();
+    stopNode(replica);
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    waitUntil(() -> sourceLog.estimateBytesAfter(position) > 100_000);
+    if (hasArchiveAdvanced) {
+      reportArchivePosition(source, source, sourceLog.getLastBounds().end().position());
+    }
+
+    replica.startProcess();
+    registerBackupHandlers(replica);
+    waitUntilAllServe();
+
+    if (hasArchiveAdvanced) {
+      assertThat(getStatus(replica).lastRestartReason()).contains("copying is faster than replay");
+    } else {
+      assertThat(replica.getCore().getChangeLog().getLastBounds().start().position())
+          .isLessThanOrEqualTo(archivePosition);
+    }
+  }
+
+  private void reportArchivePosition(
+      SimulatedNode caller, SimulatedNode target, LogPosition position) {
+    callNode(
+        caller,
+        target,
+        BackupProtocol.REPORT_ARCHIVE,
+        new BackupProtocol.ArchiveProgress(new UUID(1, 1), 0, position));
+  }
+
   private static void registerBackupHandlers(SimulatedNode node) {
     var _ =
         BackupSource.registerHandlers(

@@ -42,7 +42,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -196,11 +196,13 @@ public final class NodeLifecycle {
   }
 
   /**
-   * A restarted node prefers replay to a faster copy if the thread-safe {@code hasUnarchivedLog}
-   * returns true. Precedes {@link #start}.
+   * A restarted node prefers replay to a faster copy if the thread-safe {@code unarchivedLogCheck},
+   * given the addresses of the serving peers, completes with true or fails. Precedes {@link
+   * #start}.
    */
-  public void setUnarchivedLogCheck(BooleanSupplier hasUnarchivedLog) {
-    rejoinPlanner.setUnarchivedLogCheck(hasUnarchivedLog);
+  public void setUnarchivedLogCheck(
+      Function<List<Address>, CompletableFuture<Boolean>> unarchivedLogCheck) {
+    rejoinPlanner.setUnarchivedLogCheck(unarchivedLogCheck);
   }
 
   /** Replaces {@code --max-copy-rate}; empty means no limit. Callable on any thread. */

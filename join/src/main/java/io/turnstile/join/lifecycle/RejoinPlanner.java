@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,8 @@ final class RejoinPlanner {
 
   private final JoinDependencies node;
   private final long minSkippedLogBytes;
-  private volatile BooleanSupplier hasUnarchivedLog = () -> false;
+  private volatile Function<List<Address>, CompletableFuture<Boolean>> unarchivedLogCheck =
+      _ -> CompletableFuture.completedFuture(false);
 
   RejoinPlanner(JoinDependencies node, CopyLimits limits, JoinProgress progress) {
     this.node = node;
@@ -60,8 +61,9 @@ final class RejoinPlanner {
                 CompletableFuture.completedFuture(measureBacklog(request, progress.isServing())));
   }
 
-  void setUnarchivedLogCheck(BooleanSupplier hasUnarchivedLog) {
-    this.hasUnarchivedLog = hasUnarchivedLog;
+  void setUnarchivedLogCheck(
+      Function<List<Address>, CompletableFuture<Boolean>> unarchivedLogCheck) {
+    this.unarchivedLogCheck = unarchivedLogCheck;
   }
 
   /** Completes with a reason if copying is cheaper and no archive needs the log. Never fails. */
@@ -85,10 +87,21 @@ final class RejoinPlanner {
                     .toList())
             .whenComplete((_, _) -> firstAnswer.cancel(false));
     return firstAnswer
-        .thenCompose(backlog -> compareCosts(backlog, view.shardCount()))
-        // A copy resets the log, which can be the only one that continues an archive.
-        .thenApply(reason -> reason.filter(_ -> !hasUnarchivedLog.getAsBoolean()))
+        .thenCompose(
+            backlog ->
+                compareCosts(backlog, view.shardCount())
+                    .thenCompose(reason -> rejectCopyIfLogIsUnarchived(reason, backlog.peers)))
         .exceptionally(_ -> Optional.empty());
+  }
+
+  /** A copy resets the log, which can be the only one that continues an archive. */
+  private CompletableFuture<Optional<String>> rejectCopyIfLogIsUnarchived(
+      Optional<String> reason, List<Address> peers) {
+    return reason.isEmpty()
+        ? CompletableFuture.completedFuture(reason)
+        : unarchivedLogCheck
+            .apply(peers)
+            .thenApply(hasUnarchivedLog -> reason.filter(_ -> !hasUnarchivedLog));
   }
 
   private Backlog measureBacklog(BacklogRequest request, boolean isServing) {

@@ -14,6 +14,7 @@ import io.turnstile.runtime.StateFile;
 import io.turnstile.server.LagTracker;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
 import io.turnstile.server.backup.BackupProtocol.KnownArchives;
+import io.turnstile.server.backup.BackupProtocol.LogRetention;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,9 +59,11 @@ public final class ArchiveRegistry {
    * What {@code node remove} compares, so that it keeps a copy of each archive's unread log.
    *
    * @param logStartPosition the position after which the node's log begins
+   * @param logEndPosition the position of the log's last committed record
    * @param archivePositions by archive ID, if the log after that position is on the node
    */
-  public record RetainedLog(long logStartPosition, Map<UUID, Long> archivePositions) {
+  public record RetainedLog(
+      long logStartPosition, long logEndPosition, Map<UUID, Long> archivePositions) {
     /**
      * Returns whether the archive can continue here, if another node knows it at {@code position}.
      * Without its own position of the archive, this node would not protect the log.
@@ -69,6 +72,14 @@ public final class ArchiveRegistry {
       Long ownPosition = archivePositions.get(archiveId);
       return ownPosition != null
           && (logStartPosition <= position || ownPosition > logStartPosition);
+    }
+
+    /**
+     * Returns whether this log replaces one that ends at {@code endPosition}. A node that lags can
+     * lose its only source of the remainder together with that log.
+     */
+    public boolean canContinueArchiveThrough(UUID archiveId, long position, long endPosition) {
+      return canContinueArchive(archiveId, position) && logEndPosition >= endPosition;
     }
   }
 
@@ -103,8 +114,7 @@ public final class ArchiveRegistry {
   private long lastWriteNanos;
   private boolean hasWriteFailed;
   private volatile long lagMillis;
-  private volatile LogPosition pinnedPosition = LogPosition.ZERO;
-  private volatile RetainedLog retainedLog = new RetainedLog(Long.MAX_VALUE, Map.of());
+  private volatile RetainedLog retainedLog = new RetainedLog(Long.MAX_VALUE, 0, Map.of());
 
   ArchiveRegistry(Environment environment, ConsensusLog changeLog, Path dataDirectory) {
     this.changeLog = changeLog;
@@ -136,12 +146,52 @@ public final class ArchiveRegistry {
     return retainedLog;
   }
 
-  /** Returns whether an archive may need a batch of this node's log. Thread-safe. */
-  boolean hasUnarchivedLog() {
-    return changeLog
-        .getBounds()
-        .filter(bounds -> pinnedPosition.isBefore(bounds.end().position()))
-        .isPresent();
+  /**
+   * Returns whether an archive may need a batch of this node's log. The node's own positions date
+   * from before its restart, so {@code peers} can overrule them. An archive can also move back, so
+   * that requires a peer that still has the same batches.
+   */
+  boolean hasUnarchivedLog(List<LogRetention> peers) {
+    ChangeLog.Bounds bounds = changeLog.getBounds().orElse(null);
+    if (bounds == null) {
+      return false;
+    }
+    LogPosition end = bounds.end().position();
+    return Stream.concat(listArchives().stream(), stored.archives().stream())
+        .anyMatch(
+            archive -> {
+              LogPosition position =
+                  findRetainedPosition(archive).orElse(bounds.start().position());
+              return position.isBefore(end)
+                  && !(isAdvancedOrReleased(archive, end, peers)
+                      && peers.stream().anyMatch(peer -> peer.containsRange(position, end)));
+            });
+  }
+
+  /**
+   * Returns whether a peer has {@code archive} after {@code end} or has released it, and no peer
+   * has it at an earlier position. A report of {@code end} itself can be older than this node's.
+   */
+  private boolean isAdvancedOrReleased(
+      ArchiveProgress archive, LogPosition end, List<LogRetention> peers) {
+    Predicate<ArchiveProgress> hasSameId = other -> other.archiveId().equals(archive.archiveId());
+    List<ArchiveProgress> peerReports =
+        peers.stream()
+            .flatMap(peer -> peer.knownArchives().archives().stream())
+            .filter(hasSameId)
+            .toList();
+    if (peerReports.isEmpty()) {
+      return peers.stream()
+          .flatMap(peer -> peer.knownArchives().released().stream())
+          .filter(hasSameId)
+          .anyMatch(release -> !archive.isAfter(release));
+    }
+    long recoveryCount =
+        Math.max(
+            archive.recoveryCount(), Terms.getRecoveryCount(changeLog.getCommitPoint().term()));
+    return peerReports.stream()
+        .allMatch(
+            report -> report.recoveryCount() >= recoveryCount && report.position().isAfter(end));
   }
 
   /** Omits a peer's progress, which the archiver would take for that of a clone. */
@@ -300,7 +350,7 @@ public final class ArchiveRegistry {
     }
     List<ArchiveProgress> archives = listArchives();
     // An archive that seems to be beyond a gap may have advanced without reaching this node.
-    pinnedPosition =
+    LogPosition pinnedPosition =
         Stream.concat(archives.stream(), stored.archives().stream())
             .map(archive -> findRetainedPosition(archive).orElse(bounds.start().position()))
             .reduce(LogPosition.MAX, LogPosition::min);
@@ -310,8 +360,8 @@ public final class ArchiveRegistry {
       findRetainedPosition(archive)
           .ifPresent(position -> archivePositions.put(archive.archiveId(), position.value()));
     }
-    retainedLog = new RetainedLog(bounds.start().position().value(), archivePositions);
     LogPosition end = bounds.end().position();
+    retainedLog = new RetainedLog(bounds.start().position().value(), end.value(), archivePositions);
     LogPosition slowest =
         archives.stream()
             .map(archive -> findRetainedPosition(archive).orElse(archive.position()))

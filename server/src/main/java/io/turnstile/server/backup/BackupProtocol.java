@@ -44,6 +44,13 @@ public final class BackupProtocol {
    */
   public record KnownArchives(List<ArchiveProgress> archives, List<ArchiveProgress> released) {}
 
+  /** The bounds of a node's log, and the archives for which it keeps that log. */
+  public record LogRetention(LogPosition start, LogPosition end, KnownArchives knownArchives) {
+    boolean containsRange(LogPosition rangeStart, LogPosition rangeEnd) {
+      return !start.isAfter(rangeStart) && !end.isBefore(rangeEnd);
+    }
+  }
+
   /**
    * A node's change log.
    *
@@ -81,6 +88,12 @@ public final class BackupProtocol {
   public static final RpcMethod<RpcMethod.Empty, KnownArchives> LIST_ARCHIVES =
       RpcMethod.of(
           "backup.listArchives", TrafficClass.CONTROL, RpcMethod.Empty.class, KnownArchives.class);
+  public static final RpcMethod<RpcMethod.Empty, LogRetention> DESCRIBE_RETENTION =
+      RpcMethod.of(
+          "backup.describeRetention",
+          TrafficClass.CONTROL,
+          RpcMethod.Empty.class,
+          LogRetention.class);
   public static final RpcMethod<RpcMethod.Empty, CatalogValues> READ_CATALOG =
       RpcMethod.of(
           "backup.readCatalog", TrafficClass.BULK, RpcMethod.Empty.class, CatalogValues.class);

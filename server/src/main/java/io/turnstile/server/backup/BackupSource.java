@@ -1,10 +1,13 @@
 package io.turnstile.server.backup;
 
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Member;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
+import io.turnstile.server.backup.BackupProtocol.LogRetention;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
@@ -62,7 +65,9 @@ public final class BackupSource {
         eventLoop,
         _ -> CompletableFuture.completedFuture(readCatalog(core.getStore())));
     var archives = new ArchiveRegistry(environment, core.getChangeLog(), dataDirectory);
-    core.getLifecycle().setUnarchivedLogCheck(archives::hasUnarchivedLog);
+    core.getLifecycle()
+        .setUnarchivedLogCheck(
+            peerAddresses -> checkUnarchivedLog(network, eventLoop, archives, peerAddresses));
     eventLoop.scheduleRepeatedly(Duration.ofMillis(200), archives::runMaintenance);
     eventLoop.scheduleRepeatedly(
         PEER_POLL_INTERVAL,
@@ -84,6 +89,17 @@ public final class BackupSource {
         eventLoop,
         _ -> CompletableFuture.completedFuture(archives.listKnownArchives()));
     network.register(
+        BackupProtocol.DESCRIBE_RETENTION,
+        eventLoop,
+        _ -> {
+          ChangeLog.Bounds bounds = getLogBounds(core);
+          return CompletableFuture.completedFuture(
+              new LogRetention(
+                  bounds.start().position(),
+                  bounds.end().position(),
+                  archives.listKnownArchives()));
+        });
+    network.register(
         BackupProtocol.REPORT_ARCHIVE,
         eventLoop,
         progress -> {
@@ -98,13 +114,44 @@ public final class BackupSource {
     return archives;
   }
 
+  /** Calls {@code peerAddresses} only if this node's own positions require its log. */
+  private static CompletableFuture<Boolean> checkUnarchivedLog(
+      Network network, EventLoop eventLoop, ArchiveRegistry archives, List<Address> peerAddresses) {
+    return CompletableFuture.supplyAsync(() -> archives.hasUnarchivedLog(List.of()), eventLoop)
+        .thenCompose(
+            hasUnarchivedLog ->
+                hasUnarchivedLog
+                    ? fetchRetentions(network, peerAddresses)
+                        .thenApplyAsync(archives::hasUnarchivedLog, eventLoop)
+                    : CompletableFuture.completedFuture(false));
+  }
+
+  /** Omits the peers that do not answer. */
+  private static CompletableFuture<List<LogRetention>> fetchRetentions(
+      Network network, List<Address> peerAddresses) {
+    return Futures.collectAll(
+            peerAddresses.stream().map(address -> fetchRetention(network, address)).toList())
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  }
+
+  private static CompletableFuture<Optional<LogRetention>> fetchRetention(
+      Network network, Address address) {
+    return network
+        .call(address, BackupProtocol.DESCRIBE_RETENTION, new RpcMethod.Empty(), PEER_POLL_TIMEOUT)
+        .handle((retention, _) -> Optional.ofNullable(retention));
+  }
+
+  private static ChangeLog.Bounds getLogBounds(NodeCore core) {
+    return core.getChangeLog()
+        .getBounds()
+        .orElseThrow(() -> new IllegalStateException("the node has no log"));
+  }
+
   private static BackupProtocol.LogDescription describeLog(
       NodeCore core, Optional<ArchiveProgress> previousProgress) {
     long term = core.getChangeLog().getCommitPoint().term();
     return new BackupProtocol.LogDescription(
-        core.getChangeLog()
-            .getBounds()
-            .orElseThrow(() -> new IllegalStateException("the node has no log")),
+        getLogBounds(core),
         term,
         core.getSequencer().isLeading(),
         listMemberAddresses(core),

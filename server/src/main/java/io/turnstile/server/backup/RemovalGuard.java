@@ -11,6 +11,7 @@ import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +30,44 @@ import java.util.stream.Collectors;
 public final class RemovalGuard {
   record ArchivePosition(UUID archiveId, long position) {}
 
-  record NodeLog(long logStartPosition, List<ArchivePosition> archives, boolean isBeingRemoved) {
+  record NodeLog(
+      long logStartPosition,
+      long logEndPosition,
+      List<ArchivePosition> archives,
+      boolean isBeingRemoved) {
     RetainedLog toRetainedLog() {
       return new RetainedLog(
           logStartPosition,
+          logEndPosition,
           archives.stream()
               .collect(Collectors.toMap(ArchivePosition::archiveId, ArchivePosition::position)));
     }
   }
+
+  /**
+   * Log that an archive has not read, and that no remaining node has completely.
+   *
+   * @param hasLaggingCopy whether a remaining node lacks only the end, and so may catch up
+   */
+  public record MissingLog(
+      UUID archiveId, long position, long endPosition, boolean hasLaggingCopy) {
+    /** Returns the error message, in which {@code outcome} states that the removal was refused. */
+    public String formatMessage(String outcome) {
+      return "no remaining node has the log after position=%d, which archiveId=%s has not read; %s. %s 'turnstile log archive', or 'turnstile log release'"
+          .formatted(
+              position,
+              archiveId,
+              outcome,
+              hasLaggingCopy
+                  ? "Retry when the lagging node has reached position=" + endPosition + ", or run"
+                  : "Run");
+    }
+  }
+
+  /** How long a removal waits for a lagging log. Under writes, every other log lags briefly. */
+  public static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
+
+  public static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final RpcMethod<UUID, NodeLog> BEGIN_REMOVAL =
       RpcMethod.of("backup.beginRemoval", TrafficClass.CONTROL, UUID.class, NodeLog.class);
@@ -54,6 +85,7 @@ public final class RemovalGuard {
 
   private final Environment environment;
   private final Clock clock;
+  private final EventLoop eventLoop;
   private final Network network;
   private final Supplier<RetainedLog> retainedLog;
 
@@ -66,7 +98,7 @@ public final class RemovalGuard {
     this.network = network;
     this.retainedLog = retainedLog;
     clock = environment.getClock();
-    EventLoop eventLoop = environment.createEventLoop("removal-guard");
+    eventLoop = environment.createEventLoop("removal-guard");
     network.register(DESCRIBE_LOG, eventLoop, _ -> describeLog());
     network.register(
         BEGIN_REMOVAL,
@@ -106,7 +138,12 @@ public final class RemovalGuard {
             answer ->
                 answer
                     .filter(log -> !log.archives().isEmpty())
-                    .map(log -> compareLogs(log, otherAddresses))
+                    .map(
+                        log ->
+                            compareLogs(
+                                log,
+                                otherAddresses,
+                                clock.getMonotonicNanos() + CATCH_UP_TIMEOUT.toNanos()))
                     .orElseGet(CompletableFuture::allOf))
         .exceptionallyCompose(
             failure ->
@@ -114,17 +151,59 @@ public final class RemovalGuard {
                     .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
-  private CompletableFuture<Void> compareLogs(NodeLog removed, List<Address> otherAddresses) {
+  /**
+   * Returns the log after one of {@code archivePositions} and through {@code endPosition} that none
+   * of {@code remainingLogs} has. Prefers a result without a lagging copy, which needs no retry.
+   */
+  public static Optional<MissingLog> findMissingLog(
+      Map<UUID, Long> archivePositions, long endPosition, List<RetainedLog> remainingLogs) {
+    return archivePositions.entrySet().stream()
+        .filter(
+            archive ->
+                remainingLogs.stream()
+                    .noneMatch(
+                        log ->
+                            log.canContinueArchiveThrough(
+                                archive.getKey(), archive.getValue(), endPosition)))
+        .map(
+            archive ->
+                new MissingLog(
+                    archive.getKey(),
+                    archive.getValue(),
+                    endPosition,
+                    remainingLogs.stream()
+                        .anyMatch(
+                            log -> log.canContinueArchive(archive.getKey(), archive.getValue()))))
+        .min(Comparator.comparing(MissingLog::hasLaggingCopy));
+  }
+
+  private CompletableFuture<Void> compareLogs(
+      NodeLog removed, List<Address> otherAddresses, long deadlineNanos) {
+    // Evaluated before the calls, because one that times out delays the others' answers.
+    boolean canRetry = clock.getMonotonicNanos() - deadlineNanos < 0;
     return Futures.collectAll(
             otherAddresses.stream()
                 .map(address -> callNode(address, DESCRIBE_LOG, new RpcMethod.Empty()))
                 .toList())
-        .thenAccept(
-            answers ->
-                checkLogRemains(removed, answers.stream().flatMap(Optional::stream).toList()));
+        .thenComposeAsync(
+            answers -> {
+              List<NodeLog> others = answers.stream().flatMap(Optional::stream).toList();
+              MissingLog missingLog = findMissingLogOfNode(removed, others).orElse(null);
+              if (missingLog == null) {
+                return CompletableFuture.allOf();
+              }
+              if (!missingLog.hasLaggingCopy() || !canRetry) {
+                throw new IllegalStateException(
+                    missingLog.formatMessage("the node was not removed"));
+              }
+              var delay = new CompletableFuture<Boolean>();
+              var _ = eventLoop.schedule(CATCH_UP_POLL_INTERVAL, () -> delay.complete(true));
+              return delay.thenCompose(_ -> compareLogs(removed, otherAddresses, deadlineNanos));
+            },
+            eventLoop);
   }
 
-  private static void checkLogRemains(NodeLog removed, List<NodeLog> others) {
+  private static Optional<MissingLog> findMissingLogOfNode(NodeLog removed, List<NodeLog> others) {
     // The latest, because a node that has missed an archive's last report has an earlier position.
     Map<UUID, Long> positions = new TreeMap<>(removed.toRetainedLog().archivePositions());
     others.stream()
@@ -132,16 +211,10 @@ public final class RemovalGuard {
         .flatMap(log -> log.archives().stream())
         .filter(archive -> positions.containsKey(archive.archiveId()))
         .forEach(archive -> positions.merge(archive.archiveId(), archive.position(), Math::max));
-    positions.forEach(
-        (archiveId, position) -> {
-          if (others.stream()
-              .filter(log -> !log.isBeingRemoved())
-              .noneMatch(log -> log.toRetainedLog().canContinueArchive(archiveId, position))) {
-            throw new IllegalStateException(
-                "no remaining node has the log after position=%d, which archiveId=%s has not read; the node was not removed. Run 'turnstile log archive', or 'turnstile log release'"
-                    .formatted(position, archiveId));
-          }
-        });
+    return findMissingLog(
+        positions,
+        removed.logEndPosition(),
+        others.stream().filter(log -> !log.isBeingRemoved()).map(NodeLog::toRetainedLog).toList());
   }
 
   private <RequestT> CompletableFuture<Optional<NodeLog>> callNode(
@@ -159,6 +232,7 @@ public final class RemovalGuard {
     return CompletableFuture.completedFuture(
         new NodeLog(
             log.logStartPosition(),
+            log.logEndPosition(),
             log.archivePositions().entrySet().stream()
                 .map(entry -> new ArchivePosition(entry.getKey(), entry.getValue()))
                 .toList(),

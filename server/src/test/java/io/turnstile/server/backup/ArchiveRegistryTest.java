@@ -14,6 +14,8 @@ import io.turnstile.log.Terms;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
+import io.turnstile.server.backup.BackupProtocol.KnownArchives;
+import io.turnstile.server.backup.BackupProtocol.LogRetention;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
@@ -247,6 +249,58 @@ final class ArchiveRegistryTest {
     node.registry.mergeArchives(peer.registry.listKnownArchives());
     KnownIssue.expectFailure(
         () -> assertThat(node.registry.listKnownArchives().archives()).isEmpty());
+  }
+
+  @Test
+  void logIsArchivedOnlyIfEveryPeerPositionFollowsItsEnd() {
+    node.appendRecords(20, 1);
+    node.reportProgress(0, 15);
+    assertThat(hasUnarchivedLog(createPeer(15, 0, 21))).isFalse();
+    assertThat(hasUnarchivedLog()).isTrue();
+    assertThat(hasUnarchivedLog(createPeer(15, 0, 20))).isTrue();
+    assertThat(hasUnarchivedLog(createPeer(15, 0, 21), createPeer(15, 0, 18))).isTrue();
+    assertThat(hasUnarchivedLog(createPeer(0, new KnownArchives(List.of(), List.of())))).isTrue();
+  }
+
+  @Test
+  void lastCopyOfTheLogIsUnarchivedAlthoughAPeerHasALaterPosition() {
+    node.appendRecords(20, 1);
+    node.reportProgress(0, 15);
+    assertThat(hasUnarchivedLog(createPeer(16, 0, 30))).isTrue();
+  }
+
+  @Test
+  void logIsUnarchivedIfAPeerPositionBelongsToADiscardedHistory() {
+    node.appendRecords(20, Terms.RECOVERY_GAP);
+    node.reportProgress(0, 15);
+    assertThat(hasUnarchivedLog(createPeer(0, 0, 30))).isTrue();
+    assertThat(hasUnarchivedLog(createPeer(0, 1, 10))).isTrue();
+    assertThat(hasUnarchivedLog(createPeer(0, 1, 30))).isFalse();
+  }
+
+  @Test
+  void logIsUnarchivedAfterAPeersReleaseOnlyIfTheArchiveHasResumed() {
+    node.appendRecords(20, 1);
+    node.reportProgress(0, 15);
+    LogRetention peer =
+        createPeer(0, new KnownArchives(List.of(), node.registry.listKnownArchives().archives()));
+    assertThat(hasUnarchivedLog(peer)).isFalse();
+    assertThat(hasUnarchivedLog(peer, createPeer(0, 0, 16))).isTrue();
+    node.reportProgress(0, 16);
+    assertThat(hasUnarchivedLog(peer)).isTrue();
+  }
+
+  private boolean hasUnarchivedLog(LogRetention... peers) {
+    return node.registry.hasUnarchivedLog(List.of(peers));
+  }
+
+  private static LogRetention createPeer(long logStart, long recoveryCount, long archivePosition) {
+    var archive = new ArchiveProgress(ARCHIVE_ID, recoveryCount, new LogPosition(archivePosition));
+    return createPeer(logStart, new KnownArchives(List.of(archive), List.of()));
+  }
+
+  private static LogRetention createPeer(long logStart, KnownArchives archives) {
+    return new LogRetention(new LogPosition(logStart), new LogPosition(40), archives);
   }
 
   private void reportPositionBeforeLogStart() {

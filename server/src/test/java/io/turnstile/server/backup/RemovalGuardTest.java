@@ -9,6 +9,7 @@ import io.turnstile.testing.SimulatedNetwork;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +20,13 @@ import org.junit.jupiter.api.Test;
 
 final class RemovalGuardTest {
   private static final UUID ARCHIVE_ID = new UUID(5, 6);
-  private static final RetainedLog UNREAD_LOG = new RetainedLog(0, Map.of(ARCHIVE_ID, 10L));
-  private static final RetainedLog JOINER_LOG = new RetainedLog(20, Map.of());
+  private static final RetainedLog UNREAD_LOG = new RetainedLog(0, 30, Map.of(ARCHIVE_ID, 10L));
+  private static final RetainedLog JOINER_LOG = new RetainedLog(20, 30, Map.of());
 
   private final Simulation simulation = new Simulation(1);
   private final NetworkLinks links = new NetworkLinks(simulation);
   private final List<RemovalGuard> guards = new ArrayList<>();
+  private final List<RetainedLog> retainedLogs = new ArrayList<>();
 
   @Test
   void keepsTheLastNodeWithUnreadLog() {
@@ -52,7 +54,7 @@ final class RemovalGuardTest {
 
   @Test
   void aNodeThatHasTheLogButNoPositionOfTheArchiveDoesNotCount() {
-    addNodes(UNREAD_LOG, new RetainedLog(5, Map.of()));
+    addNodes(UNREAD_LOG, new RetainedLog(5, 30, Map.of()));
     assertThat(simulation.await(canRemove(1, 0))).isFalse();
   }
 
@@ -63,13 +65,39 @@ final class RemovalGuardTest {
     assertThat(simulation.await(canRemove(1, 0))).isTrue();
   }
 
+  @Test
+  void aNodeThatLacksTheEndOfTheUnreadLogDoesNotCount() {
+    addNodes(UNREAD_LOG, createUnreadLog(15), JOINER_LOG);
+    assertThat(simulation.await(canRemove(2, 0))).isFalse();
+    assertThat(simulation.await(canRemove(2, 1))).isTrue();
+  }
+
+  @Test
+  void waitsUntilALaggingNodeReachesTheInitialEndOfTheRemovedLog() {
+    addNodes(UNREAD_LOG, createUnreadLog(15), JOINER_LOG);
+    CompletableFuture<Boolean> removal = canRemove(2, 0);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(removal).isNotDone();
+    retainedLogs.set(0, createUnreadLog(40));
+    retainedLogs.set(1, createUnreadLog(30));
+    assertThat(simulation.await(removal)).isTrue();
+  }
+
+  private static RetainedLog createUnreadLog(long endPosition) {
+    return new RetainedLog(0, endPosition, UNREAD_LOG.archivePositions());
+  }
+
   private void addNodes(RetainedLog... logs) {
     for (RetainedLog log : logs) {
-      String host = getAddress(guards.size()).host();
+      int nodeIndex = guards.size();
+      retainedLogs.add(log);
+      String host = getAddress(nodeIndex).host();
       var process = new SimulatedProcess(simulation, host, new SimulatedDisk(simulation));
       guards.add(
           new RemovalGuard(
-              process, new SimulatedNetwork(simulation, links, host, process), () -> log));
+              process,
+              new SimulatedNetwork(simulation, links, host, process),
+              () -> retainedLogs.get(nodeIndex)));
     }
   }
 
