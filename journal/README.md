@@ -125,6 +125,10 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`log archive` continued a truncated segment](bug-archive-continued-truncated-segment.md)
 - [`log archive` erased an archive whose manifest was damaged](bug-archive-erased-without-manifest.md)
 - [`log archive` reported a false gap after `recover`](bug-archive-false-gap-after-recover.md)
+- [`log archive` reported a false gap while a replica replayed up to a recovery](bug-archive-false-gap-during-replay.md)
+- [After `recover`, the archiver stopped at a damaged entry that it had already archived](bug-archiver-took-damage-for-divergence.md)
+- [After a restart, a damaged log entry makes the rest of its segment unreadable (open)](bug-damage-hides-rest-of-segment.md)
+- [An archive did not continue after `recover` had discarded all of it](bug-discarded-archive-did-not-continue.md)
 - [`log archive --once` reported a gap while a node was only down](bug-archive-once-false-gap.md)
 - [After `recover`, no log was kept for an archive that had been ahead](bug-archive-position-ahead-after-recover.md)
 - [A restart made a node purge log that an archive had not read](bug-archive-position-lost-at-restart.md)

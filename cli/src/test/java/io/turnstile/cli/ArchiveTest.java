@@ -274,6 +274,21 @@ final class ArchiveTest {
         .contains("history written=1");
   }
 
+  @Test
+  void archivesTheEntriesAfterAnArchivedDamagedEntryAfterARestart() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    archiveOnce("archive").assertSuccess();
+    executeSql(node, "CREATE TABLE history (id bigint)");
+    node.stop();
+    Path segment = node.getDataDirectory().resolve("log/00000000000000000000.log");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[20] ^= 1;
+    Files.write(segment, bytes);
+    testCluster.restart(node);
+    TestCluster.CommandResult result = archiveOnce("archive");
+    KnownIssue.expectFailure(() -> assertThat(result.output()).doesNotContain("Damaged"));
+  }
+
   /** Installs the files that the manual names, and uses the options of the shipped unit. */
   private void archiveWithDocumentedSecrets(LocalCluster cluster) throws Exception {
     String unit = Files.readString(Path.of("../deploy/turnstile-archive.service"));

@@ -49,8 +49,10 @@ final class ArchiveSources {
    *
    * @param sources the members that follow the newest history
    * @param unreachableAddresses the members that did not answer their last report
+   * @param outdatedSources the members that answered, but whose log lacks the newest recovery
    */
-  record Snapshot(List<Source> sources, List<Address> unreachableAddresses) {}
+  record Snapshot(
+      List<Source> sources, List<Address> unreachableAddresses, List<Source> outdatedSources) {}
 
   private final Network network;
   private final Map<Address, CompletableFuture<?>> calls = new HashMap<>();
@@ -181,7 +183,8 @@ final class ArchiveSources {
     long recoveryCount = all.values().stream().mapToLong(Source::getRecoveryCount).max().orElse(0);
     return new Snapshot(
         all.values().stream().filter(source -> source.getRecoveryCount() == recoveryCount).toList(),
-        memberAddresses.stream().filter(address -> !all.containsKey(address)).toList());
+        memberAddresses.stream().filter(address -> !all.containsKey(address)).toList(),
+        all.values().stream().filter(source -> source.getRecoveryCount() < recoveryCount).toList());
   }
 
   /** Omits {@code source} until it answers another report. */

@@ -51,6 +51,7 @@ final class ArchiveWriter implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPLAY_STALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SEARCH_RETRY_INTERVAL = Duration.ofSeconds(2);
@@ -59,6 +60,17 @@ final class ArchiveWriter implements AutoCloseable {
   private static final ChangeLogConfiguration LOG_CONFIGURATION =
       new ChangeLogConfiguration(
           Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration(), 256 << 20, 32 << 20, 0);
+
+  /** The outcome of searching one member's log for the start of a new part. */
+  private sealed interface SearchResult {
+    record Found(Cursor start) implements SearchResult {}
+
+    /** The log begins after the divergence. */
+    record Missing() implements SearchResult {}
+
+    /** The divergence may be among the unreadable batches after {@code position}. */
+    record Unreadable(LogPosition position, ChangeLog.ReadResult result) implements SearchResult {}
+  }
 
   private final Environment environment;
   private final ClusterConnection cluster;
@@ -76,6 +88,10 @@ final class ArchiveWriter implements AutoCloseable {
   /** One for each part, oldest first. */
   private final List<SegmentScrubber> scrubbers = new ArrayList<>();
 
+  /** The log end of each replaying member when {@link #isReplayAdvancing} last saw it. */
+  private final Map<Address, LogPosition> replayEndByAddress = new HashMap<>();
+
+  private long lastReplayProgressNanos;
   private int scrubberIndex;
   private UUID archiveId;
   private long firstRefusalNanos;
@@ -286,7 +302,8 @@ final class ArchiveWriter implements AutoCloseable {
       return;
     }
     if (oldest != null && oldest.getStart().isAfter(getEnd().position())) {
-      handlePossibleGap(oldest, members.unreachableAddresses(), shouldWait);
+      handlePossibleGap(
+          oldest, members.unreachableAddresses(), listReplayingSources(members), shouldWait);
     } else {
       handleUnreachableMembers(
           "no member with the archive's history answers: " + sources.getLastFailure(), shouldWait);
@@ -294,9 +311,44 @@ final class ArchiveWriter implements AutoCloseable {
     LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
   }
 
-  /** No member that answers has the next record, which is a gap only if all have answered. */
+  /** Returns the members that may continue the archive once they have replayed the recovery. */
+  private List<Source> listReplayingSources(ArchiveSources.Snapshot members) {
+    return members.outdatedSources().stream()
+        .filter(source -> !source.getStart().isAfter(getEnd().position()))
+        .toList();
+  }
+
+  /** Records the log ends, and returns whether one moved within {@link #REPLAY_STALL_TIMEOUT}. */
+  private boolean isReplayAdvancing(List<Source> replayingSources) {
+    for (Source source : replayingSources) {
+      if (!source.getEnd().equals(replayEndByAddress.put(source.address(), source.getEnd()))) {
+        lastReplayProgressNanos = System.nanoTime();
+      }
+    }
+    return !replayingSources.isEmpty()
+        && System.nanoTime() - lastReplayProgressNanos < REPLAY_STALL_TIMEOUT.toNanos();
+  }
+
+  /**
+   * No source has the next record, which is a gap only if all members have answered and {@code
+   * replayingSources} is empty.
+   */
   private void handlePossibleGap(
-      Source oldest, List<Address> unreachableAddresses, boolean shouldWait) {
+      Source oldest,
+      List<Address> unreachableAddresses,
+      List<Source> replayingSources,
+      boolean shouldWait) {
+    if (!replayingSources.isEmpty()) {
+      String message =
+          "the members at addresses=%s may have the log that continues the archive, which ends at position=%s, but have not replayed the forced recovery yet. Wait until they serve, or remove them if they cannot rejoin"
+              .formatted(
+                  replayingSources.stream().map(Source::address).toList(), getEnd().position());
+      if (!shouldWait && !isReplayAdvancing(replayingSources)) {
+        throw new CommandException(ExitCode.CONNECTION_FAILURE, message);
+      }
+      warnIfDue(message);
+      return;
+    }
     if (unreachableAddresses.isEmpty()) {
       throw createGapError(oldest);
     }
@@ -345,7 +397,7 @@ final class ArchiveWriter implements AutoCloseable {
         }
         return true;
       }
-      handleRefusal(source, result, shouldWait);
+      handleRefusal(source, describeRefusal(source, getEnd().position(), result), shouldWait);
     } catch (CompletionException e) {
       handleReadFailure(source, String.valueOf(Futures.unwrapFailure(e).getMessage()), shouldWait);
     }
@@ -426,11 +478,14 @@ final class ArchiveWriter implements AutoCloseable {
     }
   }
 
+  private static String describeRefusal(
+      Source source, LogPosition position, ChangeLog.ReadResult result) {
+    return "address=%s cannot continue after position=%s: %s"
+        .formatted(source.address(), position, result);
+  }
+
   /** A node repairs a damaged entry from its peers, so the refusal may end. */
-  private void handleRefusal(Source source, ChangeLog.ReadResult result, boolean shouldWait) {
-    String problem =
-        "address=%s cannot continue after position=%s: %s"
-            .formatted(source.address(), getEnd().position(), result);
+  private void handleRefusal(Source source, String problem, boolean shouldWait) {
     if (refusalCountByAddress.isEmpty()) {
       firstRefusalNanos = System.nanoTime();
     }
@@ -443,7 +498,9 @@ final class ArchiveWriter implements AutoCloseable {
         "no member that answers has the next record; "
             + problem
             + ". Start the nodes that are down. If none has it, the archive has a gap: archive to a new directory with --start-at-end, and then take a backup";
-    if (!shouldWait && System.nanoTime() - firstRefusalNanos >= REFUSAL_TIMEOUT.toNanos()) {
+    if (!shouldWait
+        && !isReplayAdvancing(listReplayingSources(sources.takeSnapshot()))
+        && System.nanoTime() - firstRefusalNanos >= REFUSAL_TIMEOUT.toNanos()) {
       throw new CommandException(ExitCode.MISMATCH, message);
     }
     warnIfDue(message);
@@ -500,20 +557,30 @@ final class ArchiveWriter implements AutoCloseable {
       return;
     }
     List<Address> unreachableAddresses = new ArrayList<>(members.unreachableAddresses());
+    List<String> refusals = new ArrayList<>();
     for (Source source : candidates) {
       try {
-        Optional<Cursor> start =
-            findCommonSegmentStart(source).map(cursor -> findCommonCursor(source, cursor));
-        if (start.isPresent()) {
-          startPart(start.get());
-          return;
+        switch (searchPartStart(source)) {
+          case SearchResult.Found(Cursor start) -> {
+            startPart(start);
+            return;
+          }
+          case SearchResult.Unreadable(LogPosition position, ChangeLog.ReadResult result) ->
+              refusals.add(describeRefusal(source, position, result));
+          case SearchResult.Missing _ -> {}
         }
       } catch (CompletionException e) {
         logChange(String.valueOf(Futures.unwrapFailure(e).getMessage()));
         unreachableAddresses.add(source.address());
       }
     }
-    handlePossibleGap(candidates.getFirst(), unreachableAddresses, shouldWait);
+    if (refusals.isEmpty()) {
+      handlePossibleGap(
+          candidates.getFirst(), unreachableAddresses, listReplayingSources(members), shouldWait);
+    } else {
+      // The timeout applies only once the member that selectSource returns has a refusal.
+      handleRefusal(recovered, String.join("; ", refusals), shouldWait);
+    }
     LockSupport.parkNanos(SEARCH_RETRY_INTERVAL.toNanos());
   }
 
@@ -523,6 +590,11 @@ final class ArchiveWriter implements AutoCloseable {
         "A forced recovery has discarded the end of directory={}, which stays readable; archiving again after position={}",
         archive.listPartDirectories().getLast(),
         start.position());
+    if (archive.listSegmentStarts().stream().allMatch(start.position()::isBefore)) {
+      logger.warn(
+          "The recovery has discarded every archived position, and so every backup at one of them. Take a new backup");
+    }
+    refusalCountByAddress.clear();
     tableNames.recordRecovery(start.position(), getEnd().position());
     tableNames.writeIfChanged();
     part.close();
@@ -531,27 +603,67 @@ final class ArchiveWriter implements AutoCloseable {
     part.reset(start);
   }
 
-  /** Returns the last batch boundary that the archive shares with {@code source}. */
-  private Cursor findCommonCursor(Source source, Cursor commonStart) {
-    var common = new AtomicReference<>(commonStart);
+  private SearchResult searchPartStart(Source source) {
+    Optional<Cursor> commonStart = findCommonSegmentStart(source);
+    if (commonStart.isPresent()) {
+      return searchDivergence(source, commonStart.get().position());
+    }
+    if (archive.listSegmentStarts().stream().anyMatch(source.getStart()::isAfter)) {
+      return new SearchResult.Missing();
+    }
+    // The archive's first cursor is either unreadable on source, or discarded.
+    SearchResult result = searchDivergence(source, LogPosition.ZERO);
+    return result instanceof SearchResult.Missing ? searchStartBeforeRecovery(source) : result;
+  }
+
+  /**
+   * Searches from {@code start} for the last batch boundary that the archive shares with {@code
+   * source}. Hashes are chained, so a shared boundary also confirms unreadable batches before it.
+   */
+  private SearchResult searchDivergence(Source source, LogPosition start) {
+    var outcome = new AtomicReference<SearchResult>(new SearchResult.Missing());
     Deque<Batch> fetched = new ArrayDeque<>();
     archive.visitBatches(
-        common.get().position().plus(1),
+        start.plus(1),
         LogPosition.MAX,
         batch -> {
-          if (fetched.isEmpty()
-              && fetchAfter(source, batch.getPreviousCursor())
-                  instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
-            fetched.addAll(batches);
+          Cursor previous = batch.getPreviousCursor();
+          if (fetched.isEmpty()) {
+            ChangeLog.ReadResult result = fetchAfter(source, previous);
+            if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
+              fetched.addAll(batches);
+            } else if (!(result instanceof ChangeLog.ReadResult.Diverged)) {
+              if (!(outcome.get() instanceof SearchResult.Unreadable)) {
+                outcome.set(new SearchResult.Unreadable(previous.position(), result));
+              }
+              return true;
+            }
           }
           Batch next = fetched.poll();
-          if (next == null || !next.getEndCursor().equals(batch.getEndCursor())) {
+          if (next == null) {
             return false;
           }
-          common.set(batch.getEndCursor());
-          return true;
+          boolean isShared = next.getEndCursor().equals(batch.getEndCursor());
+          outcome.set(new SearchResult.Found(isShared ? batch.getEndCursor() : previous));
+          return isShared;
         });
-    return common.get();
+    return outcome.get();
+  }
+
+  /**
+   * An archive whose batches are all discarded continues at the start of the log of {@code source},
+   * unless that log begins after the recovery and so lacks commits of the new history.
+   */
+  private SearchResult searchStartBeforeRecovery(Source source) {
+    Cursor start = source.log().bounds().start();
+    ChangeLog.ReadResult result = fetchAfter(source, start);
+    if (!(result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches))) {
+      return new SearchResult.Unreadable(start.position(), result);
+    }
+    return !batches.isEmpty()
+            && Terms.getRecoveryCount(batches.getFirst().getTerm()) <= getRecoveryCount()
+        ? new SearchResult.Found(start)
+        : new SearchResult.Missing();
   }
 
   private Optional<Cursor> findCommonSegmentStart(Source source) {

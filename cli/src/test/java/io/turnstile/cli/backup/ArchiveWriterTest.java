@@ -81,6 +81,83 @@ final class ArchiveWriterTest {
   }
 
   @Test
+  void continuesAfterARecoveryBeyondADamagedEntryThatIsArchived() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered;
+    survivor.damageRange(3, 10);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  @Test
+  void continuesAfterARecoveryIfTheSurvivorIsDamagedAtTheStartOfTheArchive() {
+    StubMember survivor = addMember(original.subList(5, 50));
+    archiveOnce(original);
+    survivor.batches = recovered;
+    survivor.damageRange(3, 8);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered.subList(5, 30));
+  }
+
+  @Test
+  void searchesAnotherMemberIfTheOldestLogIsDamagedAtTheDivergence() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered;
+    survivor.damageRange(3, 12);
+    StubMember replica = addMember(recovered.subList(15, 30));
+    assertArchivingFails(recovered, ExitCode.MISMATCH, "Damaged");
+    assertArchiveHas(original);
+    replica.batches = recovered.subList(7, 30);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  @Test
+  void waitsForAReplayingMemberThatHasTheNextRecord() {
+    assertWaitsForReplay(original.subList(0, 5));
+  }
+
+  @Test
+  void waitsForAReplayingMemberThatHasTheDivergence() {
+    assertWaitsForReplay(original);
+  }
+
+  @Test
+  void reportsNoGapIfTheMemberWithTheNextRecordStopsReplaying() {
+    StubMember replica = addReplicaBeforeRecovery(original.subList(0, 5));
+    assertArchivingFails(recovered, ExitCode.CONNECTION_FAILURE, replica.address.toString());
+  }
+
+  @Test
+  void reportsAGapIfTheReplayingMemberLacksTheNextRecordToo() {
+    addReplicaBeforeRecovery(original.subList(0, 5)).batches = original.subList(6, 8);
+    assertArchivingFails(recovered, ExitCode.MISMATCH, "the archive has a gap");
+  }
+
+  @Test
+  void continuesAfterARecoveryThatDiscardsTheWholeArchive() {
+    assertContinuesDiscardedArchive(original.subList(20, 50));
+  }
+
+  @Test
+  void continuesAfterARecoveryWhoseLogEndsBeforeTheStartOfTheArchive() {
+    assertContinuesDiscardedArchive(original.subList(40, 50));
+  }
+
+  @Test
+  void continuesADiscardedArchiveOnlyFromALogThatContainsTheRecovery() {
+    StubMember survivor = addMember(original.subList(20, 50));
+    archiveOnce(original);
+    survivor.batches = recovered.subList(12, 30);
+    addMember(recovered.subList(15, 30));
+    assertArchivingFails(recovered, ExitCode.MISMATCH, "the archive has a gap");
+    survivor.batches = recovered;
+    assertContinuesOnlyWith(survivor, recovered);
+  }
+
+  @Test
   void reportsNoGapWhileTheMemberWithTheUnreadLogIsDown() {
     StubMember first = addMember(original.subList(0, 10));
     archiveOnce(first.batches);
@@ -230,6 +307,38 @@ final class ArchiveWriterTest {
     archiveOnce(original);
     assertThat(archive.listPartDirectories()).hasSize(1);
     assertArchiveHas(original.subList(8, 50));
+  }
+
+  /** Archives {@code archived}. Only the returned member has log from before the recovery. */
+  private StubMember addReplicaBeforeRecovery(List<Batch> archived) {
+    StubMember sequencer = addMember(archived);
+    archiveOnce(archived);
+    sequencer.batches = recovered.subList(15, 30);
+    return addMember(original.subList(0, 8));
+  }
+
+  private void assertWaitsForReplay(List<Batch> archived) {
+    StubMember replica = addReplicaBeforeRecovery(archived);
+    replica.runAfterReports(5, () -> replica.batches = recovered);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  private void assertContinuesDiscardedArchive(List<Batch> discarded) {
+    StubMember survivor = addMember(discarded);
+    archiveOnce(discarded);
+    survivor.batches = recovered.subList(5, 25);
+    archiveOnce(survivor.batches);
+    survivor.batches = recovered.subList(5, 30);
+    archiveOnce(recovered);
+    assertArchiveHas(survivor.batches);
+    List<Cursor> ends = new ArrayList<>();
+    new LogArchive(new SystemDisk(), directory.resolve("log-000001"))
+        .visitBatches(LogPosition.ZERO, LogPosition.MAX, batch -> ends.add(batch.getEndCursor()));
+    assertThat(ends).isEqualTo(discarded.stream().map(Batch::getEndCursor).toList());
+    var _ = new LogArchive(new SystemDisk(), directory).deleteBefore(getEnd(recovered, 25));
+    archiveOnce(recovered);
+    assertArchiveHas(survivor.batches);
   }
 
   private static Cursor getEnd(List<Batch> history, int batchCount) {
@@ -391,6 +500,31 @@ final class ArchiveWriterTest {
               isDown
                   ? CompletableFuture.failedFuture(new IllegalStateException("the member is down"))
                   : CompletableFuture.completedFuture(handler.apply(request)));
+    }
+
+    private void runAfterReports(int reportCount, Runnable action) {
+      var _ =
+          nextReport
+              .get()
+              .thenRun(reportCount == 1 ? action : () -> runAfterReports(reportCount - 1, action));
+    }
+
+    /** Makes the batches after {@code startPosition} through {@code endPosition} unreadable. */
+    private void damageRange(long startPosition, long endPosition) {
+      reader =
+          cursor -> {
+            long position = cursor.position().value();
+            ChangeLog.ReadResult result = readAfter(cursor);
+            if (position >= startPosition && position < endPosition) {
+              result = new ChangeLog.ReadResult.Damaged();
+            } else if (position < startPosition
+                && result instanceof ChangeLog.ReadResult.Batches(List<Batch> next)) {
+              result =
+                  new ChangeLog.ReadResult.Batches(
+                      next.stream().limit(startPosition - position).toList());
+            }
+            return CompletableFuture.completedFuture(result);
+          };
     }
 
     private ChangeLog.Bounds getBounds() {
