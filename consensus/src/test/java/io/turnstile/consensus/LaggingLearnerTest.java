@@ -38,6 +38,20 @@ final class LaggingLearnerTest {
     assertThat(cluster.voterNodeIds).hasSize(voterCount).contains(healthyId);
   }
 
+  @Test
+  void healthyReplicaIsTriedAfterTheExclusionsOfFaultyOnesHaveExpired() {
+    TestCluster cluster = createCluster(5, 1);
+    int failedId = stopFollower(cluster);
+    List<Integer> faultyIds = IntStream.range(0, 12).mapToObj(_ -> cluster.addNode("a")).toList();
+    cluster.requestFilter =
+        (_, targetId, request) -> faultyIds.contains(targetId) && request instanceof AppendRequest;
+    int healthyId = cluster.addNode("a");
+
+    waitForRemoval(cluster, failedId);
+
+    assertThat(cluster.voterNodeIds).hasSize(5).contains(healthyId);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void replicaThatStopsLaggingIsPromotedAfterItsTimeouts(int recoveredIndex) {
