@@ -205,6 +205,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A voter skipped its log although its replacement was down](bug-skip-beside-dead-replica.md)
 - [A voter skipped its log although its replacement had a full disk or damaged shards](bug-skip-beside-faulty-replica.md)
 - [A lagging replica blocked the replacement of dead voters](bug-lagging-learner-blocks-replacement.md)
+- [Faulty replicas kept a healthy one from becoming a voter](bug-faulty-candidates-starve-healthy.md)
 - [A healthy replica was promoted only 25 s after a log skip](bug-promotion-delayed-after-skip.md)
 - [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)
 - [A voter kept its ID after a copy took over its address](bug-replaced-machine-keeps-voting.md)
@@ -344,6 +345,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A large `COPY` failed if its foreign key referred to a `UNIQUE` column](bug-copy-with-unique-reference.md)
 - [A correlated condition scanned a volatile subquery for each outer row](bug-correlated-condition-rescans.md)
 - [A lookup evaluated its key before the guard](bug-key-evaluated-before-guard.md)
+- [`HAVING` did not guard an aggregate's argument](bug-having-does-not-guard.md)
 - [A custom setting became unknown after its transaction](bug-custom-setting-forgotten.md)
 - [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)

@@ -76,6 +76,17 @@ SELECT id, (SELECT l.id FROM (SELECT id FROM t WHERE t.id = 4 / g FOR UPDATE) l 
 ANALYZE
 SELECT id, (SELECT count(*) FROM t WHERE (g <> 0 AND t.id = 4 / g) OR t.id = 5) FROM o
 SELECT o.id, v FROM o LEFT JOIN t ON g <> 0 AND t.id > 4 / g
+-- HAVING guards the arguments of aggregates.
+SELECT g, sum(4 / g) FROM o GROUP BY g HAVING g <> 0
+SELECT kind, max(value::int) FROM attribute GROUP BY kind HAVING count(*) > 1 AND kind IN ('number', 'count')
+SELECT g + 1, sum(4 / g) FROM o GROUP BY g + 1 HAVING g + 1 > 1
+SELECT g, count(*) FROM o GROUP BY g HAVING g IS NULL OR count(*) > 1
+CREATE SEQUENCE having_calls
+SELECT g, count(nextval('having_calls')) FROM o GROUP BY g HAVING g <> 0
+SELECT currval('having_calls')
+SELECT count(*) FROM o HAVING 1 = 1
+SELECT max(id) FROM o HAVING 1 = 2
+SELECT g, sum(4 / g) FROM o GROUP BY g HAVING g <> 2
 -- An error remains if no guard excludes its row.
 SELECT id, (SELECT v FROM t WHERE t.id = 4 / g) FROM o
 SELECT id, (SELECT v FROM t WHERE o.id > 1 AND t.id = 4 / g) FROM o

@@ -180,6 +180,19 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
     KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "* FROM (SELECT id, sum(4 / (id - 1)) FROM seat GROUP BY id) q WHERE id <> 1",
+        "id FROM (SELECT DISTINCT id, 4 / (id - 1) FROM seat) q WHERE id <> 1",
+        "(SELECT 1 WHERE 4 / (id - 1) > 0 AND id <> 1) FROM seat",
+        "(SELECT count(*) FROM seat WHERE id = 4 / (o.id - 1) HAVING o.id <> 1) FROM seat o"
+      })
+  void someGuardsStillFollowTheDataError(String selection) {
+    String sqlState = database.tryExecute("SELECT " + selection).sqlState();
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isNotEqualTo("22012"));
+  }
+
   private long countReadsPerOuterRow(String joinClause) {
     database.query("CREATE TABLE item (id int PRIMARY KEY, code int)");
     database.query("INSERT INTO item SELECT n, n FROM generate_series(1, 200) n");

@@ -16,6 +16,7 @@ import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
 import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
+import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Leaves.Column;
@@ -332,7 +333,8 @@ final class SelectPlanner {
     if (isGrouped()) {
       boolean hasVolatileKey =
           !sharedGroupKeys.isEmpty() || groupKeys.stream().anyMatch(Expression::isVolatile);
-      PlanNode groups = Filter.of(buildAggregation(), having);
+      PlanNode groups =
+          Filter.of(buildAggregation(hasVolatileKey ? List.of() : listKeyConditions()), having);
       if (!hasVolatileKey) {
         state.putFilterPlanner(groups, conditions -> Filter.of(groups, conditions));
       }
@@ -506,8 +508,22 @@ final class SelectPlanner {
     return expressions;
   }
 
-  private PlanNode buildAggregation() {
-    PlanNode input = planAggregationInput();
+  /**
+   * Returns the immutable conjuncts of {@code HAVING} that read no aggregate. As in PostgreSQL,
+   * they exclude a row before the arguments of aggregates are evaluated.
+   */
+  private List<Expression> listKeyConditions() {
+    var aggregateSlots = new BitSet();
+    aggregates.forEach(aggregate -> aggregateSlots.set(aggregate.slot()));
+    return having.stream()
+        .filter(Immutability::isImmutable)
+        .filter(conjunct -> !conjunct.getSlots().intersects(aggregateSlots))
+        .map(PushedCondition::of)
+        .toList();
+  }
+
+  private PlanNode buildAggregation(List<Expression> keyConditions) {
+    PlanNode input = Filter.of(planAggregationInput(), keyConditions);
     for (PlanningState.VolatileKey key : sharedGroupKeys) {
       input = new Projection(input, List.of(key.expression()), new int[] {key.column().slot()});
     }
