@@ -195,6 +195,9 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`recover` preferred a stale replica to one that was restarting](bug-recover-skips-restarted-survivor.md)
 - [`COMMIT` succeeded after `recover` had discarded the transaction](bug-commit-succeeds-after-recover.md)
 - [`recover` accepted a joiner without data](bug-recover-without-data.md)
+- [`recover` accepted a log that the shards could not replay](bug-recover-accepts-unreadable-log.md)
+- [`recover` accepted a log that ended before the shards](bug-recover-accepts-log-behind-shards.md)
+- [A survivor's shards wait for the log to reach their discarded position (open)](bug-shards-ahead-after-recover.md)
 - [A node refused to rejoin after `recover` from a former leader](bug-recovery-from-former-leader.md)
 - [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)
 - [A removal that raced with a promotion ended a voter that the majority needed](bug-rejected-removal-ends-voter.md)

@@ -90,6 +90,12 @@ final class TestNode implements Consensus.Listener {
             CONSENSUS_DIRECTORY,
             cluster.tuning);
     network.register(
+        ConsensusProtocol.READ_SHARD_CURSOR,
+        loop,
+        _ ->
+            CompletableFuture.completedFuture(
+                new ConsensusProtocol.CursorCheck.Passed(getEndCursor())));
+    network.register(
         ConsensusProtocol.LIST_SHARDS,
         loop,
         _ ->

@@ -1,6 +1,7 @@
 package io.turnstile.server;
 
 import io.turnstile.consensus.core.ConsensusProtocol;
+import io.turnstile.consensus.core.ConsensusProtocol.CursorCheck;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.migration.RatisMigration;
@@ -19,6 +20,7 @@ import io.turnstile.replication.PersistentMembershipView;
 import io.turnstile.replication.RelayTail;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.RemoteSequencerClient;
 import io.turnstile.sequencer.Sequencer;
@@ -155,6 +157,17 @@ public final class NodeCore {
         ConsensusProtocol.LIST_SHARDS,
         Runnable::run,
         _ -> lifecycle.listVerifiedShards().thenApply(ConsensusProtocol.ShardsResponse::new));
+    network.register(
+        ConsensusProtocol.READ_SHARD_CURSOR,
+        Runnable::run,
+        request ->
+            store
+                .readShardCursor(request.shardIndex(), request.shardCount())
+                .<CursorCheck>thenApply(CursorCheck.Passed::new)
+                .exceptionally(
+                    failure ->
+                        new CursorCheck.Failed(
+                            String.valueOf(Futures.unwrapFailure(failure).getMessage()))));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.turnstile.storage;
 
 import io.turnstile.log.ChangeLog;
+import io.turnstile.log.Cursor;
 import io.turnstile.runtime.Disk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -55,6 +56,32 @@ final class ShardLoader {
           inventory.close();
         }
         throw e;
+      }
+    } catch (UncheckedIOException e) {
+      throw ShardException.translate(directory, e);
+    }
+  }
+
+  /**
+   * Opens a closed shard with the checks of {@link #recoverShard}, and closes it again. It creates
+   * no pin, because the first pin lets the change log purge.
+   */
+  Cursor readCursor(int shardIndex, int shardCount) {
+    Path directory = directories.getDirectory(shardIndex);
+    try {
+      if (!context.disk().exists(directory)) {
+        throw new ShardException(
+            ShardException.Kind.CLOSED, "directory=" + directory + " is missing");
+      }
+      var inventory = new FileInventory(context, directory);
+      inventory.rewriteFilesAfterFailedSync();
+      try (ShardEngine engine = context.engineFactory().openEngine(directory)) {
+        ShardState state = ShardState.decode(engine.getDurableState(), directory);
+        state.checkIdentity(shardIndex, shardCount, changeLog.getLastBounds().end().clusterId());
+        checkFiles(engine, inventory, /* shouldVerify= */ false);
+        // Saves the verified files, so that a repetition after a timeout does not read them again.
+        inventory.close();
+        return state.cursor();
       }
     } catch (UncheckedIOException e) {
       throw ShardException.translate(directory, e);

@@ -158,6 +158,29 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Cursor> readShardCursor(int shardIndex, int shardCount) {
+    return callOnEventLoop(
+        () ->
+            enqueueOperation(
+                shardIndex,
+                () -> {
+                  FailedShard failedShard = failedShards.get(shardIndex);
+                  if (failedShard != null) {
+                    // Its engine is open until the next operation.
+                    return CompletableFuture.failedFuture(failedShard.failure());
+                  }
+                  return applier.getShards().stream()
+                      .filter(shard -> shard.getIndex() == shardIndex)
+                      .findAny()
+                      .map(shard -> CompletableFuture.completedFuture(shard.getCursor()))
+                      .orElseGet(
+                          () ->
+                              CompletableFuture.supplyAsync(
+                                  () -> loader.readCursor(shardIndex, shardCount), workers));
+                }));
+  }
+
+  @Override
   public void addDamageListener(Listener listener) {
     damageListeners.add(listener);
   }

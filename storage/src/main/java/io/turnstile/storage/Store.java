@@ -45,6 +45,12 @@ public interface Store {
   CompletableFuture<List<Integer>> listStoredShards(int shardCount);
 
   /**
+   * Returns the cursor from which a shard continues, which the change log may lack. Also works
+   * before {@link #open}. Fails with {@link ShardException} if a closed shard does not open.
+   */
+  CompletableFuture<Cursor> readShardCursor(int shardIndex, int shardCount);
+
+  /**
    * Opens the shards on disk and starts applying. Called once, after the change log has bounds.
    * Returns the indexes of the shards that are absent; an unusable one is reported to the listener.
    *

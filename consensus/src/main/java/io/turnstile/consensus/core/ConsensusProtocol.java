@@ -34,6 +34,18 @@ public final class ConsensusProtocol {
   public static final RpcMethod<ShardsRequest, ShardsResponse> LIST_SHARDS =
       RpcMethod.of(
           "consensus.listShards", TrafficClass.CONTROL, ShardsRequest.class, ShardsResponse.class);
+  public static final RpcMethod<ShardCursorRequest, CursorCheck> READ_SHARD_CURSOR =
+      RpcMethod.of(
+          "consensus.readShardCursor",
+          TrafficClass.CONTROL,
+          ShardCursorRequest.class,
+          CursorCheck.class);
+  public static final RpcMethod<VerifyLogRequest, VerifyLogResponse> VERIFY_LOG =
+      RpcMethod.of(
+          "consensus.verifyLog",
+          TrafficClass.CONTROL,
+          VerifyLogRequest.class,
+          VerifyLogResponse.class);
   public static final RpcMethod<TermRequest, TermResponse> GET_TERM =
       RpcMethod.of(
           "consensus.getTerm", TrafficClass.READ_INDEX, TermRequest.class, TermResponse.class);
@@ -230,6 +242,31 @@ public final class ConsensusProtocol {
   public record ShardsRequest(int targetNodeId) implements Request {}
 
   public record ShardsResponse(List<Integer> shardIndexes) {}
+
+  /** Asks for the cursor from which a shard would continue, whether or not it is open. */
+  public record ShardCursorRequest(int targetNodeId, int shardIndex, int shardCount)
+      implements Request {}
+
+  /** The outcome of reading a shard or a log. */
+  public sealed interface CursorCheck {
+    /** {@code cursor} is that of the shard, or the committed end of the log. */
+    record Passed(Cursor cursor) implements CursorCheck {}
+
+    record Failed(String reason) implements CursorCheck {}
+  }
+
+  /**
+   * Asks a node to read its log from each of {@code cursors} to the committed end.
+   *
+   * @param isSource whether a cursor after that end must be in the uncommitted suffix
+   * @param peers the nodes whose batches may replace damaged ones
+   */
+  public record VerifyLogRequest(
+      int targetNodeId, List<Cursor> cursors, boolean isSource, List<Voter> peers)
+      implements Request {}
+
+  /** Has one element for each of the request's cursors, in their order. */
+  public record VerifyLogResponse(List<CursorCheck> checks) {}
 
   /** Asks the leader to commit an entry that is newer than this request. */
   public record FenceRequest(int targetNodeId) implements Request {}

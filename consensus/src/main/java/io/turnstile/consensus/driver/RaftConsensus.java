@@ -18,6 +18,7 @@ import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.consensus.recovery.ForcedRecovery;
 import io.turnstile.consensus.recovery.GateOpener;
+import io.turnstile.consensus.recovery.LogVerifier;
 import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.consensus.recovery.SuffixFetcher;
 import io.turnstile.consensus.voters.LatencyProber;
@@ -425,6 +426,8 @@ public final class RaftConsensus implements Consensus {
             CompletableFuture.completedFuture(
                 new ConsensusProtocol.DiskResponse(
                     node.findDiskProblem().or(log::findAppendPause).isEmpty())));
+    network.register(
+        ConsensusProtocol.VERIFY_LOG, loop, new LogVerifier(environment, network, log)::verifyLog);
     registerHandler(ConsensusProtocol.RECOVER, request -> handleRecover(node, request));
   }
 

@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +45,14 @@ public final class ForcedRecovery {
   private record Decision(RecoveryPlan plan, long highestKnownTerm) {}
 
   /** A responder that has a log, and the shards that this log continues. */
-  private record Source(int nodeId, RaftState state, List<Integer> shardIndexes) {}
+  record Source(int nodeId, RaftState state, List<Integer> shardIndexes) {}
 
   private ForcedRecovery() {}
 
-  /** Polls all members. Fails with {@link RefusedException} if the voters can continue. */
+  /**
+   * Polls all members. Fails with {@link RefusedException} if the voters can continue, or if some
+   * shard could not serve after the recovery.
+   */
   public static CompletableFuture<RecoveryPlan> planRecovery(RaftNode node, Membership membership) {
     return makeDecision(node, membership).thenApply(Decision::plan);
   }
@@ -187,8 +191,65 @@ public final class ForcedRecovery {
                   .map(response -> fetchSource(node, membership, response))
                   .toList();
           return Futures.collectAll(sources)
-              .thenApply(all -> chooseSource(membership, received, all));
+              .thenCompose(all -> chooseCheckedSource(node, membership, received, all));
         });
+  }
+
+  /**
+   * Never falls back to a shorter log by itself: the node that it passed over would discard its
+   * files, which can be the last copy of later commits.
+   */
+  private static CompletableFuture<Decision> chooseCheckedSource(
+      RaftNode node, Membership membership, List<PollResponse> responses, List<Source> sources) {
+    Decision decision = chooseSource(membership, responses, sources);
+    return new ReplayCheck(node.getIo(), membership, sources, decision.plan())
+        .findProblem()
+        .thenCompose(
+            problem ->
+                problem.isEmpty()
+                    ? CompletableFuture.completedFuture(decision)
+                    : describeAlternative(
+                            node,
+                            membership,
+                            responses,
+                            sources,
+                            List.of(decision.plan().sourceNodeId()))
+                        .thenApply(
+                            alternative -> {
+                              throw new RefusedException(
+                                  problem.get() + ". Nothing has changed. " + alternative);
+                            }));
+  }
+
+  /** Tells the operator how to continue without {@code excludedNodeIds}. */
+  private static CompletableFuture<String> describeAlternative(
+      RaftNode node,
+      Membership membership,
+      List<PollResponse> responses,
+      List<Source> sources,
+      List<Integer> excludedNodeIds) {
+    List<Source> remaining =
+        sources.stream().filter(source -> !excludedNodeIds.contains(source.nodeId())).toList();
+    if (listUsableSources(membership, remaining).isEmpty()) {
+      return CompletableFuture.completedFuture(
+          "Start another member with its data directory and repeat the command, or restore a backup");
+    }
+    RecoveryPlan plan = chooseSource(membership, responses, remaining).plan();
+    return new ReplayCheck(node.getIo(), membership, remaining, plan)
+        .findProblem()
+        .thenCompose(
+            problem ->
+                problem.isEmpty()
+                    ? CompletableFuture.completedFuture(
+                        "nodeId=%d can continue from position=%d: stop nodeIds=%s and repeat the command on that node, or restore a backup"
+                            .formatted(plan.sourceNodeId(), plan.keptPosition(), excludedNodeIds))
+                    : describeAlternative(
+                        node,
+                        membership,
+                        responses,
+                        sources,
+                        Stream.concat(excludedNodeIds.stream(), Stream.of(plan.sourceNodeId()))
+                            .toList()));
   }
 
   /** Without the answer, the plan could pass over the node that has the newest data. */

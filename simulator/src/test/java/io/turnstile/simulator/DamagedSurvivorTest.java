@@ -1,0 +1,243 @@
+package io.turnstile.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
+import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.TransactionLimits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A forced recovery from survivors with damaged files. Barriers stand for transactions. */
+final class DamagedSurvivorTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
+  private static final int SHARD_COUNT = 3;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new Scenario(
+              Scenario.Focus.ALL,
+              SHARD_COUNT,
+              4096,
+              1e6,
+              new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 1 << 20, 1 << 20, 1),
+              ConsensusTuning.DEFAULT,
+              new SequencerConfiguration(1024),
+              TransactionLimits.DEFAULT));
+  private final List<SimulatedNode> nodes = cluster.getNodes();
+
+  @Test
+  void refusesALogThatTheShardsCannotReplay() {
+    SimulatedNode survivor = startNodes(1).getFirst();
+    long offset = commitBarriers(survivor);
+    stopNodes();
+    corruptLog(survivor, offset);
+    survivor.startProcess();
+
+    assertRefused(survivor, "damage that no reachable node repairs", "restore a backup");
+  }
+
+  @Test
+  void refusesALogThatEndsBeforeTheShards() {
+    SimulatedNode survivor = startNodes(1).getFirst();
+    long offset = commitBarriers(survivor);
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      flushShard(survivor, shardIndex);
+    }
+    stopNodes();
+    corruptLog(survivor, offset);
+    survivor.getDisk().corruptByte(SimulatedNode.DATA_DIRECTORY.resolve("log/manifest"), 9, 1);
+    survivor.startProcess();
+
+    assertRefused(survivor, "the shard is at the later position", "restore a backup");
+  }
+
+  @Test
+  void refusesAShardThatDoesNotOpen() {
+    SimulatedNode survivor = startNodes(1).getFirst();
+    stopNodes();
+    corruptShard(survivor, 1);
+    survivor.startProcess();
+
+    assertRefused(survivor, "shardIndexes=[1]", "restore a backup");
+  }
+
+  /** Apply starts at a node's lowest cursor, so the damage also blocks the flushed shard. */
+  @Test
+  void refusesAShardThatWaitsForTheReplayOfAnother() {
+    List<SimulatedNode> survivors = startNodes(2);
+    long offset = commitBarriers(survivors.getFirst());
+    flushShard(survivors.getFirst(), 0);
+    flushShard(survivors.getLast(), 1);
+    flushShard(survivors.getLast(), 2);
+    stopNodes();
+    for (SimulatedNode survivor : survivors) {
+      // The logs start at different positions, so that only a range damages a common batch.
+      for (long i = offset - 1000; i < offset; i++) {
+        corruptLog(survivor, i);
+      }
+      survivor.startProcess();
+    }
+
+    assertRefused(survivors.getFirst(), "damage that no reachable node repairs");
+  }
+
+  @Test
+  void namesAnIntactSurvivorWithAShorterLog() {
+    List<SimulatedNode> survivors = startNodes(2);
+    SimulatedNode damaged = survivors.getFirst();
+    SimulatedNode intact = survivors.getLast();
+    intact.killProcess();
+    long offset = commitBarriers(damaged);
+    stopNodes();
+    corruptLog(damaged, offset);
+    survivors.forEach(SimulatedNode::startProcess);
+
+    assertRefused(
+        damaged,
+        "nodeId=%d can continue".formatted(intact.getLastNodeId()),
+        "stop nodeIds=[%d]".formatted(damaged.getLastNodeId()));
+
+    damaged.killProcess();
+    recoverAndCheckContents(List.of(intact));
+  }
+
+  @Test
+  void recoversIfTheSurvivorsRepairEachOthersLogs() {
+    List<SimulatedNode> survivors = startNodes(2);
+    long firstOffset = commitBarriers(survivors.getFirst());
+    long lastOffset = commitBarriers(survivors.getLast());
+    stopNodes();
+    corruptLog(survivors.getFirst(), firstOffset);
+    corruptLog(survivors.getLast(), lastOffset);
+    survivors.forEach(SimulatedNode::startProcess);
+
+    recoverAndCheckContents(survivors);
+  }
+
+  @Test
+  void recoversIfASurvivorWithAShorterLogSuppliesAShard() {
+    List<SimulatedNode> survivors = startNodes(2);
+    survivors.getLast().killProcess();
+    commitBarriers(survivors.getFirst());
+    stopNodes();
+    corruptShard(survivors.getFirst(), 0);
+    corruptShard(survivors.getLast(), 1);
+    survivors.forEach(SimulatedNode::startProcess);
+
+    recoverAndCheckContents(survivors);
+  }
+
+  @Test
+  void survivorWithShardsAfterTheKeptPositionServesInAnIdleCluster() {
+    List<SimulatedNode> survivors = startNodes(2);
+    SimulatedNode damaged = survivors.getFirst();
+    SimulatedNode intact = survivors.getLast();
+    long offset = commitBarriers(damaged);
+    intact.killProcess();
+    commitBarriers(damaged);
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      flushShard(damaged, shardIndex);
+    }
+    stopNodes();
+    corruptLog(damaged, offset);
+    damaged.getDisk().corruptByte(SimulatedNode.DATA_DIRECTORY.resolve("log/manifest"), 9, 1);
+    survivors.forEach(SimulatedNode::startProcess);
+    recoverAndCheckContents(List.of(intact));
+
+    boolean isServing = simulation.pollUntil(damaged::isServing, TIMEOUT);
+
+    KnownIssue.expectFailure(() -> assertThat(isServing).isTrue());
+    commitBarriers(intact);
+    simulation.runUntil(damaged::isServing, TIMEOUT);
+    damaged.checkContents();
+  }
+
+  /** Returns the last {@code survivorCount} nodes. */
+  private List<SimulatedNode> startNodes(int survivorCount) {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(1 + survivorCount, 0);
+    new Operator(cluster).waitForAll(SimulatedNode::isServing, "serve");
+    simulation.runFor(SETTLING_TIME);
+    nodes.forEach(SimulatedNode::markFaulted);
+    return List.copyOf(nodes.subList(1, nodes.size()));
+  }
+
+  /** Returns an offset in the segment of {@code node} that is in the middle of the new batches. */
+  private long commitBarriers(SimulatedNode node) {
+    long startOffset = node.getCore().getChangeLog().estimateBytesAfter(LogPosition.ZERO);
+    for (int i = 0; i < 100; i++) {
+      simulation.await(node.runCommand(core -> core.getSequencerClient().appendBarrier(1, false)));
+    }
+    simulation.runFor(SETTLING_TIME);
+    return (startOffset + node.getCore().getChangeLog().estimateBytesAfter(LogPosition.ZERO)) / 2;
+  }
+
+  private void flushShard(SimulatedNode node, int shardIndex) {
+    Path directory = Path.of("/checkpoint-" + shardIndex);
+    simulation.await(
+        node.runCommand(
+            core -> core.getStore().createCheckpoint(shardIndex, LogPosition.ZERO, directory)));
+  }
+
+  private void stopNodes() {
+    nodes.forEach(SimulatedNode::killProcess);
+  }
+
+  private static void corruptLog(SimulatedNode node, long offset) {
+    Path segment =
+        node.getDisk().listNonEmptyFiles(SimulatedNode.DATA_DIRECTORY.resolve("log")).stream()
+            .filter(path -> path.toString().endsWith(".log"))
+            .findAny()
+            .orElseThrow();
+    node.getDisk().corruptByte(segment, offset, 1);
+  }
+
+  private static void corruptShard(SimulatedNode node, int shardIndex) {
+    node.getDisk()
+        .corruptByte(
+            SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-" + shardIndex + "/manifest"), 9, 1);
+  }
+
+  private void assertRefused(SimulatedNode node, String... expectedTexts) {
+    simulation.runFor(TIMEOUT);
+    Cursor end = node.getCore().getChangeLog().getState().last();
+    long term = node.getCore().getConsensus().getStatus().term();
+    assertThatThrownBy(() -> planRecovery(node)).hasMessageContainingAll(expectedTexts);
+    assertThatThrownBy(() -> executeRecovery(node, end.position().value()))
+        .hasMessageContainingAll(expectedTexts);
+    assertThat(node.getCore().getChangeLog().getState().last()).isEqualTo(end);
+    assertThat(node.getCore().getConsensus().getStatus().term()).isEqualTo(term);
+  }
+
+  private void recoverAndCheckContents(List<SimulatedNode> survivors) {
+    simulation.runFor(SETTLING_TIME);
+    long keptPosition = planRecovery(survivors.getFirst()).keptPosition();
+    cluster.getModel().allowDiscardAfter(new LogPosition(keptPosition));
+    executeRecovery(survivors.getFirst(), keptPosition);
+    for (SimulatedNode node : survivors) {
+      assertThat(simulation.pollUntil(node::isServing, TIMEOUT)).as(node::describeState).isTrue();
+      node.checkContents();
+    }
+  }
+
+  private RecoveryPlan planRecovery(SimulatedNode node) {
+    return simulation.await(node.runCommand(core -> core.getConsensus().planRecovery()));
+  }
+
+  private void executeRecovery(SimulatedNode node, long keptPosition) {
+    simulation.await(node.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+  }
+}
