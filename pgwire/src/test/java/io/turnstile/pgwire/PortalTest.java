@@ -210,6 +210,125 @@ final class PortalTest extends ServerTestBase {
     assertThat(client.query("FETCH 1 c")).isEqualTo("T D:11 C:FETCH 1 Z:T");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO items VALUES (0, 0)",
+        "SAVEPOINT a; ROLLBACK TO a",
+        "SELECT nextval('numbers')"
+      })
+  void firstFetchAfterAWriteReturnsAFreeRowThatChanged(String statement) throws IOException {
+    connect().query("CREATE SEQUENCE numbers");
+    client.query("DECLARE c CURSOR FOR SELECT total FROM items FOR UPDATE SKIP LOCKED");
+    client.query(statement);
+    connect().query("UPDATE items SET total = 11");
+    assertThat(client.query("FETCH 2 c")).isEqualTo("T D:11 C:FETCH 1 Z:T");
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+  }
+
+  @Test
+  void repeatedSkipLockedQuerySkipsRowsThatItsTransactionChanged() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    client.query("DECLARE c CURSOR FOR " + FREE_ITEMS);
+    client.query("UPDATE items SET total = 5 WHERE id = 2");
+    connect().query("UPDATE items SET total = 11 WHERE id IN (1, 3)");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:1 D:3 C:FETCH 2 Z:T");
+  }
+
+  @Test
+  void skipLockedCursorFailsInsteadOfEndingWithoutAFreeRow() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0)");
+    client.query("DECLARE c CURSOR FOR " + FREE_ITEMS);
+    connect().query("UPDATE items SET total = 11 WHERE id = 2");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    assertThat(client.query("FETCH 1 c")).endsWith("E:40001 Z:E");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "items ORDER BY id FOR UPDATE",
+        "items ORDER BY id FOR SHARE",
+        "(WITH locked AS (SELECT * FROM items ORDER BY id LIMIT 3 FOR UPDATE) SELECT * FROM locked) w",
+        "items ORDER BY id FOR UPDATE SKIP LOCKED",
+        "items ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED",
+        "items WHERE nextval('numbers') > 0 ORDER BY id FOR UPDATE",
+        "items JOIN items other USING (id) ORDER BY id FOR UPDATE",
+        "(SELECT * FROM items ORDER BY id FOR UPDATE) locked WHERE total >= 0 LIMIT 3"
+      })
+  void lockingCursorSkipsRowsThatItsTransactionChangedLater(String source) throws IOException {
+    connect().query("CREATE SEQUENCE numbers; INSERT INTO items VALUES (2, 0), (3, 0)");
+    client.query("INSERT INTO items VALUES (4, 0), (5, 0), (6, 0)");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM " + source);
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    client.query("UPDATE items SET total = 5 WHERE id IN (1, 4); DELETE FROM items WHERE id = 3");
+    client.query("UPDATE items SET total = total WHERE id = 2");
+    client.query("SAVEPOINT a; DELETE FROM items WHERE id = 6");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:5 C:FETCH 1 Z:T");
+    client.query("ROLLBACK TO a; INSERT INTO items VALUES (7, 0)");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:6 C:FETCH 1 Z:T");
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "FOR SHARE", "FOR UPDATE SKIP LOCKED"})
+  void changedRowsCountForNeitherLimitNorOffset(String clause) throws IOException {
+    connect().query("INSERT INTO items SELECT g, 10 * g FROM generate_series(2, 5000) g");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT id FROM items ORDER BY total LIMIT 3 OFFSET 2 " + clause);
+    client.query("DELETE FROM items WHERE id = 1");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:4 C:FETCH 1 Z:T");
+    client.query("UPDATE items SET total = 0 WHERE id IN (2, 3, 4, 5, 6, 8)");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:7 D:9 C:FETCH 2 Z:T");
+  }
+
+  @Test
+  void portalLocksTheRowThatReplacesAChangedOne() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0), (3, 0), (4, 0)");
+    bindPortal(FREE_ITEMS + " LIMIT 2");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    client.query("DELETE FROM items WHERE id = 2");
+    assertThat(executePortal(0)).isEqualTo("D:3 C:SELECT 1 Z:T");
+    assertThat(connect().query("BEGIN; " + FREE_ITEMS)).endsWith("T D:4 C:SELECT 1 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT * FROM items FOR UPDATE) locked ORDER BY total DESC",
+        "(SELECT * FROM items ORDER BY id LIMIT 1 FOR UPDATE) locked WHERE total >= 0",
+        "items WHERE nextval('numbers') > 0 ORDER BY id LIMIT 1 FOR UPDATE"
+      })
+  void someLockingCursorsStillCountADeletedRow(String source) throws IOException {
+    client.query("CREATE SEQUENCE numbers; INSERT INTO items VALUES (2, 0)");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM " + source);
+    client.query("DELETE FROM items WHERE id = 1");
+    String reply = client.query("FETCH 1 c");
+    assertThat(reply).endsWith("Z:T");
+    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:2 C:FETCH 1 Z:T"));
+  }
+
+  @Test
+  void failedMoveClosesThePortal() throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0), (4, 0)");
+    bindPortal("SELECT 10 / (3 - id) FROM items ORDER BY id FOR UPDATE SKIP LOCKED");
+    assertThat(executePortal(1)).isEqualTo("D:5 s Z:T");
+    assertThat(client.query("SAVEPOINT a; MOVE 2 p")).endsWith("E:22012 Z:E");
+    client.query("ROLLBACK TO a");
+    assertThat(executePortal(0)).isEqualTo("E:55000 Z:E");
+  }
+
+  @Test
+  void suspendedFetchFailsIfItsRemainingRowsFailed() throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    client.query("DECLARE c CURSOR FOR SELECT 10 / (2 - id) FROM (" + FREE_ITEMS + ") f");
+    bindPortal("FETCH 3 c");
+    assertThat(executePortal(1)).isEqualTo("D:10 s Z:T");
+    assertThat(client.query("SAVEPOINT a; MOVE 1 c")).endsWith("E:22012 Z:E");
+    client.query("ROLLBACK TO a");
+    assertThat(executePortal(0)).isEqualTo("E:22012 Z:E");
+  }
+
   @Test
   void skipLockedCursorRaisesOnlyTheErrorsOfFetchedRows() throws IOException {
     WireClient other = connect();

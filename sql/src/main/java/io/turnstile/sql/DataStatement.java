@@ -2,6 +2,7 @@ package io.turnstile.sql;
 
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.LockRows;
+import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
@@ -160,7 +161,7 @@ final class DataStatement implements SqlStatement {
         || !context.isFetchedInParts()
         || !properties.effects().equals(Set.of(Parser.Effect.LOCK))
         || !(result instanceof PlanResult buffered && buffered.hasSkippedChangedRow())) {
-      return result;
+      return addRecheck(result, transaction, parameters, context);
     }
     // ROLLBACK TO can undo the change of a skipped row before that row is due, so the rows are
     // computed again as they are fetched.
@@ -169,9 +170,33 @@ final class DataStatement implements SqlStatement {
         createFrame(
             buffered.getPlan(), transaction, parameters, context, DeferredActions.create(false));
     frame.markRowsAlreadyLocked();
+    LockedRowTracker.trackRows(frame, buffered.getPlan().query().root(), true);
     var unbuffered = new PlanResult(buffered.getPlan(), frame, properties);
     unbuffered.hideWritesAfter(boundary);
-    return unbuffered;
+    return addRecheck(unbuffered, transaction, parameters, context);
+  }
+
+  /** Wraps {@code result} in a {@link RecheckedResult} if its locked rows are tracked. */
+  private StatementResult addRecheck(
+      StatementResult result,
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context) {
+    if (!(result instanceof PlanResult rows)) {
+      return result;
+    }
+    LockedRowTracker tracker = rows.findRowTracker();
+    if (tracker == null) {
+      return result;
+    }
+    return new RecheckedResult(
+        rows,
+        tracker,
+        transaction,
+        context,
+        () ->
+            createFrame(
+                rows.getPlan(), transaction, parameters, context, DeferredActions.create(false)));
   }
 
   private StatementResult executeWithinBoundary(
@@ -214,6 +239,10 @@ final class DataStatement implements SqlStatement {
                   createFrame(
                       plan, transaction, parameters, context, DeferredActions.create(false)));
       deferred.readCandidates();
+      WriteBoundary boundary = context.findWriteBoundary();
+      if (boundary != null && boundary.getTransaction().equals(transaction)) {
+        deferred.hideWritesAfter(boundary);
+      }
       return deferred;
     }
     Frame frame =
@@ -224,6 +253,10 @@ final class DataStatement implements SqlStatement {
             context,
             DeferredActions.create(plan.canRemoveReferencedKeys()));
     frame.setTicket(ticket);
+    if (context.isFetchedInParts() && locksRows() && isQuery()) {
+      LockedRowTracker.trackRows(
+          frame, plan.query().root(), SKIP_LOCKED_QUERY_EFFECTS.containsAll(properties.effects()));
+    }
     if (properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE)) {
       frame.getSequences().followOtherNodes();
     }

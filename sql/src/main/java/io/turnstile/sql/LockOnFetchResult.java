@@ -1,26 +1,29 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.executor.LockRows;
+import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.RowCursor;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a {@code SKIP LOCKED} query under a cursor or a portal's row limit. They are computed
- * at once, and each is locked when it is fetched. One that has changed by then is skipped.
+ * at once, and each is locked when it is fetched. One that has changed by then is skipped, but the
+ * rows do not end while a row that another transaction has changed still matches the query.
  */
 final class LockOnFetchResult implements StatementResult {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
@@ -50,8 +53,16 @@ final class LockOnFetchResult implements StatementResult {
   private final LockRows locks;
   private @Nullable Frame frame;
 
-  /** False once a row was returned, or the transaction may have written. */
+  /** False once a row was returned, or {@code visibleEnd} was released. */
   private boolean canRepeat = true;
+
+  /** The candidates that were skipped because another transaction has changed them. */
+  private final Set<ByteBuffer> changedKeys = new LinkedHashSet<>();
+
+  /** The end of the writes that a repetition sees. It is set at most once. */
+  private @Nullable WriteBoundary visibleEnd;
+
+  private boolean hasHiddenWrites;
 
   private boolean isMaterialized;
   private boolean hasAllowance = true;
@@ -75,7 +86,7 @@ final class LockOnFetchResult implements StatementResult {
 
   /** Computes the rows on the transaction's snapshot, and returns their frame. */
   Frame readCandidates() {
-    close();
+    discardRows();
     Frame newFrame = frameFactory.get();
     frame = newFrame;
     newFrame.deferLocks(locks);
@@ -93,7 +104,7 @@ final class LockOnFetchResult implements StatementResult {
         candidates.add(candidate);
       }
     } catch (RuntimeException e) {
-      close();
+      discardRows();
       throw e;
     }
     newFrame.closeSharedCursors();
@@ -112,14 +123,9 @@ final class LockOnFetchResult implements StatementResult {
     }
   }
 
-  /** Returns the SHA-256 of the present value of {@code key}, or no bytes if it has none. */
   private byte[] computeDigest(byte[] key) {
-    byte[] value = transaction.getUntracked(key);
-    try {
-      return value == null ? new byte[0] : MessageDigest.getInstance("SHA-256").digest(value);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK provides SHA-256", e);
-    }
+    return LockedRowTracker.computeDigest(
+        transaction.getUntracked(key), transaction.hasWritten(key));
   }
 
   @Override
@@ -134,20 +140,8 @@ final class LockOnFetchResult implements StatementResult {
 
   @Override
   public @Nullable Object @Nullable [] nextRow() {
-    while (lockedRows.isEmpty() && !candidates.isEmpty()) {
-      List<byte[]> changedKeys = lockRows(Math.clamp(requestedCount, 1, MAX_BATCH_SIZE));
-      if (canRepeat
-          && !changedKeys.isEmpty()
-          && lockedRows.size() < Math.min(requestedCount, MAX_BATCH_SIZE)) {
-        // As in any other statement, the locks keep these rows from changing before the next run.
-        LockRows.lockChangedRows(
-            Objects.requireNonNull(frame),
-            changedKeys.stream()
-                .limit(Math.min(requestedCount, MAX_BATCH_SIZE) - lockedRows.size())
-                .toList());
-        context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
-        StatementRepeater.runStep(transaction, context, this::readCandidates);
-      }
+    if (lockedRows.isEmpty()) {
+      fillLockedRows(Math.clamp(requestedCount, 1, MAX_BATCH_SIZE));
     }
     Candidate next = lockedRows.poll();
     if (next == null) {
@@ -162,12 +156,56 @@ final class LockOnFetchResult implements StatementResult {
     return next.row;
   }
 
-  /**
-   * Locks candidates until {@code lockedRows} has {@code count} rows or none is left. Returns the
-   * keys that it has skipped only because they have changed.
-   */
-  private List<byte[]> lockRows(int count) {
-    List<byte[]> changedKeys = new ArrayList<>();
+  /** Leaves fewer than {@code count} rows in {@code lockedRows} only if no free row was skipped. */
+  private void fillLockedRows(int count) {
+    while (lockedRows.size() < count && !candidates.isEmpty()) {
+      lockRows(count);
+      if (canRepeat && !changedKeys.isEmpty() && lockedRows.size() < count) {
+        // As in any other statement, the locks keep these rows from changing before the next run.
+        LockRows.lockChangedRows(
+            Objects.requireNonNull(frame),
+            changedKeys.stream()
+                .limit(count - lockedRows.size())
+                .map(LockOnFetchResult::copyBytes)
+                .toList());
+        repeatQuery();
+      }
+    }
+    if (lockedRows.size() < count && !changedKeys.isEmpty()) {
+      requireChangedRowsExcluded();
+    }
+  }
+
+  private static byte[] copyBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(0, bytes);
+    return bytes;
+  }
+
+  /** Fails if a row of {@code changedKeys} still matches, because its position may have passed. */
+  private void requireChangedRowsExcluded() {
+    Set<ByteBuffer> skippedKeys = new LinkedHashSet<>(changedKeys);
+    List<Candidate> remainingRows = List.copyOf(lockedRows);
+    repeatQuery();
+    if (candidates.stream()
+        .anyMatch(candidate -> skippedKeys.contains(ByteBuffer.wrap(candidate.key)))) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+    }
+    candidates.clear();
+    lockedRows.addAll(remainingRows);
+  }
+
+  private void repeatQuery() {
+    context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
+    StatementRepeater.runStep(
+        transaction,
+        context,
+        () -> visibleEnd == null ? readCandidates() : visibleEnd.runWithin(this::readCandidates));
+  }
+
+  /** Locks candidates until {@code lockedRows} has {@code count} rows or none is left. */
+  private void lockRows(int count) {
     context.await(transaction.confirmLocks().thenApply(_ -> true));
     transaction.setLockTimeout(context.getLockTimeout());
     int spareCount = MIN_SPARE_CANDIDATE_COUNT;
@@ -183,8 +221,8 @@ final class LockOnFetchResult implements StatementResult {
         // The lock detects only the changes after the present snapshot, which may be a newer one.
         if (Arrays.equals(computeDigest(candidate.key), candidate.digest)) {
           batch.add(candidate);
-        } else {
-          changedKeys.add(candidate.key);
+        } else if (!transaction.hasWritten(candidate.key)) {
+          changedKeys.add(ByteBuffer.wrap(candidate.key));
         }
       }
       if (batch.isEmpty()) {
@@ -193,12 +231,15 @@ final class LockOnFetchResult implements StatementResult {
       Transaction.Selection selection =
           context.await(
               transaction.lockAvailable(batch.stream().map(Candidate::key).toList(), neededCount));
-      selection.changedIndexes().forEach(index -> changedKeys.add(batch.get(index).key));
+      selection
+          .changedIndexes()
+          .forEach(index -> changedKeys.add(ByteBuffer.wrap(batch.get(index).key)));
       List<Integer> indexes = selection.lockedIndexes();
       for (int index : indexes) {
         // The candidates were read untracked; this read is the one that commit validates.
         transaction.get(batch.get(index).key);
         lockedRows.add(batch.get(index));
+        changedKeys.remove(ByteBuffer.wrap(batch.get(index).key));
       }
       if (indexes.size() == neededCount) {
         // This includes the changed rows, because ROLLBACK TO can restore one before it is due.
@@ -207,7 +248,6 @@ final class LockOnFetchResult implements StatementResult {
       }
       spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
     }
-    return changedKeys;
   }
 
   @Override
@@ -233,9 +273,37 @@ final class LockOnFetchResult implements StatementResult {
    */
   @Override
   public void hideLaterWrites() {
-    canRepeat = false;
+    if (!hasHiddenWrites) {
+      hasHiddenWrites = true;
+      visibleEnd = new WriteBoundary(transaction, transaction.createSavepoint());
+    }
     while (!isMaterialized && !lockedRows.isEmpty()) {
       candidates.addFirst(lockedRows.removeLast());
+    }
+  }
+
+  /** Like {@link #hideLaterWrites}, for a new result and an earlier {@code boundary}. */
+  void hideWritesAfter(WriteBoundary boundary) {
+    boundary.retain();
+    hasHiddenWrites = true;
+    visibleEnd = boundary;
+  }
+
+  @Override
+  public boolean releaseRetainedWrites() {
+    if (visibleEnd == null || !transaction.shouldReleaseSavepoint(visibleEnd.getSavepoint())) {
+      return false;
+    }
+    releaseBoundary();
+    return true;
+  }
+
+  private void releaseBoundary() {
+    canRepeat = false;
+    hasHiddenWrites = true;
+    if (visibleEnd != null) {
+      visibleEnd.release();
+      visibleEnd = null;
     }
   }
 
@@ -255,6 +323,12 @@ final class LockOnFetchResult implements StatementResult {
 
   @Override
   public void close() {
+    releaseBoundary();
+    discardRows();
+  }
+
+  private void discardRows() {
+    changedKeys.clear();
     candidates.clear();
     lockedRows.clear();
     if (frame != null) {

@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.RowCursor;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
@@ -82,7 +83,16 @@ final class PlanResult implements StatementResult {
       return null;
     }
     rowCount++;
-    return frame.evaluateAll(plan.query().outputs());
+    @Nullable Object[] row = frame.evaluateAll(plan.query().outputs());
+    LockedRowTracker tracker = findRowTracker();
+    if (tracker != null) {
+      tracker.recordOutputRow(frame);
+    }
+    return row;
+  }
+
+  @Nullable LockedRowTracker findRowTracker() {
+    return frame.findRowTracker();
   }
 
   @Override
@@ -163,6 +173,11 @@ final class PlanResult implements StatementResult {
   void hideWritesAfter(WriteBoundary boundary) {
     boundary.retain();
     visibleEnd = boundary;
+  }
+
+  /** Returns another result of the same plan, which runs in {@code newFrame}. */
+  PlanResult createRun(Frame newFrame) {
+    return new PlanResult(plan, newFrame, properties);
   }
 
   StatementPlan getPlan() {

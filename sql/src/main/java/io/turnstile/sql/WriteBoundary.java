@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.transaction.Transaction;
+import java.util.function.Supplier;
 
 /** The end of the writes of a transaction that a bound query will see when it runs. */
 public final class WriteBoundary {
@@ -19,6 +20,16 @@ public final class WriteBoundary {
 
   Transaction.Savepoint getSavepoint() {
     return savepoint;
+  }
+
+  /** Calls {@code reader} with the later writes hidden. */
+  <T> T runWithin(Supplier<T> reader) {
+    Transaction.Savepoint previous = transaction.hideWritesAfter(savepoint);
+    try {
+      return reader.get();
+    } finally {
+      transaction.hideWritesAfter(previous);
+    }
   }
 
   /** Keeps the savepoint until one more call of {@link #release}. */

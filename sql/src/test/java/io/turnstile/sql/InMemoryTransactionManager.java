@@ -260,6 +260,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
     }
 
     @Override
+    public boolean hasWritten(byte[] key) {
+      return getVisibleWrites().containsKey(key);
+    }
+
+    @Override
     public boolean hasHiddenChange(byte[] key) {
       return visibleEnd != null
           && undoLog.stream()

@@ -109,6 +109,9 @@ public interface Transaction extends AutoCloseable {
   /** Returns whether {@link #hideWritesAfter} hides a change of {@code key}. */
   boolean hasHiddenChange(byte[] key);
 
+  /** Returns whether a read of {@code key} sees a write or deletion of this transaction. */
+  boolean hasWritten(byte[] key);
+
   /** Like {@link #rollbackTo}, but keeps all locks. */
   void rollbackWritesTo(Savepoint savepoint);
 

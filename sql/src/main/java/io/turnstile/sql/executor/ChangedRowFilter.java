@@ -4,6 +4,7 @@ import io.turnstile.sql.expression.Frame;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * Skips the rows that the transaction has changed since a locking query was bound, as PostgreSQL
@@ -20,7 +21,12 @@ public record ChangedRowFilter(PlanNode input, int[] keySlots, int rowBoundSlot)
   }
 
   static RowCursor open(Frame frame, PlanNode input, int[] keySlots, int rowBoundSlot) {
-    if (frame.getContext().findWriteBoundary() == null && !frame.areRowsAlreadyLocked()) {
+    LockedRowTracker tracker = frame.findRowTracker();
+    BooleanSupplier isNewRow =
+        tracker == null ? null : tracker.createReplacementFilter(frame, keySlots);
+    if (isNewRow == null
+        && frame.getContext().findWriteBoundary() == null
+        && !frame.areRowsAlreadyLocked()) {
       return input.open(frame);
     }
     if (rowBoundSlot >= 0) {
@@ -32,6 +38,9 @@ public record ChangedRowFilter(PlanNode input, int[] keySlots, int rowBoundSlot)
         cursor,
         () -> {
           while (cursor.advance()) {
+            if (isNewRow != null && !isNewRow.getAsBoolean()) {
+              continue;
+            }
             if (Arrays.stream(keySlots)
                 .mapToObj(slot -> (byte[]) Objects.requireNonNull(frame.getSlots()[slot]))
                 .noneMatch(frame.getTransaction()::hasHiddenChange)) {

@@ -432,6 +432,17 @@ public final class StreamingOperators {
       if (maxCount == 0) {
         return () -> false;
       }
+      LockedRowTracker tracker = frame.findRowTracker();
+      if (tracker == null || !tracker.tracksLimit(this)) {
+        return openRange(frame, skippedCount, maxCount, null);
+      }
+      return tracker.getReplacementCount() > 0
+          ? openRange(frame, 0, tracker.getReplacementCount(), null)
+          : openRange(frame, skippedCount, maxCount, tracker);
+    }
+
+    private RowCursor openRange(
+        Frame frame, long skippedCount, long maxCount, @Nullable LockedRowTracker tracker) {
       long rowBound = skippedCount + Math.min(maxCount, Long.MAX_VALUE - skippedCount);
       frame.getSlots()[rowBoundSlot] = rowBound;
       RowCursor cursor = input.open(frame);
@@ -442,6 +453,9 @@ public final class StreamingOperators {
             while (readCount[0] < rowBound && cursor.advance()) {
               if (++readCount[0] > skippedCount) {
                 return true;
+              }
+              if (tracker != null) {
+                tracker.recordOffsetRow(frame);
               }
             }
             return false;

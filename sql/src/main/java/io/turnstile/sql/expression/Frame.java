@@ -2,6 +2,7 @@ package io.turnstile.sql.expression;
 
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.executor.LockRows;
+import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.executor.UnicodeKeyFilter;
 import io.turnstile.sql.function.FunctionContext;
@@ -53,6 +54,7 @@ public final class Frame implements AutoCloseable {
   private int processedRowCount;
   private @Nullable BitSet incrementalSlots;
   private @Nullable LockRows deferredLocks;
+  private @Nullable LockedRowTracker rowTracker;
   private boolean areRowsAlreadyLocked;
   private boolean hasSkippedChangedRow;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
@@ -137,6 +139,14 @@ public final class Frame implements AutoCloseable {
 
   public boolean areLocksDeferred(LockRows locks) {
     return deferredLocks != null && deferredLocks.outerBoundSlot() == locks.outerBoundSlot();
+  }
+
+  public void setRowTracker(LockedRowTracker tracker) {
+    rowTracker = tracker;
+  }
+
+  public @Nullable LockedRowTracker findRowTracker() {
+    return rowTracker;
   }
 
   /** Declares that an earlier run of the statement has taken its row locks. */

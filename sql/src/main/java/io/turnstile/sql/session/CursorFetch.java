@@ -20,6 +20,9 @@ final class CursorFetch implements StatementResult {
   private long rowCount;
   private boolean isClosed;
 
+  /** The error of {@link #finishReading}, which is thrown again after {@code bufferedRows}. */
+  private @Nullable RuntimeException failure;
+
   CursorFetch(
       StatementResult source,
       long maxRowCount,
@@ -36,11 +39,16 @@ final class CursorFetch implements StatementResult {
 
   /** Moves the cursor past the rows that a suspended or closed portal has not asked for. */
   void finishReading() {
-    for (@Nullable Object[] row = readRow(); row != null; row = readRow()) {
-      if (!isClosed) {
-        memory.reserve(MemoryPool.estimateSizeBytes(row));
-        bufferedRows.add(row);
+    try {
+      for (@Nullable Object[] row = readRow(); row != null; row = readRow()) {
+        if (!isClosed) {
+          memory.reserve(MemoryPool.estimateSizeBytes(row));
+          bufferedRows.add(row);
+        }
       }
+    } catch (RuntimeException exception) {
+      failure = exception;
+      throw exception;
     }
   }
 
@@ -82,6 +90,9 @@ final class CursorFetch implements StatementResult {
   }
 
   private @Nullable Object @Nullable [] readRow() {
+    if (failure != null) {
+      throw failure;
+    }
     @Nullable Object[] row = rowCount < maxRowCount ? source.nextRow() : null;
     if (row == null) {
       onEnd.run();

@@ -42,17 +42,17 @@ public final class Portal implements AutoCloseable {
     if (!openPortals.contains(this)) {
       throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
     }
-    @Nullable Object[] row = result.nextRow();
-    if (row != null) {
-      try {
+    try {
+      @Nullable Object[] row = result.nextRow();
+      if (row != null) {
         context.checkCancellation();
-      } catch (SqlException exception) {
-        // After a rollback to a savepoint, the portal would continue without this row.
-        close();
-        throw exception;
       }
+      return row;
+    } catch (RuntimeException exception) {
+      // After a rollback to a savepoint, the portal would continue without the rows of this call.
+      close();
+      throw exception;
     }
-    return row;
   }
 
   /** See {@link StatementResult#prepareFetch}. */

@@ -183,6 +183,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public boolean hasWritten(byte[] key) {
+    return writes.findMutation(key) != null;
+  }
+
+  @Override
   public boolean hasHiddenChange(byte[] key) {
     return writes.hasHiddenChange(key);
   }

@@ -1,0 +1,20 @@
+# A locking cursor returned rows that its transaction had changed
+
+**Found by.** An independent tester (a model). 0.3.0 has it too.
+
+**How it showed.** A transaction fetched a free seat from a `FOR UPDATE` or `FOR SHARE` cursor, and sold it with the next one. The next fetch returned that second seat as free. PostgreSQL skips it.
+
+**Cause.** A locking query buffers its rows when it starts, and nothing checked them again.
+
+**Fix, in part.** `LockedRowTracker` records the keys behind each buffered row, with a digest of the transaction's write of each. `RecheckedResult` skips a row whose digests differ at its fetch.
+Such a row counts for neither `LIMIT` nor `OFFSET`, so the query then runs again, without the later writes, and locks the rows that follow its last one.
+
+**Open.** Above a sort, join, aggregate or set operation over a locking subquery, an output row has no keys, so the old row is still returned. A query with side effects cannot run twice,
+and rows that an enclosing condition excludes are not recorded: both skip a changed row, but count it for `LIMIT` and `OFFSET`. All need the plan to lock each row when it is fetched.
+With a volatile order, the second run can find too few replacements. A second update that stores the same value as the transaction's earlier write is not detected.
+
+**Cost.** About 150 bytes of query memory for each row of a locking cursor or of a portal with a row limit. One run of the query for each fetch that needs replacements.
+A locking cursor with `LIMIT` or `OFFSET` counts as a savepoint for the limit on writes.
+
+**Tests.** `PortalTest.lockingCursorSkipsRowsThatItsTransactionChangedLater`, `changedRowsCountForNeitherLimitNorOffset` and `portalLocksTheRowThatReplacesAChangedOne`.
+`someLockingCursorsStillCountADeletedRow` is an expected failure.
