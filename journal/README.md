@@ -271,6 +271,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A block got `40P01` beside `FOR UPDATE` in a batch, an upsert or a `WITH` query](bug-deadlock-beside-autocommit.md)
 - [Queued query strings exhausted the sequencer's heap](bug-postponed-locks-exhaust-heap.md)
 - [Queued `FOR UPDATE` requests exhausted the sequencer's locks and heap](bug-queued-lock-requests-exhaust-heap.md)
+- [One large block made other clients lock out of order](bug-large-block-disables-optional-locks.md)
 - [An error inside a savepoint kept its row locks](bug-error-in-savepoint-keeps-locks.md)
 - [A `pg_advisory_lock` call that failed with `40001` kept the lock](bug-failed-advisory-call-held-lock.md)
 - [One failed request abandoned all of a session's advisory locks](bug-failed-request-abandoned-advisory-locks.md)

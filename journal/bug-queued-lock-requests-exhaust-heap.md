@@ -20,5 +20,6 @@ Two designs were rejected: counting pending keys against the limit refuses many 
 
 **Cost.** `Operation.Lock` and `Outcome` changed. Above the half, a large request takes one more round trip for each wait, and a pipeline can get `40001` for a row that it did not lock.
 A block can then still get `40P01` beside a retried query string, if they share only rows beyond the first 32 of a statement.
+[A later fix](bug-large-block-disables-optional-locks.md) narrowed both.
 
 **Test.** In `LockingTest`: `queuedBatchesLeaveLocksToOtherTransactions`, `implicitWritesLeaveLocksToOtherTransactions`, `requestsThatAreGrantedAtOnceStayWithinTheSequencersLimit` and the cases beside them.

@@ -155,6 +155,7 @@ final class CommitProcessor {
     long[] postponedHashes = submission.commit().postponedLocks().values();
     if (!locks.hasCapacityForOptionalLocks(
         submission.getOrCreateState(), postponedHashes.length + hashes.length)) {
+      submission.getOrCreateState().hasOmittedLocks = true;
       return LongStream.concat(
               LongStream.concat(LongStream.of(postponedHashes), LongStream.of(hashes))
                   .limit(Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT),
@@ -254,6 +255,10 @@ final class CommitProcessor {
     TransactionState state = submission.getOrCreateState();
     OriginSession session = submission.session();
     long requestId = submission.requestId();
+    state.lockOwner.setPreferredVictim(
+        state.hasExplicitLocks
+            ? state.hasOmittedLocks && !submission.commit().hasSentResults()
+            : state.restartCount < MAX_PREFERRED_RESTART_COUNT);
     long retainedBytes = submission.countRetainedBytes();
     long classBytes =
         CommitBytes.isBulk(retainedBytes) ? waitingBytes.bulk() : waitingBytes.small();
@@ -278,12 +283,10 @@ final class CommitProcessor {
       long[] keyHashes,
       Runnable onGranted,
       Runnable onRestart) {
-    state.lockOwner.setPreferredVictim(
-        locks.hasOmittedLocks(state)
-            || (!state.hasExplicitLocks && state.restartCount < MAX_PREFERRED_RESTART_COUNT));
     lockTable.acquire(
         state.lockOwner,
         keyHashes,
+        keyHashes.length,
         result -> {
           dequeueSubmission(state);
           if (session.isClosed()) {

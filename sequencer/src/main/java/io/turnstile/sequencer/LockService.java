@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -28,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class LockService {
   /** A transaction can have this many locks whatever the others hold. */
   static final int LOCK_ALLOWANCE_COUNT = 1024;
+
+  /**
+   * Small transactions share {@code maxLockCount} divided by this as optional locks, even in a full
+   * table.
+   */
+  private static final int OPTIONAL_RESERVE_DIVISOR = 16;
 
   private final int maxLockCount;
   private final GroupCommit groupCommit;
@@ -80,13 +85,14 @@ final class LockService {
             && newKeyCount > Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
             && !hasCapacityForOptionalLocks(state, newKeyCount);
     if (exceedsOptionalLimit || (newKeyCount > 0 && exceedsLockLimit(state, newKeyCount))) {
+      state.hasOmittedLocks |= lock.isOptional();
       session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
       return;
     }
     long[] postponedHashes = lock.postponedLocks().values();
     if (postponedHashes.length > Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
         && !hasCapacityForOptionalLocks(state, postponedHashes.length + keyHashes.length)) {
-      state.omittedKeyHash = OptionalLong.of(postponedHashes[postponedHashes.length - 1]);
+      state.hasOmittedLocks = true;
       postponedHashes = Arrays.copyOf(postponedHashes, Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT);
     }
     long[] keptHashes =
@@ -96,7 +102,7 @@ final class LockService {
     boolean isPartial = keptHashes.length < keyHashes.length;
     var reads = new ReadFootprint(lock.snapshotPosition(), new KeyHashes(keptHashes), List.of());
     state.hasExplicitLocks = true;
-    state.lockOwner.setPreferredVictim(hasOmittedLocks(state));
+    state.lockOwner.setPreferredVictim(state.hasOmittedLocks && !lock.hasSentResults());
     // The callback must not capture `lock` or `keyHashes`, which would retain the omitted keys.
     lockTable.acquire(
         state.lockOwner,
@@ -104,6 +110,7 @@ final class LockService {
             ? keptHashes
             : LongStream.concat(LongStream.of(postponedHashes), LongStream.of(keptHashes))
                 .toArray(),
+        postponedHashes.length + (lock.isOptional() ? keptHashes.length : 0),
         result -> {
           if (result != LockTable.Result.GRANTED) {
             replyLockFailure(session, requestId, state, result);
@@ -127,15 +134,6 @@ final class LockService {
       }
     }
     return keyHashes;
-  }
-
-  /**
-   * Returns whether the transaction still lacks postponed locks that a block would hold. It is then
-   * the preferred victim of a deadlock: its client has no results yet, so its origin retries it.
-   */
-  boolean hasOmittedLocks(TransactionState state) {
-    return state.omittedKeyHash.isPresent()
-        && !lockTable.isHeldBy(state.omittedKeyHash.getAsLong(), state.lockOwner);
   }
 
   void lockAvailableKeys(OriginSession session, long requestId, Operation.LockAvailable lock) {
@@ -257,13 +255,18 @@ final class LockService {
 
   /**
    * Returns whether a request may take or queue for locks that it can omit or request later. They
-   * leave half of {@code maxLockCount} to the requests that would otherwise fail.
+   * use at most half of the capacity that the other locks leave, so that half of {@code
+   * maxLockCount} always remains for the requests that would otherwise fail.
    */
   boolean hasCapacityForOptionalLocks(TransactionState state, int requestedCount) {
-    return state.lockOwner.getHeldCount() + requestedCount
-            <= Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
-        || lockTable.getLockCount() + lockTable.getPendingKeyCount() + requestedCount
-            <= maxLockCount / 2;
+    int ownCount = state.lockOwner.getHeldCount() + requestedCount;
+    int requiredCount = lockTable.getLockCount() - lockTable.getOptionalLockCount();
+    long optionalCount =
+        lockTable.getPendingKeyCount() + lockTable.getOptionalLockCount() + requestedCount;
+    return ownCount <= Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
+        || optionalCount <= (maxLockCount - requiredCount) / 2
+        || (ownCount <= LOCK_ALLOWANCE_COUNT
+            && optionalCount <= maxLockCount / OPTIONAL_RESERVE_DIVISOR);
   }
 
   private boolean exceedsLockLimit(TransactionState state, int requestedCount) {

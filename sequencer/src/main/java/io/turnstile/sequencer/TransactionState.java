@@ -2,7 +2,6 @@ package io.turnstile.sequencer;
 
 import io.turnstile.sequencer.conflict.ConflictChecker;
 import io.turnstile.sequencer.lock.LockTable;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the sequencer keeps for an open transaction between its operations. */
@@ -16,8 +15,8 @@ final class TransactionState {
   /** Whether the origin asked for a lock. Otherwise a deadlock is resolved without an error. */
   boolean hasExplicitLocks;
 
-  /** The last of the postponed keys that a lock request had to omit. */
-  OptionalLong omittedKeyHash = OptionalLong.empty();
+  /** Whether optional keys were omitted, so that it may lock them out of order later. */
+  boolean hasOmittedLocks;
 
   /**
    * How often a deadlock has taken its locks without an error. After that, a commit that must wait

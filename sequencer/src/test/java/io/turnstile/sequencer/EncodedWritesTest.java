@@ -109,7 +109,8 @@ final class EncodedWritesTest {
                 Operation.LockPolicy.CONFLICTING_WRITES,
                 false,
                 List.of(),
-                KeyHashes.NONE)));
+                KeyHashes.NONE,
+                true)));
   }
 
   private static EncodedWrites decodeWrites(byte[] request) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -764,6 +765,134 @@ final class LockingTest {
     Transaction other = cluster.beginStrict(2);
     simulation.await(other.lock(List.of(SECOND_KEY), false));
     cluster.assertFails(other.lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+  }
+
+  @ParameterizedTest(name = "heldPercentage={0}")
+  @ValueSource(ints = {55, 100})
+  void batchLocksAllEarlierRowsBesideALargeBlock(int heldPercentage) {
+    holdRequiredLocks(heldPercentage);
+    // The total exceeds the capacity for optional locks, so each release must restore it.
+    for (int i = 0; i < 30; i++) {
+      Transaction batch = beginBatch(1);
+      updateImplicitly(batch, createKeys(3, 1000));
+
+      simulation.await(batch.lock(List.of(FIRST_KEY), true));
+
+      assertThat(isLocked(createKey(3, 999))).isTrue();
+      simulation.await(batch.commit());
+    }
+  }
+
+  @ParameterizedTest(name = "heldPercentage={0}")
+  @ValueSource(ints = {55, 100})
+  void pipelineLocksAllRowsBeforeItsResultsBesideALargeBlock(int heldPercentage) {
+    holdRequiredLocks(heldPercentage);
+    Transaction pipeline = beginBatch(1);
+    updateImplicitly(pipeline, createKeys(3, 100));
+
+    sendResults(pipeline);
+    updateImplicitly(pipeline, createKeys(4, 100));
+
+    assertThat(isLocked(createKey(3, 99))).isTrue();
+    assertThat(isLocked(createKey(4, 99))).isTrue();
+  }
+
+  @Test
+  void pipelineLocksAllRowsWithoutCapacityForOptionalLocks() {
+    exhaustOptionalLocks();
+    Transaction pipeline = beginBatch(1);
+    updateImplicitly(pipeline, createKeys(3, 100));
+
+    sendResults(pipeline);
+
+    assertThat(isLocked(createKey(3, 1))).isTrue();
+    boolean isLastKeyLocked = isLocked(createKey(3, 99));
+    KnownIssue.expectFailure(() -> assertThat(isLastKeyLocked).isTrue());
+  }
+
+  @Test
+  void retriedBatchWhoseLocksWereOmittedIsTheDeadlockVictim() {
+    exhaustOptionalLocks();
+    Transaction batch = cluster.beginStrict(1);
+    updateImplicitly(batch, createKeys(3, 100));
+    simulation.await(batch.lock(List.of(FIRST_KEY), true));
+    Transaction block = beginAndLock(1, createKey(3, 50));
+    CompletableFuture<Boolean> wait = block.lock(List.of(FIRST_KEY), true);
+
+    cluster.assertFails(batch.commit(), Reason.DEADLOCK);
+
+    assertThat(simulation.await(wait)).isTrue();
+  }
+
+  @ParameterizedTest(name = "isCommit={0}")
+  @ValueSource(booleans = {false, true})
+  void pipelineThatHasSentResultsIsNotThePreferredDeadlockVictim(boolean isCommit) {
+    exhaustOptionalLocks();
+    Transaction pipeline = beginBatch(1);
+    updateImplicitly(pipeline, createKeys(3, 100));
+    simulation.await(pipeline.lock(List.of(FIRST_KEY), true));
+    sendResults(pipeline);
+    byte[] omittedKey = createKey(3, 50);
+    CompletableFuture<Boolean> youngerWait =
+        beginAndLock(1, omittedKey).lock(List.of(FIRST_KEY), true);
+
+    CompletableFuture<?> olderWait =
+        isCommit ? pipeline.commit() : pipeline.lock(List.of(omittedKey), true);
+
+    cluster.assertFails(youngerWait, Reason.DEADLOCK);
+    simulation.await(olderWait);
+  }
+
+  @Test
+  void blockInKeyOrderSucceedsWithoutCapacityForOptionalLocks() {
+    exhaustOptionalLocks();
+    Transaction pipeline = beginBatch(1);
+    List<byte[]> lastKeys = List.of(createKey(4, 1));
+    updateImplicitly(pipeline, createKeys(3, 100));
+    simulation.await(pipeline.lock(lastKeys, true));
+    sendResults(pipeline);
+    Transaction block = cluster.beginStrict(1);
+    CompletableFuture<Boolean> wait =
+        block.lock(List.of(createKey(3, 50)), true).thenCompose(_ -> block.lock(lastKeys, true));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    simulation.await(pipeline.commit());
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(wait).isDone();
+    KnownIssue.expectFailure(() -> assertThat(wait).isCompleted());
+  }
+
+  private void holdRequiredLocks(int percentage) {
+    simulation.await(
+        cluster
+            .beginStrict(0)
+            .lock(createKeys(2, TestCluster.MAX_LOCK_COUNT * percentage / 100), true));
+  }
+
+  private void exhaustOptionalLocks() {
+    Transaction batch = cluster.beginStrict(0);
+    for (int i = 0; i < TestCluster.MAX_LOCK_COUNT / 2 / 1000; i++) {
+      simulation.await(batch.lockForImplicitWrite(createKeys(10 + i, 1000)));
+    }
+  }
+
+  private void updateImplicitly(Transaction transaction, List<byte[]> keys) {
+    simulation.await(transaction.lockForImplicitWrite(keys));
+    keys.forEach(key -> transaction.put(key, encodeValue(1)));
+  }
+
+  private void sendResults(Transaction pipeline) {
+    simulation.await(pipeline.ensureStrictSnapshot());
+    pipeline.setIdle(Optional.empty());
+    pipeline.setActive();
+  }
+
+  private boolean isLocked(byte[] key) {
+    try (Transaction other = cluster.beginStrict(2)) {
+      Transaction.Selection selection = simulation.await(other.lockAvailable(List.of(key), 1));
+      return selection.lockedIndexes().isEmpty() && selection.changedIndexes().isEmpty();
+    }
   }
 
   private Transaction beginBatch(int nodeIndex) {

@@ -77,6 +77,7 @@ public final class LockTable {
     private final long keyHash;
     private final Deque<Owner> waiters = new ArrayDeque<>(0);
     private Owner holder;
+    private boolean isOptional;
 
     Lock(long keyHash, Owner holder) {
       this.keyHash = keyHash;
@@ -86,12 +87,18 @@ public final class LockTable {
 
   private static final class Request {
     private final long[] keyHashes;
+    private final int optionalCount;
     private final Consumer<Result> callback;
     private int nextIndex;
 
-    Request(long[] keyHashes, Consumer<Result> callback) {
+    Request(long[] keyHashes, int optionalCount, Consumer<Result> callback) {
+      this.optionalCount = optionalCount;
       this.keyHashes = keyHashes;
       this.callback = callback;
+    }
+
+    boolean isCurrentKeyOptional() {
+      return nextIndex > 0 && nextIndex <= optionalCount;
     }
   }
 
@@ -99,6 +106,7 @@ public final class LockTable {
   private final Deque<Runnable> continuations = new ArrayDeque<>();
   private boolean isRunningContinuations;
   private long pendingKeyCount;
+  private int optionalLockCount;
 
   /** Returns how many keys the waiting requests have yet to reach. */
   public long getPendingKeyCount() {
@@ -107,6 +115,11 @@ public final class LockTable {
 
   public int getLockCount() {
     return locks.size();
+  }
+
+  /** Returns how many of {@link #getLockCount} were acquired as optional keys. */
+  public int getOptionalLockCount() {
+    return optionalLockCount;
   }
 
   public boolean isLockedByOther(long keyHash, @Nullable Owner owner) {
@@ -131,17 +144,22 @@ public final class LockTable {
     Deque<Owner> waiters = Objects.requireNonNull(locks.get(keyHash)).waiters;
     waiters.removeAll(Set.copyOf(owners));
     for (Owner owner : owners.reversed()) {
-      setRequest(owner, new Request(new long[0], _ -> {}));
+      setRequest(owner, new Request(new long[0], 0, _ -> {}));
       waiters.addFirst(owner);
     }
   }
 
   /** Returns whether {@code owner} now holds the key. */
   public boolean tryAcquire(Owner owner, long keyHash) {
+    return tryAcquire(owner, keyHash, false);
+  }
+
+  private boolean tryAcquire(Owner owner, long keyHash, boolean isOptional) {
     owner.isYielding = false;
     Lock lock = locks.get(keyHash);
     if (lock == null) {
       lock = new Lock(keyHash, owner);
+      setOptional(lock, isOptional);
       locks.put(keyHash, lock);
       owner.heldLocks.add(lock);
     }
@@ -150,8 +168,13 @@ public final class LockTable {
 
   /** Acquires all keys. {@code callback} runs exactly once, possibly before this call returns. */
   public void acquire(Owner owner, long[] keyHashes, Consumer<Result> callback) {
+    acquire(owner, keyHashes, 0, callback);
+  }
+
+  /** The first {@code optionalCount} keys count toward {@link #getOptionalLockCount}. */
+  public void acquire(Owner owner, long[] keyHashes, int optionalCount, Consumer<Result> callback) {
     endRequest(owner, Result.CANCELED);
-    setRequest(owner, new Request(keyHashes, callback));
+    setRequest(owner, new Request(keyHashes, optionalCount, callback));
     continueRequest(owner);
     runContinuations();
   }
@@ -201,6 +224,11 @@ public final class LockTable {
     runContinuations();
   }
 
+  private void setOptional(Lock lock, boolean isOptional) {
+    optionalLockCount += (isOptional ? 1 : 0) - (lock.isOptional ? 1 : 0);
+    lock.isOptional = isOptional;
+  }
+
   private void setRequest(Owner owner, @Nullable Request request) {
     pendingKeyCount += countPendingKeys(request) - countPendingKeys(owner.request);
     owner.request = request;
@@ -218,7 +246,7 @@ public final class LockTable {
     while (request.nextIndex < request.keyHashes.length) {
       long keyHash = request.keyHashes[request.nextIndex++];
       pendingKeyCount--;
-      if (!tryAcquire(owner, keyHash)) {
+      if (!tryAcquire(owner, keyHash, request.isCurrentKeyOptional())) {
         Lock lock = Objects.requireNonNull(locks.get(keyHash));
         lock.waiters.addLast(owner);
         owner.awaitedLock = lock;
@@ -275,6 +303,7 @@ public final class LockTable {
 
   private void passToNextWaiter(Lock lock) {
     Owner next = lock.waiters.pollFirst();
+    setOptional(lock, next != null && next.request != null && next.request.isCurrentKeyOptional());
     if (next == null) {
       locks.remove(lock.keyHash);
     } else {

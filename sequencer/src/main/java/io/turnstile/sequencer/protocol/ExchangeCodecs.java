@@ -74,6 +74,7 @@ final class ExchangeCodecs {
     writer.writeVarLong(commit.assumedValues().size());
     commit.assumedValues().forEach(value -> FORWARDED_VALUE_CODEC.write(value, writer));
     KeyHashes.CODEC.write(commit.postponedLocks(), writer);
+    writer.writeByte(commit.hasSentResults() ? 1 : 0);
   }
 
   private static Operation.Commit readCommit(BinaryReader reader) {
@@ -85,7 +86,8 @@ final class ExchangeCodecs {
         LOCK_POLICY_CODEC.read(reader),
         reader.readUnsignedByte() != 0,
         readForwardedValues(reader),
-        KeyHashes.CODEC.read(reader));
+        KeyHashes.CODEC.read(reader),
+        reader.readUnsignedByte() != 0);
   }
 
   private static void writeReads(ReadFootprint reads, BinaryWriter writer) {

@@ -38,6 +38,8 @@ public sealed interface Operation {
    * @param postponedLocks the keys that its statements would have locked, in their order. A commit
    *     that needs any key's lock takes these first, and so forms no cycle with a block that runs
    *     the same statements
+   * @param hasSentResults whether the client may have results, so that the origin cannot retry the
+   *     transaction after a deadlock
    */
   record Commit(
       long transactionId,
@@ -47,7 +49,8 @@ public sealed interface Operation {
       LockPolicy lockPolicy,
       boolean isResubmission,
       List<Outcome.ForwardedValue> assumedValues,
-      KeyHashes postponedLocks)
+      KeyHashes postponedLocks,
+      boolean hasSentResults)
       implements Operation {}
 
   /**
@@ -56,7 +59,8 @@ public sealed interface Operation {
    * @param postponedLocks as in {@link Commit}. They are locked before {@code keys} if the lock
    *     table has capacity, and the outcome does not cover them
    * @param isOptional whether the transaction continues after {@link Outcome.TooManyLocks}, which a
-   *     large request then gets at half of the limit
+   *     large request then gets once the capacity for optional locks is exhausted
+   * @param hasSentResults as in {@link Commit}
    */
   record Lock(
       long transactionId,
@@ -64,12 +68,13 @@ public sealed interface Operation {
       KeyHashes keys,
       boolean shouldWait,
       KeyHashes postponedLocks,
-      boolean isOptional)
+      boolean isOptional,
+      boolean hasSentResults)
       implements Operation {
     /**
-     * How many optional keys of a request are locked even above half of the limit. Every connection
-     * can use this at once, so it is small. The first keys suffice to queue behind a block that
-     * runs the same statements.
+     * How many optional keys of a request are locked even without capacity for them. Every
+     * connection can use this at once, so it is small. The first keys suffice to queue behind a
+     * block that runs the same statements.
      */
     public static final int OPTIONAL_KEY_ALLOWANCE_COUNT = 32;
   }

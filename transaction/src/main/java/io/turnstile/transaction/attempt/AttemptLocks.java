@@ -218,6 +218,10 @@ final class AttemptLocks {
   }
 
   void setIdle(Optional<Duration> configuredTimeout) {
+    if (refresher.isSnapshotStrict()) {
+      // Results are withheld until the snapshot is strict.
+      remote.markResultsSent();
+    }
     long nowNanos = attempt.services().context().getNowNanos();
     Optional<Duration> timeout =
         contention.chooseIdleTimeout(hasWritesOrRequestedLocks(), configuredTimeout);

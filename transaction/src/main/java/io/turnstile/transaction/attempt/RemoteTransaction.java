@@ -57,6 +57,7 @@ public final class RemoteTransaction {
   private Optional<Duration> lockTimeout = Optional.empty();
   private long requiredPosition;
   private boolean wasProtectionStale;
+  private volatile boolean hasSentResults;
   private List<ForwardedValue> forwardedValues = List.of();
   private @Nullable ReadFootprint lastSubmittedReads;
   private volatile boolean hasSequencerState;
@@ -110,6 +111,11 @@ public final class RemoteTransaction {
     return hasSequencerState;
   }
 
+  /** Makes later requests report that a deadlock would reach the client. */
+  void markResultsSent() {
+    hasSentResults = true;
+  }
+
   void setLockTimeout(Optional<Duration> timeout) {
     lockTimeout = timeout;
   }
@@ -145,7 +151,8 @@ public final class RemoteTransaction {
                 new KeyHashes(hashes),
                 shouldWait,
                 KeyHashes.ofKeys(earlierKeys),
-                isOptional))
+                isOptional,
+                hasSentResults))
         .thenApply(
             outcome -> {
               Arrays.stream(hashes).forEach(hash -> isLockedByHash.put(hash, true));
@@ -181,7 +188,8 @@ public final class RemoteTransaction {
                             remainingKeys,
                             true,
                             KeyHashes.NONE,
-                            lock.isOptional()),
+                            lock.isOptional(),
+                            hasSentResults),
                         result);
                   } else {
                     result.complete(outcome);
@@ -251,7 +259,8 @@ public final class RemoteTransaction {
     List<KeyRange> ranges = relationIds.stream().sorted().map(Keys::getRelationRange).toList();
     KeyHashes startKeys = KeyHashes.ofKeys(ranges.stream().map(KeyRange::start).toList());
     return requestLocks(
-            new Operation.Lock(id, snapshotPosition, startKeys, true, KeyHashes.NONE, false))
+            new Operation.Lock(
+                id, snapshotPosition, startKeys, true, KeyHashes.NONE, false, hasSentResults))
         .thenCompose(
             _ -> {
               lockedRelationIds = relationIds;
@@ -307,7 +316,8 @@ public final class RemoteTransaction {
             mutations.isEmpty() || !lockedRelationIds.isEmpty() ? LockPolicy.BYPASS : policy,
             lastSubmittedReads != null && reads.hasSameKeys(lastSubmittedReads),
             plan.getSnapshot().getAssumedValues(),
-            KeyHashes.ofKeys(postponedKeys));
+            KeyHashes.ofKeys(postponedKeys),
+            hasSentResults);
     lastSubmittedReads = reads;
     return submit(commit)
         .thenApply(
