@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,5 +77,21 @@ final class InterruptedStatementTest extends ServerTestBase {
     waitUntil("the command waits", () -> confirmation.getNumberOfDependents() > 0);
     confirmation.complete(null);
     assertThat(client.readUntil('Z')).startsWith("C:" + command.replace(" TO s", ""));
+  }
+
+  @Test
+  void rollbackToIgnoresTheTimeoutOfTheFailedSubtransaction() throws Exception {
+    client.query("BEGIN; SELECT id FROM items; SAVEPOINT s");
+    connect().query("CREATE TABLE events (id int PRIMARY KEY)");
+    var refresh = new CompletableFuture<Void>();
+    replica.restartDelay = refresh;
+    client.query("SET LOCAL statement_timeout = '200ms'");
+    assertThat(client.query("SELECT id FROM events")).endsWith("E:57014 Z:E");
+
+    client.addMessage('Q', "ROLLBACK TO s").send();
+    waitUntil("the rollback waits", () -> replica.lastCallRequestCount.get() > 0);
+    var _ = refresh.completeOnTimeout(null, 1, TimeUnit.SECONDS);
+
+    assertThat(client.readUntil('Z')).isEqualTo("C:ROLLBACK Z:T");
   }
 }

@@ -16,6 +16,9 @@ public interface ExecutionContext extends FunctionContext {
 
   void sendNotice(String message);
 
+  /** Records that the transaction has a change that other sessions see only after its commit. */
+  default void markDataModified() {}
+
   /** Returns whether the statement is in a transaction block that later statements may write in. */
   boolean isInWritableBlock();
 

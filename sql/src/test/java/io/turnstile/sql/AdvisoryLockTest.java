@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two sessions on different nodes. */
@@ -124,6 +125,30 @@ final class AdvisoryLockTest {
     holder.execute(
         "BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT s; SELECT pg_advisory_xact_lock(2); ROLLBACK TO s");
     assertThat(List.of(isAvailable("1"), isAvailable("2"))).containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT id FROM seats FOR UPDATE | true
+          SELECT id FROM seats FOR UPDATE SKIP LOCKED | true
+          SELECT nextval('seats_id_seq') | true
+          SELECT setval('seats_id_seq', 9) FROM seats FOR UPDATE | false
+          WITH d AS (DELETE FROM seats) SELECT 1 | false
+          INSERT INTO seats DEFAULT VALUES | false
+          CREATE TABLE shows (id int) | false
+          """)
+  void onlyAWriteDelaysTheRelease(String statement, boolean isReleaseExpected) {
+    holder.execute("CREATE TABLE seats (id serial PRIMARY KEY); INSERT INTO seats DEFAULT VALUES");
+    holder.execute(
+        "BEGIN; SELECT pg_advisory_lock(1); SAVEPOINT s; SELECT pg_advisory_xact_lock(2)");
+    assertThat(holder.execute(statement).sqlState()).isEmpty();
+    holder.execute("SELECT pg_advisory_unlock(1)");
+    assertThat(isAvailable("1")).isEqualTo(isReleaseExpected);
+    holder.execute("ROLLBACK TO s");
+    assertThat(isAvailable("2")).isEqualTo(isReleaseExpected);
   }
 
   @Test

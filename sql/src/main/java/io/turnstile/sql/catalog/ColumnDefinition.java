@@ -1,8 +1,12 @@
 package io.turnstile.sql.catalog;
 
+import io.turnstile.sql.parser.NameUse;
+import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A column. Its index in the table never changes, because a dropped column keeps its entry.
@@ -10,7 +14,9 @@ import java.util.Optional;
  * @param expression SQL text: the default, which calls {@code nextval} for a serial or identity
  *     column, or the value of an {@link Kind#INDEX_EXPRESSION}
  * @param missingValue the encoded value of rows written before the column was added; empty for null
- * @param ownedSequenceName the sequence that is dropped with the column
+ * @param ownedSequenceNames the sequences that are dropped with the column, in the order of
+ *     attachment. Before catalog version 4 it was an {@code Optional}, which is encoded like a list
+ *     of at most one element.
  */
 public record ColumnDefinition(
     String name,
@@ -19,7 +25,7 @@ public record ColumnDefinition(
     Kind kind,
     Optional<String> expression,
     Optional<byte[]> missingValue,
-    Optional<String> ownedSequenceName) {
+    List<String> ownedSequenceNames) {
 
   /** How a column gets its values, and whether statements see it. */
   public enum Kind {
@@ -37,7 +43,7 @@ public record ColumnDefinition(
 
   public static ColumnDefinition create(String name, ColumnType type, Kind kind) {
     return new ColumnDefinition(
-        name, type, false, kind, Optional.empty(), Optional.empty(), Optional.empty());
+        name, type, false, kind, Optional.empty(), Optional.empty(), List.of());
   }
 
   public static ColumnDefinition createRowId() {
@@ -66,42 +72,64 @@ public record ColumnDefinition(
     return kind == Kind.IDENTITY_BY_DEFAULT || kind == Kind.IDENTITY_ALWAYS;
   }
 
+  /** Returns the owned sequence that generates the values of an identity column. */
+  public Optional<String> findIdentitySequenceName() {
+    if (!isIdentity()) {
+      return Optional.empty();
+    }
+    List<String> names =
+        ownedSequenceNames.size() == 1
+            ? ownedSequenceNames
+            : StoredText.ofExpression(expression.orElseThrow())
+                .listNames(NameUse.Kind.RELATION_LITERAL);
+    return Optional.of(names.getFirst());
+  }
+
+  public boolean hasIdentitySequence(String sequenceName) {
+    return findIdentitySequenceName().equals(Optional.of(sequenceName));
+  }
+
   public Optional<String> getDefaultExpression() {
     return isVisible() ? expression : Optional.empty();
   }
 
   public ColumnDefinition withName(String newName) {
     return new ColumnDefinition(
-        newName, type, isNotNull, kind, expression, missingValue, ownedSequenceName);
+        newName, type, isNotNull, kind, expression, missingValue, ownedSequenceNames);
   }
 
   public ColumnDefinition withType(ColumnType newType) {
     return new ColumnDefinition(
-        name, newType, isNotNull, kind, expression, missingValue, ownedSequenceName);
+        name, newType, isNotNull, kind, expression, missingValue, ownedSequenceNames);
   }
 
   public ColumnDefinition withNotNull(boolean newIsNotNull) {
     return new ColumnDefinition(
-        name, type, newIsNotNull, kind, expression, missingValue, ownedSequenceName);
+        name, type, newIsNotNull, kind, expression, missingValue, ownedSequenceNames);
   }
 
   public ColumnDefinition withKind(Kind newKind) {
     return new ColumnDefinition(
-        name, type, isNotNull, newKind, expression, missingValue, ownedSequenceName);
+        name, type, isNotNull, newKind, expression, missingValue, ownedSequenceNames);
   }
 
   public ColumnDefinition withExpression(Optional<String> newExpression) {
     return new ColumnDefinition(
-        name, type, isNotNull, kind, newExpression, missingValue, ownedSequenceName);
+        name, type, isNotNull, kind, newExpression, missingValue, ownedSequenceNames);
   }
 
   public ColumnDefinition withMissingValue(Optional<byte[]> value) {
-    return new ColumnDefinition(name, type, isNotNull, kind, expression, value, ownedSequenceName);
+    return new ColumnDefinition(name, type, isNotNull, kind, expression, value, ownedSequenceNames);
   }
 
-  public ColumnDefinition withOwnedSequence(Optional<String> sequenceName) {
+  public ColumnDefinition withOwnedSequence(String sequenceName) {
+    return withOwnedSequences(
+        Stream.concat(ownedSequenceNames.stream(), Stream.of(sequenceName)).toList());
+  }
+
+  public ColumnDefinition withOwnedSequences(List<String> sequenceNames) {
     return new ColumnDefinition(
-        name, type, isNotNull, kind, expression, missingValue, sequenceName);
+        name, type, isNotNull, kind, expression, missingValue, sequenceNames);
   }
 
   /** Keeps the type, by which the values in older rows are skipped. */

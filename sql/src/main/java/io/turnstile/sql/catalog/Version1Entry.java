@@ -108,7 +108,7 @@ public sealed interface Version1Entry
           kind,
           defaultExpression,
           missingValue,
-          ownedSequenceName);
+          ownedSequenceName.stream().toList());
     }
   }
 

@@ -109,7 +109,7 @@ final class ColumnChanges {
     new SequenceChanges(editor)
         .createSequence(name, options, column.getType(), Optional.of(table.name()));
     return column
-        .withOwnedSequence(Optional.of(name))
+        .withOwnedSequence(name)
         .withExpression(Optional.of(StoredText.formatNextValue(name)));
   }
 
@@ -122,7 +122,6 @@ final class ColumnChanges {
           "column \"%s\" of relation \"%s\" must be NOT NULL, without a default or an identity, to get an identity"
               .formatted(column.name(), table.name()));
     }
-    SequenceChanges.requireNoOwnedSequence(column);
     ColumnDefinition changedColumn =
         addSequence(table, column, add.identity().options()).withKind(getKind(add.identity()));
     editor.modifyTable(table.name(), builder -> builder.columns().set(columnIndex, changedColumn));
@@ -145,7 +144,8 @@ final class ColumnChanges {
             builder
                 .columns()
                 .set(columnIndex, column.withKind(Kind.ORDINARY).withExpression(Optional.empty())));
-    new SequenceChanges(editor).dropSequence(column.ownedSequenceName().orElseThrow(), false);
+    new SequenceChanges(editor)
+        .dropSequence(column.findIdentitySequenceName().orElseThrow(), false);
   }
 
   /** Returns false if {@code IF NOT EXISTS} skipped the column. */
@@ -214,8 +214,8 @@ final class ColumnChanges {
           builder.columns().set(columnIndex, column.toDropped());
         });
     column
-        .ownedSequenceName()
-        .ifPresent(name -> new SequenceChanges(editor).dropSequence(name, drop.isCascade()));
+        .ownedSequenceNames()
+        .forEach(name -> new SequenceChanges(editor).dropSequence(name, drop.isCascade()));
   }
 
   static boolean isColumnUsed(TableDefinition table, IndexDefinition index, int columnIndex) {

@@ -67,7 +67,7 @@ final class ColumnTypeChange {
     for (ColumnDefinition column : newColumns.values()) {
       if (column.isIdentity()) {
         new SequenceChanges(editor)
-            .changeType(column.ownedSequenceName().orElseThrow(), column.getType());
+            .changeType(column.findIdentitySequenceName().orElseThrow(), column.getType());
       }
     }
   }

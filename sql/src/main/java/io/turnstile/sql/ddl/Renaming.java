@@ -92,7 +92,7 @@ final class Renaming {
         .filter(index -> index.kind() != IndexDefinition.Kind.ROW_ID)
         .forEach(index -> catalog.putEntry(new CatalogEntry.IndexName(index.name(), newName)));
     table.columns().stream()
-        .flatMap(column -> column.ownedSequenceName().stream())
+        .flatMap(column -> column.ownedSequenceNames().stream())
         .forEach(
             sequenceName ->
                 catalog.putEntry(

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, alters and drops sequences. */
@@ -194,13 +195,6 @@ final class SequenceChanges {
     }
   }
 
-  static void requireNoOwnedSequence(ColumnDefinition column) {
-    if (column.ownedSequenceName().isPresent()) {
-      throw SqlException.createUnsupported(
-          "a second sequence owned by column \"" + column.name() + "\"");
-    }
-  }
-
   private void changeOwner(String name, SequenceOptions options) {
     if (options.name() != null) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "invalid sequence option SEQUENCE NAME");
@@ -219,11 +213,9 @@ final class SequenceChanges {
       TableDefinition table = catalog.getTable(owner.getFirst());
       int columnIndex = table.getColumnIndex(owner.getLast());
       ColumnDefinition column = table.columns().get(columnIndex);
-      requireNoOwnedSequence(column);
       editor.modifyTable(
           table.name(),
-          builder ->
-              builder.columns().set(columnIndex, column.withOwnedSequence(Optional.of(name))));
+          builder -> builder.columns().set(columnIndex, column.withOwnedSequence(name)));
     }
   }
 
@@ -238,10 +230,7 @@ final class SequenceChanges {
   private boolean isOwnedByIdentity(SequenceDefinition sequence) {
     return findOwner(sequence).stream()
         .flatMap(table -> table.columns().stream())
-        .anyMatch(
-            column ->
-                column.isIdentity()
-                    && column.ownedSequenceName().equals(Optional.of(sequence.name())));
+        .anyMatch(column -> column.hasIdentitySequence(sequence.name()));
   }
 
   /** Makes the column that owns {@code sequence} own the sequence {@code newName} instead. */
@@ -256,9 +245,18 @@ final class SequenceChanges {
                             .columns()
                             .replaceAll(
                                 column ->
-                                    column.ownedSequenceName().equals(Optional.of(sequence.name()))
-                                        ? column.withOwnedSequence(newName)
-                                        : column)));
+                                    column.withOwnedSequences(
+                                        replaceName(
+                                            column.ownedSequenceNames(),
+                                            sequence.name(),
+                                            newName)))));
+  }
+
+  private static List<String> replaceName(
+      List<String> names, String oldName, Optional<String> newName) {
+    return names.stream()
+        .flatMap(name -> name.equals(oldName) ? newName.stream() : Stream.of(name))
+        .toList();
   }
 
   /** Drops a sequence, and with {@code isCascade} the views and column defaults that use it. */

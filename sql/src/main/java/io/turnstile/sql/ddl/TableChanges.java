@@ -258,8 +258,8 @@ final class TableChanges {
             .forEach(
                 column ->
                     column
-                        .ownedSequenceName()
-                        .ifPresent(new SequenceChanges(editor)::restartSequence));
+                        .ownedSequenceNames()
+                        .forEach(new SequenceChanges(editor)::restartSequence));
       }
     }
   }
@@ -278,7 +278,7 @@ final class TableChanges {
           catalog.deleteEntry(index.name());
         }
       }
-      table.columns().forEach(column -> column.ownedSequenceName().ifPresent(sequenceNames::add));
+      table.columns().forEach(column -> column.ownedSequenceNames().forEach(sequenceNames::add));
       catalog.deleteEntry(name);
     }
     sequenceNames.forEach(name -> new SequenceChanges(editor).dropSequence(name, isCascade));

@@ -105,6 +105,7 @@ public final class SequenceAccess {
           "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
               .formatted(value, sequence.name(), parameters.minValue(), parameters.maxValue()));
     }
+    context.markDataModified();
     catalog.replaceCounter(sequence, createOrigin(sequence, value, isUsed), parameters);
     sequencesByArgument.clear();
     if (isUsed) {
@@ -203,10 +204,8 @@ public final class SequenceAccess {
   /** Returns the quoted name of the sequence of a serial or identity column, or null. */
   public @Nullable String findSerialSequence(String tableArgument, String columnName) {
     TableDefinition table = catalog.getTable(Parser.parseRelationName(tableArgument));
-    return table
-        .columns()
-        .get(table.getColumnIndex(columnName))
-        .ownedSequenceName()
+    return table.columns().get(table.getColumnIndex(columnName)).ownedSequenceNames().stream()
+        .findFirst()
         .map(name -> "public." + Identifiers.quoteIfNeeded(name))
         .orElse(null);
   }

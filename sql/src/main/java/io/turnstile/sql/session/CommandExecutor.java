@@ -77,14 +77,18 @@ final class CommandExecutor {
     return new StatementDescription(parameterTypes, getColumns(command));
   }
 
-  StatementResult execute(Command command, @Nullable Object[] parameters, boolean isLastStatement) {
+  StatementResult execute(
+      PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
+    Command command = prepared.getCommand();
+    // A query string with several statements is a transaction block up to and including its last.
+    boolean isInImplicitBlock = !isLastStatement || prepared.isPartOfScript();
     return switch (command) {
       case Command.Engine(SqlStatement statement) ->
           executeWithAdvisoryLocks(statement, parameters, isLastStatement);
       case Command.Empty _ -> new FixedResult("");
       case Command.NoEffect(String tag) -> new FixedResult(tag);
       case Command.DeclareCursor declare ->
-          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parameters, isLastStatement));
+          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parameters, isInImplicitBlock));
       case Command.Fetch fetch -> fetchRows(fetch);
       case Command.CloseCursor(Optional<String> name) ->
           runCommand(
@@ -96,7 +100,7 @@ final class CommandExecutor {
           runCommand(
               "LOCK TABLE",
               () -> {
-                requireTransactionBlock("LOCK TABLE", isLastStatement);
+                requireTransactionBlock("LOCK TABLE", isInImplicitBlock);
                 readCatalog(catalog -> names.stream().map(catalog::getRelation).toList());
               });
       case Command.Begin begin ->
@@ -127,7 +131,7 @@ final class CommandExecutor {
                 releaseUnusedAdvisoryLocks();
               });
       case Command.ChangeSettings change ->
-          runCommand(change.tag(), () -> changeSettings(change, isLastStatement));
+          runCommand(change.tag(), () -> changeSettings(change, isInImplicitBlock));
       case Command.ResetAll _ -> runCommand("RESET", settings::resetAll);
       case Command.Show(String name) ->
           new FixedResult(
@@ -191,6 +195,9 @@ final class CommandExecutor {
     }
     if (!statement.isReadOnly()) {
       prepareWrite(statement.isSchemaChange() ? Role.ADMIN : Role.READ_WRITE);
+      if (!statement.isQuery()) {
+        context.markDataModified();
+      }
     }
     if (statement.canRunOnline()
         && isLastStatement
@@ -246,6 +253,7 @@ final class CommandExecutor {
 
   private long copyFromClient(Command.CopyFrom copy) {
     prepareWrite(Role.READ_WRITE);
+    context.markDataModified();
     Transaction transaction = block.getWriteTransaction(false);
     try (RowInserter inserter =
         StatementRepeater.runStep(
@@ -290,8 +298,8 @@ final class CommandExecutor {
     }
   }
 
-  private void changeSettings(Command.ChangeSettings change, boolean isLastStatement) {
-    if (change.isLocal() && isLastStatement && block.getStatus() == TransactionStatus.IMPLICIT) {
+  private void changeSettings(Command.ChangeSettings change, boolean isInImplicitBlock) {
+    if (change.isLocal() && !isInImplicitBlock && block.getStatus() == TransactionStatus.IMPLICIT) {
       context.sendWarning(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           "SET LOCAL and SET TRANSACTION can only be used in transaction blocks");
@@ -344,27 +352,29 @@ final class CommandExecutor {
 
   /**
    * A transaction that has written keeps its locks until it ends, because they may guard its
-   * writes.
+   * writes. Row locks and {@code nextval} leave nothing to commit, so they do not count.
    */
   private void releaseUnusedAdvisoryLocks() {
     SessionLocks locks = context.getAdvisoryLocks();
     if (block.getStatus() == TransactionStatus.EXPLICIT
-        && !block.getStorage().hasWritten()
+        && !(block.getStorage().hasWritten() && context.hasModifiedData())
         && !locks.findUnusedLocks().isEmpty()) {
       client.preventRetry();
       locks.releaseUnused();
     }
   }
 
-  private void requireTransactionBlock(String commandName, boolean isLastStatement) {
-    if (isLastStatement) {
+  private void requireTransactionBlock(String commandName, boolean isInImplicitBlock) {
+    if (!isInImplicitBlock) {
       block.requireExplicit(commandName);
     }
   }
 
   private void declareCursor(
-      Command.DeclareCursor declare, @Nullable Object[] parameters, boolean isLastStatement) {
-    requireTransactionBlock("DECLARE CURSOR", isLastStatement && !declare.isHoldable());
+      Command.DeclareCursor declare, @Nullable Object[] parameters, boolean isInImplicitBlock) {
+    if (!declare.isHoldable()) {
+      requireTransactionBlock("DECLARE CURSOR", isInImplicitBlock);
+    }
     block
         .getCursors()
         .declare(
@@ -468,7 +478,7 @@ final class CommandExecutor {
             "a set-returning function in the parameters of EXECUTE");
       }
       parameterBytes = MemoryPool.estimateSizeBytes(parameters);
-      result = execute(new Command.Engine(entry.statement()), parameters, isLastStatement);
+      result = executeWithAdvisoryLocks(entry.statement(), parameters, isLastStatement);
     }
     if (!entry.statement().returnsRows()) {
       return result;

@@ -158,7 +158,7 @@ public final class Session implements AutoCloseable {
     try {
       var portal =
           new Portal(
-              executor.execute(prepared.getCommand(), parameters, isLastStatement),
+              executor.execute(prepared, parameters, isLastStatement),
               context,
               block.getOpenPortals(),
               prepared.getCommand() instanceof Command.Engine(SqlStatement statement)

@@ -51,6 +51,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private int checkCount;
   private boolean areCancellationChecksSuspended;
   private boolean isInBlock;
+  private boolean hasModifiedData;
   private boolean isLastStatement = true;
   private boolean canComputeRows = true;
   private @Nullable WriteBoundary writeBoundary;
@@ -109,6 +110,16 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   void startTransaction() {
     transactionTimestamp = statementTimestamp;
     isInBlock = false;
+    hasModifiedData = false;
+  }
+
+  @Override
+  public void markDataModified() {
+    hasModifiedData = true;
+  }
+
+  boolean hasModifiedData() {
+    return hasModifiedData;
   }
 
   void startBlock() {

@@ -277,7 +277,11 @@ final class TransactionBlock {
       storage.close();
       storage.awaitLockRelease();
       context.getAdvisoryLocks().endTransaction();
-    } else if (!hasPortalLockedSince(savepoints.getLast().number)) {
+      return;
+    }
+    // The failed subtransaction's statement_timeout must not apply to ROLLBACK TO.
+    settings.restoreState(savepoints.getLast().settings);
+    if (!hasPortalLockedSince(savepoints.getLast().number)) {
       storage.unlockKeysAfter(savepoints.getLast().writes);
       storage.awaitLockRelease();
     }

@@ -46,11 +46,15 @@ final class DependencyRows {
       if (column.type().enumType().isPresent()) {
         addRow(address, ObjectAddress.of("pg_type", column.type().oid()), NORMAL);
       }
-      column
-          .ownedSequenceName()
-          .flatMap(this::findAddress)
-          .ifPresent(
-              sequence -> addRow(sequence, address, column.isIdentity() ? INTERNAL : AUTOMATIC));
+      for (String name : column.ownedSequenceNames()) {
+        findAddress(name)
+            .ifPresent(
+                sequence ->
+                    addRow(
+                        sequence,
+                        address,
+                        column.hasIdentitySequence(name) ? INTERNAL : AUTOMATIC));
+      }
       if (RelationRows.hasDefault(column)) {
         var defaultAddress =
             ObjectAddress.of("pg_attrdef", catalog.getDefaultOid(table, address.attributeNumber()));
