@@ -382,6 +382,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [An interrupted restore could start as an empty cluster](bug-interrupted-restore-started-empty.md)
 - [`IntervalStyle` corrupted an index on an interval's text](bug-interval-style-corrupts-index.md)
 - [`jsonb_agg` over a function's alias wrapped each element](bug-json-of-function-alias.md)
+- [The last statement of a query string was outside its block](bug-last-statement-outside-block.md)
 - [The leader's backoff ended while its cause lasted](bug-leader-backoff-expired.md)
 - [A joiner's link probes saturated the sequencer's uplink](bug-link-probes-exceed-copy-rate.md)
 - [A missing segment made `restore` replay a discarded history](bug-missing-segment-restored-discarded-history.md)
@@ -402,11 +403,15 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A large commit over a slow link got neither a result nor an error](bug-resent-commit-never-times-out.md)
 - [A staged transaction waited twice for a sequencer](bug-staged-write-waits-twice.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
+- [A locking query delayed the release of advisory locks](bug-locking-query-keeps-advisory-locks.md)
 - [Clients waited without an error while a batch's transfer kept restarting](bug-restarted-transfer-never-times-out.md)
 - [An autocommit `INSERT` got `40001` beside `ALTER SEQUENCE`](bug-retired-counter-not-retried.md)
 - [Returning replicas with different old files make the sources upload more than one copy](bug-returning-replicas-upload-more.md)
+- [`ROLLBACK TO` ran under the failed subtransaction's timeout](bug-rollback-to-times-out.md)
 - [pgjdbc's `ResultSet.updateRow` got `42601`](bug-row-description-without-table.md)
+- [An `IN` list of rows compared in a common type](bug-row-list-common-type.md)
 - [Valid schema statements were refused](bug-schema-statements-refused.md)
+- [A column could own only one sequence](bug-second-owned-sequence.md)
 - [One node reserved all of a bounded sequence](bug-sequence-exhausted-by-blocks.md)
 - [`ALTER SEQUENCE` missed its own transaction's values](bug-sequence-read-at-snapshot.md)
 - [`setval` from `nextval` moved a sequence back](bug-setval-below-other-nodes.md)
@@ -414,6 +419,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Six small differences in expressions and time zones](bug-small-expression-differences.md)
 - [A session missed its own online schema change](bug-stale-read-misses-online-change.md)
 - [A stored `[[:^alpha:]]` failed every write](bug-stored-negated-class.md)
+- [A subquery locked rows beside a false condition](bug-subquery-locks-beside-false-condition.md)
 - [The survivors of `recover` discarded every copy of the kept data](bug-survivors-discard-kept-data.md)
 - [A type change altered or skipped a check](bug-type-change-alters-checks.md)
 - [A type change left a validated check that a row violates](bug-type-change-skips-check.md)

@@ -14,9 +14,9 @@ the scan. Also, a correlated subquery's hash table evaluated its keys and local 
 
 **Rejected.** A scan without the failed key would read the whole table for each guarded row. Checking the guards first would change how often an uncorrelated volatile subquery runs.
 
-**Still open.** An error inside a subquery with row locks or volatile calls is not suppressed by a guard outside it, because a part of its effects would remain.
+An error inside a subquery with row locks or volatile calls is not suppressed by a guard outside it, because a part of its effects would remain. There, [the guards run first](bug-subquery-locks-beside-false-condition.md).
 
 **Cost.** One exception for each guarded outer row. A correlated hash lookup repeats local conditions that can fail on its matches. Rows whose hash key fails are filtered for each probe,
 and all rows for a failed probe without a guard.
 
-**Tests.** `guards.sql` in `PostgresDifferentialTest`, and `ExcludedRowEffectsTest.guardedKeyErrorDoesNotScanTheTable`. `lockingSubqueryStillFailsBesideAFalseGuard` is expected to fail.
+**Tests.** `guards.sql` in `PostgresDifferentialTest`, and `ExcludedRowEffectsTest.guardedKeyErrorDoesNotScanTheTable`.

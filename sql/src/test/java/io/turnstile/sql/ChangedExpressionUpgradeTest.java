@@ -45,6 +45,8 @@ final class ChangedExpressionUpgradeTest {
         Arguments.of(3, "code ~ pattern"),
         Arguments.of(2, "control ~ '[[:cntrl:]]'"),
         Arguments.of(2, "(rate, 1) NOT IN ((0.1, 1), (1.1, 1))"),
+        Arguments.of(3, "(fixed, 1) NOT IN (('z '::text, 1), ('y', 1))"),
+        Arguments.of(3, "(kind, 1) IN (('a'::char(3), 1), ('b', 1))"),
         Arguments.of(3, "rate IN (0.1, 0.2, other)"),
         Arguments.of(3, "kind NOT IN ('a'::char(3), 'b'::char(3), fixed)"));
   }
@@ -110,6 +112,7 @@ final class ChangedExpressionUpgradeTest {
         "control ~ '[[:cntrl:]]'",
         "rate IN (0.1, 0.2)",
         "(other, code) IN ((5, '12'), (6, '13'))",
+        "(fixed, lower(code)) IN (('z'::char(3), '12'), ('y', '13'))",
         "other IN (-1, 5, id + 1)",
         "code IN ('12', '13', kind)"
       })

@@ -34,6 +34,15 @@ SELECT id FROM (SELECT * FROM seat ORDER BY -id FOR UPDATE) q WHERE id % 2 = 0 O
 SELECT total FROM (SELECT id + price total FROM seat FOR UPDATE) q WHERE total = 4 | 4 | 1;3;4;5
 SELECT id FROM (SELECT * FROM (SELECT * FROM seat FOR UPDATE) a ORDER BY -id) b WHERE id + 1 = 3 | 2 | 1;3;4;5
 SELECT id FROM (SELECT * FROM seat FOR UPDATE) q WHERE id = (SELECT max(id) FROM seat) | 5 | 1;2;3;4
+SELECT count(*) FROM seat WHERE id = ANY (ARRAY(SELECT id FROM seat LIMIT 1 FOR UPDATE)) AND false | 0 | 1;2;3;4;5
+SELECT count(*) FROM seat WHERE id IN (SELECT id FROM seat FOR UPDATE) AND 1 = 0 | 0 | 1;2;3;4;5
+SELECT count(*) FROM seat WHERE id + 0 = (SELECT id FROM seat LIMIT 1 FOR UPDATE) AND now() IS NULL | 0 | 1;2;3;4;5
+SELECT count(*) FROM seat WHERE id = (SELECT id FROM seat ORDER BY id LIMIT 1 FOR UPDATE) AND 1 = 1 | 1 | 2;3;4;5
+SELECT count(*) FROM (SELECT id FROM seat LIMIT 2 FOR UPDATE) q WHERE NULL | 0 | 1;2;3;4;5
+SELECT count(*) FROM seat WHERE EXISTS (SELECT FROM seat FOR UPDATE) AND now() IS NULL | 0 | 2;3;4;5
+DELETE FROM seat WHERE id IN (SELECT id FROM seat LIMIT 1 FOR UPDATE SKIP LOCKED) AND false RETURNING id | "" | 1;2;3;4;5
+SELECT EXISTS (SELECT FROM seat FOR UPDATE) AND false | f | 1;2;3;4;5
+SELECT count(*) FROM seat WHERE id = (SELECT id FROM seat LIMIT 1 FOR UPDATE) OR 1 = 1 | 5 | 1;2;3;4;5
 SELECT count(*) FROM (SELECT * FROM seat FOR UPDATE) q WHERE 1 = 2 | 0 | 1;2;3;4;5
 SELECT (SELECT price FROM (SELECT * FROM seat FOR UPDATE) q WHERE id = g) FROM generate_series(2, 3) g | 2;3 | 1;4;5
 SELECT (SELECT q.id FROM seat s, (SELECT * FROM seat FOR UPDATE) q WHERE s.id = g AND q.id = s.id) FROM generate_series(2, 3) g | 2;3 | 1;4;5
@@ -175,9 +184,9 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
         "seat WHERE 0 <> 0 AND id IN (SELECT 4 / (3 - id) FROM seat FOR UPDATE)",
         "(SELECT id FROM seat WHERE id = 4 / 0 LIMIT 1 FOR UPDATE) q WHERE 0 <> 0"
       })
-  void lockingSubqueryStillFailsBesideAFalseGuard(String fromClause) {
+  void falseGuardSkipsAFailingLockingSubquery(String fromClause) {
     String sqlState = database.tryExecute("SELECT id FROM " + fromClause).sqlState();
-    KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
+    assertThat(sqlState).isEmpty();
   }
 
   @ParameterizedTest

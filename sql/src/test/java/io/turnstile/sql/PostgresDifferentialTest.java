@@ -74,6 +74,8 @@ class PostgresDifferentialTest {
         "types",
         "windows-and-recursion",
         "migrations",
+        "owned-sequences",
+        "row-lists",
         "stored-expressions",
         "catalogs",
         "sessions",
@@ -106,6 +108,8 @@ class PostgresDifferentialTest {
     String table =
         "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1), (2, 1)";
     return Stream.of(
+        List.of("SET LOCAL lock_timeout = 2000; DECLARE c CURSOR FOR SELECT 1"),
+        List.of(table, "SET LOCAL lock_timeout = 2000; LOCK TABLE t IN ACCESS SHARE MODE"),
         List.of(
             sequence, table, "SELECT nextval('s') IN (a + 5, a + 6) FROM t", "SELECT nextval('s')"),
         List.of(

@@ -90,6 +90,7 @@ public record LockBound(
           LockBound _,
           Filter _,
           GuardedScan _,
+          OneTimeFilter _,
           ChangedRowFilter _,
           Distinct _,
           NestedLoop _,

@@ -159,7 +159,7 @@ public final class StreamingOperators {
     }
 
     /** An error must not leave a part of the side effects or row locks of a subquery. */
-    static boolean containsVolatileSubquery(Expression expression) {
+    public static boolean containsVolatileSubquery(Expression expression) {
       return (expression instanceof SubqueryExpressions.Subplan subplan
               && subplan.query().isVolatile())
           || expression.operands().stream().anyMatch(Projection::containsVolatileSubquery);

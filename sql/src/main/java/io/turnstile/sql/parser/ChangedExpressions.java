@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,8 +145,10 @@ public final class ChangedExpressions {
         listNodes(list)
             .map(this::findDeclaredType)
             .anyMatch(type -> type != null && type.getScalarType() == SqlType.FLOAT4);
-    if (list.left() instanceof Row) {
-      return hasReal;
+    if (list.left() instanceof Row row) {
+      return hasReal
+          || IntStream.range(0, row.fields().size())
+              .anyMatch(index -> canFieldDiffer(row, list.elements(), index));
     }
     long constantCount =
         list.elements().stream()
@@ -158,6 +161,39 @@ public final class ChangedExpressions {
         || (constantCount > 1
             && ((list.left() instanceof Literal literal && literal.kind() == Token.Kind.STRING)
                 || !listNodes(list).skip(1).allMatch(this::isExact)));
+  }
+
+  /** One field of all rows was converted to a common type, such as {@code text} to {@code char}. */
+  private boolean canFieldDiffer(Row left, List<ExpressionSyntax> elements, int fieldIndex) {
+    List<ExpressionSyntax> nodes = new ArrayList<>();
+    for (ExpressionSyntax element : elements) {
+      if (element instanceof Row row && fieldIndex < row.fields().size()) {
+        listNodes(row.fields().get(fieldIndex)).forEach(nodes::add);
+      }
+    }
+    // A text operand was, and is, compared as text.
+    boolean isCaseMapping =
+        left.fields().get(fieldIndex) instanceof FunctionCall call
+            && Set.of("lower", "upper").contains(call.name());
+    if (isCaseMapping || nodes.stream().allMatch(ChangedExpressions::isLiteral)) {
+      return false;
+    }
+    listNodes(left.fields().get(fieldIndex)).forEach(nodes::add);
+    nodes.removeIf(ChangedExpressions::isLiteral);
+    boolean hasSingleType =
+        nodes.stream().allMatch(node -> node instanceof ColumnReference || node instanceof TypeCast)
+            && nodes.stream()
+                    .flatMap(node -> Stream.ofNullable(findDeclaredType(node)))
+                    .distinct()
+                    .count()
+                <= 1;
+    return !hasSingleType && !nodes.stream().allMatch(this::isExact);
+  }
+
+  private static boolean isLiteral(ExpressionSyntax node) {
+    return node instanceof Literal
+        || node instanceof NullLiteral
+        || node instanceof ExpressionSyntax.BooleanLiteral;
   }
 
   private boolean isExact(ExpressionSyntax node) {

@@ -282,6 +282,19 @@ final class ComparisonBinder {
         return SqlType.UNKNOWN;
       }
     }
+    // Each row resolves its own operator. Only exact numbers compare alike in any common type.
+    if (rows.getFirst().size() > 1
+        && !knownTypes.stream().allMatch(type -> type.isInteger() || type == SqlType.NUMERIC)
+        && knownTypes.size() > 1) {
+      List<SqlType> comparisonTypes =
+          types.stream()
+              .skip(1)
+              .distinct()
+              .map(type -> findComparisonType(left.type(), type))
+              .distinct()
+              .toList();
+      return comparisonTypes.size() == 1 ? comparisonTypes.getFirst() : SqlType.UNKNOWN;
+    }
     if (state.hasTypedLists() && !hasColumns && types.stream().skip(1).distinct().count() == 1) {
       return types.getLast();
     }

@@ -6,6 +6,7 @@ import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.LockBound;
 import io.turnstile.sql.executor.QueryPlan;
+import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.SubqueryExpressions;
 import io.turnstile.sql.executor.SubqueryExpressions.SubplanKind;
 import io.turnstile.sql.expression.Expression;
@@ -45,6 +46,7 @@ import io.turnstile.sql.type.SqlType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -120,12 +122,7 @@ record ExpressionBinder(
       case Parameter parameter ->
           state.getParameter(isStored ? Integer.MAX_VALUE : parameter.number());
       case Operator operator -> new ComparisonBinder(this).bindOperator(operator);
-      case Logical logical ->
-          new Junction(
-              logical.isAnd(),
-              logical.operands().stream()
-                  .map(operand -> bindBoolean(operand, logical.isAnd() ? "AND" : "OR"))
-                  .toList());
+      case Logical logical -> bindLogical(logical);
       case Not not -> negateCondition(bindBoolean(not.operand(), "NOT"));
       case NullTest test -> bindNullTest(test);
       case BooleanTest test -> new ValueTest(bindBoolean(test.operand(), "IS"), test.expected());
@@ -168,6 +165,23 @@ record ExpressionBinder(
             && condition.isVolatile()
         ? new Junction(true, operands.stream().map(ExpressionBinder::negateCondition).toList())
         : new Negation(condition);
+  }
+
+  /** PostgreSQL folds constant operands, so they precede a subquery that has side effects. */
+  private Expression bindLogical(Logical logical) {
+    List<Expression> operands =
+        logical.operands().stream()
+            .map(operand -> bindBoolean(operand, logical.isAnd() ? "AND" : "OR"))
+            .toList();
+    if (operands.stream().anyMatch(Projection::containsVolatileSubquery)) {
+      operands =
+          operands.stream().sorted(Comparator.comparing(operand -> !isFoldable(operand))).toList();
+    }
+    return new Junction(logical.isAnd(), operands);
+  }
+
+  private static boolean isFoldable(Expression expression) {
+    return expression.getSlots().isEmpty() && Immutability.isImmutable(expression);
   }
 
   private Expression bindColumn(ColumnReference column) {

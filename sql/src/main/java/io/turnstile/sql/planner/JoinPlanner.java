@@ -4,13 +4,16 @@ import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.GuardedScan;
 import io.turnstile.sql.executor.Guards;
 import io.turnstile.sql.executor.HashLookup;
+import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.Memoize;
+import io.turnstile.sql.executor.OneTimeFilter;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.ResultCache;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.NullExtension;
+import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
 import io.turnstile.sql.expression.Expression;
@@ -125,8 +128,31 @@ final class JoinPlanner {
       node = new NestedLoop(node, createNode(step));
     }
     return new Result(
-        Filter.of(node, tree.conjuncts().stream().filter(Expression::isVolatile).toList()),
+        Filter.of(
+            addOneTimeFilter(node),
+            tree.conjuncts().stream().filter(Expression::isVolatile).toList()),
         steps.getFirst().isOrdered);
+  }
+
+  /** Checks the conjuncts that read no column of the tree first, if a subquery has side effects. */
+  private PlanNode addOneTimeFilter(PlanNode node) {
+    if (tree.conjuncts().stream().noneMatch(Projection::containsVolatileSubquery)
+        && tree.relations().stream().noneMatch(JoinRewriter::containsVolatileQuery)) {
+      return node;
+    }
+    // Such a subquery has the conjuncts pushed into it, and a cursor must still find its LockRows.
+    if (LockRows.findDeferrable(node) != null) {
+      return node;
+    }
+    BitSet slots = tree.getSlots();
+    // As in PostgreSQL, the conjuncts that read no column keep their order among themselves.
+    List<Expression> stableConjuncts =
+        tree.conjuncts().stream()
+            .filter(conjunct -> !conjunct.getSlots().intersects(slots))
+            .takeWhile(conjunct -> !Projection.containsVolatileSubquery(conjunct))
+            .filter(conjunct -> !conjunct.isVolatile())
+            .toList();
+    return OneTimeFilter.of(node, new Guards(stableConjuncts));
   }
 
   private static PlanNode createNode(Step step) {
