@@ -404,6 +404,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A staged transaction waited twice for a sequencer](bug-staged-write-waits-twice.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
 - [A locking query delayed the release of advisory locks](bug-locking-query-keeps-advisory-locks.md)
+- [A locking query returns a row that its own statement updated](bug-locking-query-returns-own-update.md)
 - [Clients waited without an error while a batch's transfer kept restarting](bug-restarted-transfer-never-times-out.md)
 - [An autocommit `INSERT` got `40001` beside `ALTER SEQUENCE`](bug-retired-counter-not-retried.md)
 - [Returning replicas with different old files make the sources upload more than one copy](bug-returning-replicas-upload-more.md)

@@ -202,6 +202,16 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
     KnownIssue.expectFailure(() -> assertThat(sqlState).isNotEqualTo("22012"));
   }
 
+  @Test
+  void lockingQuerySkipsARowThatItsOwnStatementUpdated() {
+    String rows =
+        database.query(
+            """
+            WITH u AS (UPDATE seat SET price = 6 WHERE id = 1 RETURNING id)
+            SELECT seat.* FROM u JOIN seat USING (id) FOR UPDATE OF seat""");
+    KnownIssue.expectFailure(() -> assertThat(rows).isEmpty());
+  }
+
   private long countReadsPerOuterRow(String joinClause) {
     database.query("CREATE TABLE item (id int PRIMARY KEY, code int)");
     database.query("INSERT INTO item SELECT n, n FROM generate_series(1, 200) n");
