@@ -64,6 +64,22 @@ final class SegmentFile {
       return batch;
     }
 
+    /** Like {@link #readNext}, for the entry at {@code entryOffset}. */
+    @Nullable Batch readAt(long entryOffset, @Nullable Cursor previous) {
+      offset = entryOffset;
+      return readNext(previous);
+    }
+
+    /** Returns the intact batch that follows the entry at {@code entryOffset} by its length. */
+    @Nullable Batch readSuccessor(long entryOffset) {
+      long bodyOffset = entryOffset + Integer.BYTES;
+      if (bodyOffset > limitOffset) {
+        return null;
+      }
+      int length = ByteBuffer.wrap(readBytes(entryOffset, Integer.BYTES)).getInt();
+      return length < 0 ? null : readAt(bodyOffset + length, null);
+    }
+
     private byte[] readBytes(long startOffset, int length) {
       byte[] bytes = new byte[length];
       if (length > READ_BUFFER_BYTES / 2) {

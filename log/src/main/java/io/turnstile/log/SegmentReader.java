@@ -135,9 +135,11 @@ final class SegmentReader {
       replacements.add(batch);
       end = batch.getEndCursor();
     }
+    replacements = replacements.subList(0, countConsistentBatches(segment, location, replacements));
     if (replacements.isEmpty()) {
       return;
     }
+    end = replacements.getLast().getEndCursor();
     try (DiskFile file = disk.openForWriting(SegmentFile.getPath(directory, segment.start()))) {
       SegmentFile.writeEntries(file, location.offset, replacements);
       file.sync();
@@ -151,5 +153,51 @@ final class SegmentReader {
     if (end.position().isBefore(segment.end().position())) {
       var _ = read(segment, end, limit, 1);
     }
+  }
+
+  /**
+   * Returns how many of {@code batches} may be written at {@code location}. After a forced
+   * recovery, a peer can continue the same cursor with another history. If an intact entry shows
+   * that, only the batches that an intact entry confirms count.
+   */
+  private int countConsistentBatches(Segment segment, Location location, List<Batch> batches) {
+    Path path = SegmentFile.getPath(directory, segment.start());
+    try (var scanner = new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
+      int confirmedCount = 0;
+      long offset = location.offset;
+      for (int i = 0; i < batches.size(); i++) {
+        Batch batch = batches.get(i);
+        long endOffset = offset + SegmentFile.getEntryBytes(batch);
+        if (batch.getEndCursor().equals(segment.end())
+            || scanner.readAt(endOffset, batch.getEndCursor()) != null) {
+          confirmedCount = i + 1;
+        } else if (contradictsSegment(batch, offset, segment, scanner)) {
+          return confirmedCount;
+        }
+        offset = endOffset;
+      }
+    } catch (UncheckedIOException e) {
+      logger.debug("Cannot compare a repair with path={}", path, e);
+    }
+    return batches.size();
+  }
+
+  private static boolean contradictsSegment(
+      Batch batch, long offset, Segment segment, SegmentFile.Scanner scanner) {
+    LogPosition segmentEnd = segment.end().position();
+    Batch stored = scanner.readAt(offset, batch.getPreviousCursor());
+    if (stored != null) {
+      return !stored.getEndCursor().equals(batch.getEndCursor());
+    }
+    Batch successor = scanner.readSuccessor(offset);
+    // The entries of another segment, which has overwritten this file, are no evidence.
+    if (successor != null && scanner.readAt(offset, null) == null) {
+      LogPosition storedEnd = successor.getPreviousCursor().position();
+      if (storedEnd.isAfter(batch.getPreviousCursor().position())
+          && storedEnd.isBefore(segmentEnd)) {
+        return !successor.getPreviousCursor().equals(batch.getEndCursor());
+      }
+    }
+    return !batch.getEndCursor().position().isBefore(segmentEnd);
   }
 }

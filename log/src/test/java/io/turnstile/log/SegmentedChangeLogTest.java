@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.log.ChangeLog.AppendResult;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.runtime.DiskFile;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -91,6 +92,60 @@ class SegmentedChangeLogTest {
       }
     }
     return repairCount;
+  }
+
+  @Test
+  void repairWritesNoBatchOfAnotherHistory() {
+    for (int forkIndex = 1; forkIndex <= 3; forkIndex++) {
+      createLogWithDamageInSecondEntry(20);
+
+      log.repair(createOtherHistory(forkIndex));
+
+      assertThat(readAndRepair()).isEqualTo(forkIndex == 1 ? 1 : 0);
+    }
+  }
+
+  @Test
+  void repairOfADamagedLengthWritesNoBatchOfAnotherHistory() {
+    createLogWithDamageInSecondEntry(0);
+
+    log.repair(createOtherHistory(2));
+
+    assertThat(readAndRepair()).isZero();
+  }
+
+  @Test
+  void repairOfADamagedLengthAtTheForkWritesNoBatchOfAnotherHistory() {
+    createLogWithDamageInSecondEntry(0);
+
+    log.repair(createOtherHistory(1));
+
+    KnownIssue.expectFailure(() -> assertThat(readAndRepair()).isEqualTo(1));
+  }
+
+  private void createLogWithDamageInSecondEntry(int offsetInEntry) {
+    configuration = new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 20_000, 8_000, 0);
+    createLog(1, 200, 300);
+    appendAll(chain);
+    openLog();
+    disk.corruptByte(
+        SegmentFile.getPath(DIRECTORY, INITIAL),
+        SegmentFile.getEntryBytes(chain.getFirst()) + offsetInEntry,
+        0x40);
+    assertThat(log.read(chain.getFirst().getEndCursor(), 1)).isInstanceOf(ReadResult.Damaged.class);
+  }
+
+  /** Returns four batches after the chain's first, which differ from it at {@code forkIndex}. */
+  private List<Batch> createOtherHistory(int forkIndex) {
+    List<Batch> batches = new ArrayList<>(chain.subList(0, forkIndex));
+    while (batches.size() < 5) {
+      batches.add(
+          Batch.create(
+              2,
+              batches.getLast().getEndCursor(),
+              TestBatches.createRecords(simulation.getRandom(), 300)));
+    }
+    return batches.subList(1, batches.size());
   }
 
   @Test

@@ -101,7 +101,9 @@ final class LogRepairer {
                 if (context.changeLog().findDamage().equals(Optional.of(cursor))) {
                   modification.run();
                 }
-                finishAfter(Duration.ZERO);
+                // The log refuses the batches of another history.
+                boolean isUnchanged = context.changeLog().findDamage().equals(Optional.of(cursor));
+                finishAfter(isUnchanged ? RETRY_DELAY : Duration.ZERO);
               } catch (UncheckedIOException e) {
                 logger.warn(
                     "Cannot repair the change log after position={}: {}",
