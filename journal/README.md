@@ -169,6 +169,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A restarted replica deleted unread log to copy instead of replaying](bug-rejoin-copy-deleted-unread-log.md)
 - [A stale archive position made a replica replay a damaged backlog](bug-stale-archive-position-prevented-copy.md)
 - [`node remove` counted on a lagging replica](bug-removal-counted-lagging-replica.md)
+- [A removal deleted the middle of an archive's unread log](bug-removal-deleted-middle-of-log.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity

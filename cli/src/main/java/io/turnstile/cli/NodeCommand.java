@@ -168,6 +168,8 @@ final class NodeCommand {
     if (archivePositions.isEmpty()) {
       return;
     }
+    long startPosition =
+        removedLogs.stream().mapToLong(RetainedLog::logStartPosition).min().orElseThrow();
     long endPosition =
         removedLogs.stream().mapToLong(RetainedLog::logEndPosition).max().orElseThrow();
     List<MemberStatus> remainingMembers =
@@ -180,7 +182,8 @@ final class NodeCommand {
       boolean canRetry = System.nanoTime() - deadlineNanos < 0;
       List<RetainedLog> remainingLogs = fetchRetainedLogs(client, remainingMembers);
       MissingLog missingLog =
-          RemovalGuard.findMissingLog(archivePositions, endPosition, remainingLogs).orElse(null);
+          RemovalGuard.findMissingLog(archivePositions, startPosition, endPosition, remainingLogs)
+              .orElse(null);
       if (missingLog == null) {
         return;
       }

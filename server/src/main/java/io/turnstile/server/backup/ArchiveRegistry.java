@@ -60,7 +60,8 @@ public final class ArchiveRegistry {
    *
    * @param logStartPosition the position after which the node's log begins
    * @param logEndPosition the position of the log's last committed record
-   * @param archivePositions by archive ID, if the log after that position is on the node
+   * @param archivePositions by archive ID; for one before {@code logStartPosition}, the node keeps
+   *     its whole log
    */
   public record RetainedLog(
       long logStartPosition, long logEndPosition, Map<UUID, Long> archivePositions) {
@@ -357,8 +358,8 @@ public final class ArchiveRegistry {
     pin.moveTo(pinnedPosition);
     Map<UUID, Long> archivePositions = new TreeMap<>();
     for (ArchiveProgress archive : archives) {
-      findRetainedPosition(archive)
-          .ifPresent(position -> archivePositions.put(archive.archiveId(), position.value()));
+      archivePositions.put(
+          archive.archiveId(), findRetainedPosition(archive).orElse(archive.position()).value());
     }
     LogPosition end = bounds.end().position();
     retainedLog = new RetainedLog(bounds.start().position().value(), end.value(), archivePositions);

@@ -152,12 +152,17 @@ public final class RemovalGuard {
   }
 
   /**
-   * Returns the log after one of {@code archivePositions} and through {@code endPosition} that none
-   * of {@code remainingLogs} has. Prefers a result without a lagging copy, which needs no retry.
+   * Returns the log between {@code startPosition} and {@code endPosition} that follows one of
+   * {@code archivePositions}, and that none of {@code remainingLogs} has. Prefers a result without
+   * a lagging copy, which needs no retry.
    */
   public static Optional<MissingLog> findMissingLog(
-      Map<UUID, Long> archivePositions, long endPosition, List<RetainedLog> remainingLogs) {
+      Map<UUID, Long> archivePositions,
+      long startPosition,
+      long endPosition,
+      List<RetainedLog> remainingLogs) {
     return archivePositions.entrySet().stream()
+        .map(archive -> Map.entry(archive.getKey(), Math.max(archive.getValue(), startPosition)))
         .filter(
             archive ->
                 remainingLogs.stream()
@@ -213,6 +218,7 @@ public final class RemovalGuard {
         .forEach(archive -> positions.merge(archive.archiveId(), archive.position(), Math::max));
     return findMissingLog(
         positions,
+        removed.logStartPosition(),
         removed.logEndPosition(),
         others.stream().filter(log -> !log.isBeingRemoved()).map(NodeLog::toRetainedLog).toList());
   }

@@ -99,6 +99,16 @@ final class ArchiveRegistryTest {
   }
 
   @Test
+  void reportsAnArchiveBeforeItsLogToTheRemovalGuard() {
+    node.appendRecords(20, 1);
+    simulation.runFor(PURGE_DELAY);
+    assertThat(node.getLogStart()).isGreaterThan(5);
+    node.reportProgress(0, 5);
+    simulation.runFor(PURGE_DELAY);
+    assertThat(node.registry.getRetainedLog().archivePositions()).containsEntry(ARCHIVE_ID, 5L);
+  }
+
+  @Test
   void purgesOnlyThroughTheStoredPosition() {
     node.reportProgress(0, 0);
     node.appendRecords(20, 1);

@@ -83,6 +83,15 @@ final class RemovalGuardTest {
     assertThat(simulation.await(removal)).isTrue();
   }
 
+  @Test
+  void keepsTheLastNodeWithTheMiddleOfTheUnreadLog() {
+    var middleLog = new RetainedLog(15, 30, UNREAD_LOG.archivePositions());
+    var endLog = new RetainedLog(25, 30, UNREAD_LOG.archivePositions());
+    addNodes(createUnreadLog(15), middleLog, endLog);
+    assertThat(simulation.await(canRemove(0, 1))).isFalse();
+    assertThat(simulation.await(canRemove(0, 2))).isTrue();
+  }
+
   private static RetainedLog createUnreadLog(long endPosition) {
     return new RetainedLog(0, endPosition, UNREAD_LOG.archivePositions());
   }
