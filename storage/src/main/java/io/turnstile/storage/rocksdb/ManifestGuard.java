@@ -91,17 +91,16 @@ final class ManifestGuard {
 
   /** During its own rollover, RocksDB names the next MANIFEST before it reports that as open. */
   private boolean isNamedByCurrentFile(Manifest manifest) throws IOException {
-    Matcher current;
     try {
-      current =
+      Matcher current =
           CURRENT_PATTERN.matcher(
               Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1));
+      return current.matches()
+          && Long.parseLong(current.group("number")) >= manifest.number()
+          && Files.size(directory.resolve(current.group("name"))) > 0;
     } catch (NoSuchFileException e) {
       return false;
     }
-    return current.matches()
-        && Long.parseLong(current.group("number")) >= manifest.number()
-        && Files.exists(directory.resolve(current.group("name")));
   }
 
   /** A MANIFEST that lists absent files would destroy an older copy in {@code directory}. */
