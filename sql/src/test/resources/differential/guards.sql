@@ -81,6 +81,7 @@ SELECT g, sum(4 / g) FROM o GROUP BY g HAVING g <> 0
 SELECT kind, max(value::int) FROM attribute GROUP BY kind HAVING count(*) > 1 AND kind IN ('number', 'count')
 SELECT g + 1, sum(4 / g) FROM o GROUP BY g + 1 HAVING g + 1 > 1
 SELECT g, count(*) FROM o GROUP BY g HAVING g IS NULL OR count(*) > 1
+SELECT g, sum(4 / g) FROM o GROUP BY g HAVING now() + g * interval '1 day' > now()
 CREATE SEQUENCE having_calls
 SELECT g, count(nextval('having_calls')) FROM o GROUP BY g HAVING g <> 0
 SELECT currval('having_calls')

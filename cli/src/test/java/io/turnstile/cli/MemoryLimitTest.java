@@ -2,7 +2,9 @@ package io.turnstile.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import io.turnstile.workload.Tasks;
 import java.io.StringReader;
@@ -80,6 +82,31 @@ final class MemoryLimitTest {
       }
       connection.commit();
       assertThat(Queries.queryLong(connection, "SELECT count(*) FROM document")).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void stagesLargeTransactionBesideLockingCursorsWithALimit() throws Exception {
+    try (Connection connection = testCluster.connect(testCluster.start(1).getNode(0))) {
+      Queries.execute(connection, "CREATE TABLE document (id int PRIMARY KEY, body text)");
+      Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY)");
+      Queries.execute(connection, "INSERT INTO seat VALUES (1), (2), (3)");
+      connection.setAutoCommit(false);
+      for (int id = 0; id < 200; id++) {
+        Queries.execute(
+            connection,
+            "DECLARE c" + id + " CURSOR FOR SELECT id FROM seat ORDER BY id LIMIT 2 FOR UPDATE");
+        assertThat(Queries.queryLong(connection, "FETCH 1 c" + id)).isOne();
+        Queries.execute(
+            connection, "INSERT INTO document VALUES (" + id + ", repeat('x', 500000))");
+      }
+      assertThat(Queries.queryLong(connection, "FETCH 1 c10")).isEqualTo(2);
+
+      Queries.execute(connection, "DELETE FROM seat WHERE id = 2");
+      KnownIssue.expectFailure(
+          () ->
+              assertThatCode(() -> Queries.queryLong(connection, "FETCH 1 c11"))
+                  .doesNotThrowAnyException());
     }
   }
 

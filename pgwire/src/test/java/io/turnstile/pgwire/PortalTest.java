@@ -249,6 +249,7 @@ final class PortalTest extends ServerTestBase {
       strings = {
         "items ORDER BY id FOR UPDATE",
         "items ORDER BY id FOR SHARE",
+        "(SELECT * FROM items ORDER BY id FOR UPDATE) locked WHERE now() > '2020-01-01'",
         "(WITH locked AS (SELECT * FROM items ORDER BY id LIMIT 3 FOR UPDATE) SELECT * FROM locked) w",
         "items ORDER BY id FOR UPDATE SKIP LOCKED",
         "items ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED",

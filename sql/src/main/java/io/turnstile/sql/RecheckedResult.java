@@ -26,6 +26,9 @@ final class RecheckedResult implements StatementResult {
   /** The end of the writes that {@code replacementRun} sees. */
   private @Nullable WriteBoundary visibleEnd;
 
+  /** Whether {@code visibleEnd} was released so that the later writes can be staged. */
+  private boolean isBoundaryLost;
+
   /** The number of skipped rows that no run has replaced yet. */
   private long missingCount;
 
@@ -70,6 +73,12 @@ final class RecheckedResult implements StatementResult {
     while (true) {
       @Nullable Object[] row = (replacementRun == null ? firstRun : replacementRun).nextRow();
       if (row == null) {
+        if (missingCount > 0 && isBoundaryLost) {
+          throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a locking cursor with LIMIT cannot replace rowCount=%d changed rows, because its transaction has written too much since it was opened"
+                  .formatted(missingCount));
+        }
         if (missingCount == 0 || visibleEnd == null) {
           releaseBoundary();
           return null;
@@ -139,14 +148,24 @@ final class RecheckedResult implements StatementResult {
 
   @Override
   public void hideLaterWrites() {
-    if (visibleEnd == null && tracker.canReplaceRows() && tracker.hasOutputRows()) {
+    if (visibleEnd == null
+        && !isBoundaryLost
+        && tracker.canReplaceRows()
+        && tracker.hasOutputRows()) {
       visibleEnd = new WriteBoundary(transaction, transaction.createSavepoint());
     }
   }
 
   @Override
   public boolean releaseRetainedWrites() {
-    return firstRun.releaseRetainedWrites();
+    boolean hasReleased = firstRun.releaseRetainedWrites();
+    if (visibleEnd == null || !transaction.shouldReleaseSavepoint(visibleEnd.getSavepoint())) {
+      return hasReleased;
+    }
+    visibleEnd.release();
+    visibleEnd = null;
+    isBoundaryLost = true;
+    return true;
   }
 
   @Override

@@ -194,6 +194,7 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
       strings = {
         "* FROM (SELECT id, sum(4 / (id - 1)) FROM seat GROUP BY id) q WHERE id <> 1",
         "id FROM (SELECT DISTINCT id, 4 / (id - 1) FROM seat) q WHERE id <> 1",
+        "sum(4 / (id - 1)) FROM seat GROUP BY id HAVING NOT (id = 1 OR count(*) > 5)",
         "(SELECT 1 WHERE 4 / (id - 1) > 0 AND id <> 1) FROM seat",
         "(SELECT count(*) FROM seat WHERE id = 4 / (o.id - 1) HAVING o.id <> 1) FROM seat o"
       })

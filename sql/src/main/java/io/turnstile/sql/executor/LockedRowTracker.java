@@ -121,7 +121,7 @@ public final class LockedRowTracker {
           canReplace &= !hasFilter;
         }
         case Filter _ -> hasFilter = true;
-        case Projection _, CacheReset _, ConstantEvaluation _, LockBound _ -> {}
+        case Projection _, CacheReset _, ConstantEvaluation _, LockBound _, OneTimeFilter _ -> {}
         case CommonTableScan scan
             when scan.isOnlyScan().getAsBoolean()
                 && !scan.isStreamed().getAsBoolean()

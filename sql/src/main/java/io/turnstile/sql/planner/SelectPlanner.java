@@ -17,6 +17,7 @@ import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
+import io.turnstile.sql.executor.SubqueryExpressions;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Leaves.Column;
@@ -509,17 +510,22 @@ final class SelectPlanner {
   }
 
   /**
-   * Returns the immutable conjuncts of {@code HAVING} that read no aggregate. As in PostgreSQL,
-   * they exclude a row before the arguments of aggregates are evaluated.
+   * Returns the non-volatile conjuncts of {@code HAVING} without an aggregate or subquery. As in
+   * PostgreSQL, they exclude a row before the arguments of aggregates are evaluated.
    */
   private List<Expression> listKeyConditions() {
     var aggregateSlots = new BitSet();
     aggregates.forEach(aggregate -> aggregateSlots.set(aggregate.slot()));
     return having.stream()
-        .filter(Immutability::isImmutable)
+        .filter(conjunct -> !conjunct.isVolatile() && !containsSubquery(conjunct))
         .filter(conjunct -> !conjunct.getSlots().intersects(aggregateSlots))
         .map(PushedCondition::of)
         .toList();
+  }
+
+  private static boolean containsSubquery(Expression expression) {
+    return expression instanceof SubqueryExpressions.Subplan
+        || expression.operands().stream().anyMatch(SelectPlanner::containsSubquery);
   }
 
   private PlanNode buildAggregation(List<Expression> keyConditions) {
