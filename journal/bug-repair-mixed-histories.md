@@ -12,6 +12,9 @@ After a contradiction, it writes only the batches that an intact entry confirms,
 
 **Open.** If the first differing entry has lost its length or its successor, nothing contradicts the batches before the segment's end. The peer would have to name its history, which needs a protocol change.
 
-**Cost.** A repair first reads the range that it replaces.
+**Failed attempt.** An independent tester (a model) showed that a misplaced entry of the same history counted as a contradiction, and prevented the repair.
+One that continues any of the peer's batches is now accepted (`repairsAnEntryThatAMisplacedEntryOfTheSameHistoryFollows`).
+
+**Cost.** A repair first reads the range that it replaces. It still waits if an entry from over 4 MiB away in the segment has landed exactly after the damaged one.
 
 **Tests.** `SegmentedChangeLogTest.repairWritesNoBatchOfAnotherHistory` and `repairOfADamagedLengthWritesNoBatchOfAnotherHistory`.

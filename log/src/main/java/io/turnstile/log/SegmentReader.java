@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,6 +165,8 @@ final class SegmentReader {
   private int countConsistentBatches(Segment segment, Location location, List<Batch> batches) {
     Path path = SegmentFile.getPath(directory, segment.start());
     try (var scanner = new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
+      Set<Cursor> endCursors =
+          batches.stream().map(Batch::getEndCursor).collect(Collectors.toSet());
       int confirmedCount = 0;
       long offset = location.offset;
       for (int i = 0; i < batches.size(); i++) {
@@ -171,7 +175,7 @@ final class SegmentReader {
         if (batch.getEndCursor().equals(segment.end())
             || scanner.readAt(endOffset, batch.getEndCursor()) != null) {
           confirmedCount = i + 1;
-        } else if (contradictsSegment(batch, offset, segment, scanner)) {
+        } else if (contradictsSegment(batch, endCursors, offset, segment, scanner)) {
           return confirmedCount;
         }
         offset = endOffset;
@@ -182,8 +186,13 @@ final class SegmentReader {
     return batches.size();
   }
 
+  /** An entry that follows any of {@code endCursors} has the same history, even if misplaced. */
   private static boolean contradictsSegment(
-      Batch batch, long offset, Segment segment, SegmentFile.Scanner scanner) {
+      Batch batch,
+      Set<Cursor> endCursors,
+      long offset,
+      Segment segment,
+      SegmentFile.Scanner scanner) {
     LogPosition segmentEnd = segment.end().position();
     Batch stored = scanner.readAt(offset, batch.getPreviousCursor());
     if (stored != null) {
@@ -195,7 +204,7 @@ final class SegmentReader {
       LogPosition storedEnd = successor.getPreviousCursor().position();
       if (storedEnd.isAfter(batch.getPreviousCursor().position())
           && storedEnd.isBefore(segmentEnd)) {
-        return !successor.getPreviousCursor().equals(batch.getEndCursor());
+        return !endCursors.contains(successor.getPreviousCursor());
       }
     }
     return !batch.getEndCursor().position().isBefore(segmentEnd);

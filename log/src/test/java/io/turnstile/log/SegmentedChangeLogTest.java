@@ -123,6 +123,20 @@ class SegmentedChangeLogTest {
     KnownIssue.expectFailure(() -> assertThat(readAndRepair()).isEqualTo(1));
   }
 
+  @Test
+  void repairsAnEntryThatAMisplacedEntryOfTheSameHistoryFollows() {
+    createLogWithDamageInSecondEntry(20);
+    long thirdOffset = chain.subList(0, 2).stream().mapToLong(SegmentFile::getEntryBytes).sum();
+    try (DiskFile file = disk.openForWriting(SegmentFile.getPath(DIRECTORY, INITIAL))) {
+      SegmentFile.writeEntries(file, thirdOffset, List.of(chain.get(8)));
+    }
+
+    log.repair(chain.subList(1, 12));
+
+    assertThat(log.findDamage()).isEmpty();
+    assertThat(readAndRepair()).isZero();
+  }
+
   private void createLogWithDamageInSecondEntry(int offsetInEntry) {
     configuration = new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 20_000, 8_000, 0);
     createLog(1, 200, 300);
