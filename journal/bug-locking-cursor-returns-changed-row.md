@@ -10,7 +10,7 @@
 Such a row counts for neither `LIMIT` nor `OFFSET`, so the query then runs again, without the later writes, and locks the rows that follow its last one.
 
 **Follow-up.** A second tester found that a condition without columns, such as `1 = 1`, disabled the check, and that many open cursors with `LIMIT` kept writes from being staged, which gave `54000` at 80 MiB.
-Such a cursor now releases its view of the earlier writes, and gets `54000` only if it later needs a replacement row (`MemoryLimitTest.stagesLargeTransactionBesideLockingCursorsWithALimit`).
+Such a cursor now releases its view of the earlier writes, and gets `54000` if it later skips a changed row. A third tester reached that with 60 cursors and 30 MB (`MemoryLimitTest.stagesLargeTransactionBesideLockingCursorsWithALimit`).
 
 **Open.** Above a sort, join, aggregate or set operation over a locking subquery, an output row has no keys, so the old row is still returned. A query with side effects cannot run twice,
 and rows that an enclosing condition excludes are not recorded: both skip a changed row, but count it for `LIMIT` and `OFFSET`. All need the plan to lock each row when it is fetched.
