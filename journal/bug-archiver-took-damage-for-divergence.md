@@ -9,7 +9,7 @@ first cursor was reported as a gap.
 **Fix.** The search continues at the next archived batch boundary. Hashes are chained, so a shared boundary confirms the batches before it. If the
 divergence itself is unreadable, the archiver searches the other members, and otherwise retries without starting a part.
 
-**Cost.** One request for each archived batch that the member cannot read. [A restart](bug-damage-hides-rest-of-segment.md) can make the divergence unreadable too.
+**Cost.** One request for each archived batch that the member cannot read. [A restart](bug-damage-hides-rest-of-segment.md) could make the divergence unreadable too, until that was fixed.
 
 **Test.** `ArchiveWriterTest.continuesAfterARecoveryBeyondADamagedEntryThatIsArchived`, `continuesAfterARecoveryIfTheSurvivorIsDamagedAtTheStartOfTheArchive`
 and `searchesAnotherMemberIfTheOldestLogIsDamagedAtTheDivergence`.

@@ -5,16 +5,18 @@ A repair of an entry shortly before that point overwrote the following intact en
 
 **Cause.** `SegmentReader.repair` checked only that the batches continue the cursor before the damage, and wrote all of them.
 
-**Fix.** It compares each batch with the stored entry, or with that entry's successor, and with the segment's end cursor.
-After a contradiction, it writes only the batches that an intact entry confirms, and the repair is tried again after 1 s.
+**Fix.** A repair writes a batch only if the hash chain proves that it belongs to this log. The chain must lead to an intact stored entry, to the segment's end, or to a later cursor
+of this log that the peer has too. The new method `log.readForRepair` asks the peer for two such cursors: the next indexed one, and the committed end of the segment.
+After unconfirmed batches, the repair asks the next member.
 
-**Rejected.** Comparing terms with the position of the recovery: a kept suffix has older terms after that position.
+**Rejected.** Comparing terms with the position of the recovery: a kept suffix has older terms after that position. Comparing recovery counts: clones have the same one, and
+a peer of another history can still repair an entry before the fork.
 
-**Open.** If the first differing entry has lost its length or its successor, nothing contradicts the batches before the segment's end. The peer would have to name its history, which needs a protocol change.
+**Failed attempts.** The first fix wrote the batches unless an intact entry contradicted them. Nothing did if the first differing entry had lost its length or its successor.
+An independent tester (a model) also showed that a misplaced entry of the same history counted as a contradiction, and prevented the repair. The second fix accepted one that continued any
+of the peer's batches, but still waited without end beside an entry from beyond the peer's reply of 4 MiB.
 
-**Failed attempt.** An independent tester (a model) showed that a misplaced entry of the same history counted as a contradiction, and prevented the repair.
-One that continues any of the peer's batches is now accepted (`repairsAnEntryThatAMisplacedEntryOfTheSameHistoryFollows`).
+**Cost.** A new peer method. A repair first reads the range that it replaces. A peer whose log ends inside the damaged range repairs nothing until it has caught up.
 
-**Cost.** A repair first reads the range that it replaces. It still waits if an entry from over 4 MiB away in the segment has landed exactly after the damaged one.
-
-**Tests.** `SegmentedChangeLogTest.repairWritesNoBatchOfAnotherHistory` and `repairOfADamagedLengthWritesNoBatchOfAnotherHistory`.
+**Tests.** In `SegmentedChangeLogTest`: the three `...WritesNoBatchOfAnotherHistory` tests, the two `repairsAnEntryThatAMisplacedEntry...` tests,
+`repairsATruncatedSegmentOnlyFromAPeerWithALaterCursorOfItsHistory` and `repairIgnoresASharedCursorThatTheLogLacks`.

@@ -285,8 +285,8 @@ final class ArchiveTest {
     bytes[20] ^= 1;
     Files.write(segment, bytes);
     testCluster.restart(node);
-    TestCluster.CommandResult result = archiveOnce("archive");
-    KnownIssue.expectFailure(() -> assertThat(result.output()).doesNotContain("Damaged"));
+    assertThat(archiveOnce("archive").assertSuccess()).doesNotContain("Damaged");
+    assertThat(dumpTable("archive", "pg_catalog", 0)).contains("pg_catalog written=");
   }
 
   /** Installs the files that the manual names, and uses the options of the shipped unit. */

@@ -37,6 +37,20 @@ public interface ChangeLog {
     record Damaged() implements ReadResult {}
   }
 
+  /**
+   * A read for a repair.
+   *
+   * @param laterCursors cursors of the damaged log after {@code cursor}, which identify its history
+   */
+  record RepairRequest(Cursor cursor, int maxBytes, List<Cursor> laterCursors) {}
+
+  /**
+   * A peer's answer to a {@link RepairRequest}.
+   *
+   * @param sharedCursors those of the request's {@code laterCursors} that the peer's log has
+   */
+  record RepairResponse(ReadResult result, List<Cursor> sharedCursors) {}
+
   /** Prevents purging of the batches after a position. */
   interface Pin extends Registration {
     void moveTo(LogPosition position);
@@ -94,8 +108,18 @@ public interface ChangeLog {
   /** Returns the cursor before a batch that a read found damaged and that is not yet repaired. */
   Optional<Cursor> findDamage();
 
-  /** Overwrites damaged entries with a peer's batches after {@link #findDamage}. Blocks. */
-  void repair(List<Batch> batches);
+  /** Returns the request for a peer's batches after {@code damage}. Does not block. */
+  RepairRequest createRepairRequest(Cursor damage, int maxBytes);
+
+  /** Answers a peer's request. Blocks. */
+  RepairResponse readForRepair(RepairRequest request);
+
+  /**
+   * Overwrites damaged entries with a peer's batches after {@link #findDamage}. Writes only those
+   * whose hash chain leads to an intact entry, the segment's end, or one of {@code sharedCursors},
+   * which the peer's log must have. Blocks.
+   */
+  void repair(List<Batch> batches, List<Cursor> sharedCursors);
 
   /** Purges through the damaged segment, regardless of pins, when no peer retains it. Blocks. */
   void discardDamage();

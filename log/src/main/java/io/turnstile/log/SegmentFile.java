@@ -18,6 +18,11 @@ final class SegmentFile {
 
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
   private static final int READ_BUFFER_BYTES = 256 << 10;
+  private static final int SEARCH_BYTES = 4 << 10;
+
+  // The offsets of the previous cursor and of its position in an entry, in every batch version.
+  private static final int CURSOR_OFFSET = Integer.BYTES + 2 + Long.BYTES;
+  private static final int POSITION_OFFSET = CURSOR_OFFSET + 2 * Long.BYTES;
 
   /** Reads entries sequentially. Not thread-safe. */
   static final class Scanner implements AutoCloseable {
@@ -70,14 +75,31 @@ final class SegmentFile {
       return readNext(previous);
     }
 
-    /** Returns the intact batch that follows the entry at {@code entryOffset} by its length. */
-    @Nullable Batch readSuccessor(long entryOffset) {
-      long bodyOffset = entryOffset + Integer.BYTES;
-      if (bodyOffset > limitOffset) {
-        return null;
+    /**
+     * Returns the first intact batch at or after {@code startOffset}, at any alignment, whose
+     * previous cursor is after {@code after} and before {@code before}.
+     */
+    @Nullable Batch findEntry(long startOffset, Cursor after, LogPosition before) {
+      long clusterIdPrefix = after.clusterId().getMostSignificantBits();
+      int prefixBytes = POSITION_OFFSET + Long.BYTES;
+      for (long start = startOffset; start + prefixBytes < limitOffset; start += SEARCH_BYTES) {
+        var window =
+            ByteBuffer.wrap(
+                readBytes(start, (int) Math.min(SEARCH_BYTES + prefixBytes, limitOffset - start)));
+        for (int i = 0; i + prefixBytes < window.limit(); i++) {
+          if (window.getLong(i + CURSOR_OFFSET) == clusterIdPrefix) {
+            var position = new LogPosition(window.getLong(i + POSITION_OFFSET));
+            Batch batch =
+                position.isAfter(after.position()) && position.isBefore(before)
+                    ? readAt(start + i, null)
+                    : null;
+            if (batch != null) {
+              return batch;
+            }
+          }
+        }
       }
-      int length = ByteBuffer.wrap(readBytes(entryOffset, Integer.BYTES)).getInt();
-      return length < 0 ? null : readAt(bodyOffset + length, null);
+      return null;
     }
 
     private byte[] readBytes(long startOffset, int length) {

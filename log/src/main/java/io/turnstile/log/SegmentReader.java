@@ -6,11 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,12 +72,40 @@ final class SegmentReader {
    * beyond {@code limit}.
    */
   ChangeLog.ReadResult read(Segment segment, Cursor cursor, LogPosition limit, long maxBytes) {
+    while (true) {
+      Location start = findScanStart(segment, cursor);
+      ChangeLog.ReadResult result = readFrom(segment, start, cursor, limit, maxBytes);
+      if (!(result instanceof ChangeLog.ReadResult.Damaged)
+          || findScanStart(segment, cursor).offset <= start.offset) {
+        return result;
+      }
+    }
+  }
+
+  /** Returns whether the index shows, without a read, that the log has {@code cursor}. */
+  boolean isIndexed(Segment segment, Cursor cursor) {
+    return findScanStart(segment, cursor).cursor.equals(cursor);
+  }
+
+  /** Returns the first indexed location after {@code position} and before {@code limit}. */
+  Optional<Location> findNextIndexed(Segment segment, LogPosition position, LogPosition limit) {
     LogPosition end = LogPosition.min(limit, segment.end().position());
+    return Optional.ofNullable(index.higherEntry(position.value()))
+        .map(Map.Entry::getValue)
+        .filter(location -> location.cursor.position().isBefore(end));
+  }
+
+  private Location findScanStart(Segment segment, Cursor cursor) {
     var entry = index.floorEntry(cursor.position().value());
-    Location location =
-        entry != null && entry.getKey() >= segment.start().position().value()
-            ? entry.getValue()
-            : new Location(segment.start(), 0);
+    return entry != null && entry.getKey() >= segment.start().position().value()
+        ? entry.getValue()
+        : new Location(segment.start(), 0);
+  }
+
+  private ChangeLog.ReadResult readFrom(
+      Segment segment, Location start, Cursor cursor, LogPosition limit, long maxBytes) {
+    LogPosition end = LogPosition.min(limit, segment.end().position());
+    Location location = start;
     List<Batch> batches = new ArrayList<>();
     long totalBytes = 0;
     Path path = SegmentFile.getPath(directory, segment.start());
@@ -111,6 +139,9 @@ final class SegmentReader {
     if (!location.cursor.position().isBefore(end)) {
       return new ChangeLog.ReadResult.Diverged();
     }
+    if (!location.equals(damage.get()) || location.cursor.position().isBefore(cursor.position())) {
+      indexEntryAfterDamage(segment, location, limit);
+    }
     if (!location.equals(damage.getAndSet(location))) {
       damageCount.incrementAndGet();
       logger.warn(
@@ -122,8 +153,51 @@ final class SegmentReader {
     return new ChangeLog.ReadResult.Damaged();
   }
 
-  /** Overwrites the entries from {@code location}, then checks the entry that follows them. */
-  void repair(Segment segment, Location location, LogPosition limit, List<Batch> batches) {
+  /**
+   * Indexes the first entry after {@code damaged} from which intact entries chain to the next known
+   * location. That chain excludes a misplaced entry, one of another history, and one inside a
+   * value.
+   */
+  private void indexEntryAfterDamage(Segment segment, Location damaged, LogPosition limit) {
+    Location target =
+        findNextIndexed(segment, damaged.cursor.position(), limit)
+            .orElseGet(() -> new Location(segment.end(), segment.sizeBytes()));
+    Path path = SegmentFile.getPath(directory, segment.start());
+    for (long offset = damaged.offset + 1; offset < target.offset; ) {
+      try (var scanner = new SegmentFile.Scanner(disk, path, offset, target.offset)) {
+        Batch first = scanner.findEntry(offset, damaged.cursor, target.cursor.position());
+        if (first == null) {
+          return;
+        }
+        var start =
+            new Location(
+                first.getPreviousCursor(), scanner.getOffset() - SegmentFile.getEntryBytes(first));
+        Location end = start;
+        for (Batch batch = first; batch != null; batch = scanner.readNext(end.cursor)) {
+          offset = scanner.getOffset();
+          end = new Location(batch.getEndCursor(), offset);
+        }
+        // A truncation can replace the entries after limit.
+        if (end.equals(target) && start.cursor.position().isBefore(limit)) {
+          index.put(start.cursor.position().value(), start);
+        }
+      } catch (UncheckedIOException e) {
+        logger.debug("Cannot search path={} from offset={}: {}", path, offset, e.getMessage());
+        offset += 1L << INDEX_INTERVAL_SHIFT;
+      }
+    }
+  }
+
+  /**
+   * Overwrites the entries from {@code location}, then checks the entry that follows them. The
+   * caller has shown that {@code batches} belong to this log through {@code sharedPosition}.
+   */
+  void repair(
+      Segment segment,
+      Location location,
+      LogPosition limit,
+      List<Batch> batches,
+      LogPosition sharedPosition) {
     List<Batch> replacements = new ArrayList<>();
     Cursor end = location.cursor;
     long endOffset = location.offset;
@@ -137,7 +211,9 @@ final class SegmentReader {
       replacements.add(batch);
       end = batch.getEndCursor();
     }
-    replacements = replacements.subList(0, countConsistentBatches(segment, location, replacements));
+    replacements =
+        replacements.subList(
+            0, countConsistentBatches(segment, location, replacements, sharedPosition));
     if (replacements.isEmpty()) {
       return;
     }
@@ -159,54 +235,31 @@ final class SegmentReader {
 
   /**
    * Returns how many of {@code batches} may be written at {@code location}. After a forced
-   * recovery, a peer can continue the same cursor with another history. If an intact entry shows
-   * that, only the batches that an intact entry confirms count.
+   * recovery, a peer can continue the same cursor with another history. So beyond {@code
+   * sharedPosition}, the last batch must end the segment or precede an intact entry.
    */
-  private int countConsistentBatches(Segment segment, Location location, List<Batch> batches) {
+  private int countConsistentBatches(
+      Segment segment, Location location, List<Batch> batches, LogPosition sharedPosition) {
+    int confirmedCount = 0;
+    for (int i = 0; i < batches.size(); i++) {
+      Cursor end = batches.get(i).getEndCursor();
+      if (!end.position().isAfter(sharedPosition) || end.equals(segment.end())) {
+        confirmedCount = i + 1;
+      }
+    }
     Path path = SegmentFile.getPath(directory, segment.start());
     try (var scanner = new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
-      Set<Cursor> endCursors =
-          batches.stream().map(Batch::getEndCursor).collect(Collectors.toSet());
-      int confirmedCount = 0;
       long offset = location.offset;
       for (int i = 0; i < batches.size(); i++) {
         Batch batch = batches.get(i);
-        long endOffset = offset + SegmentFile.getEntryBytes(batch);
-        if (batch.getEndCursor().equals(segment.end())
-            || scanner.readAt(endOffset, batch.getEndCursor()) != null) {
+        offset += SegmentFile.getEntryBytes(batch);
+        if (i >= confirmedCount && scanner.readAt(offset, batch.getEndCursor()) != null) {
           confirmedCount = i + 1;
-        } else if (contradictsSegment(batch, endCursors, offset, segment, scanner)) {
-          return confirmedCount;
         }
-        offset = endOffset;
       }
     } catch (UncheckedIOException e) {
       logger.debug("Cannot compare a repair with path={}", path, e);
     }
-    return batches.size();
-  }
-
-  /** An entry that follows any of {@code endCursors} has the same history, even if misplaced. */
-  private static boolean contradictsSegment(
-      Batch batch,
-      Set<Cursor> endCursors,
-      long offset,
-      Segment segment,
-      SegmentFile.Scanner scanner) {
-    LogPosition segmentEnd = segment.end().position();
-    Batch stored = scanner.readAt(offset, batch.getPreviousCursor());
-    if (stored != null) {
-      return !stored.getEndCursor().equals(batch.getEndCursor());
-    }
-    Batch successor = scanner.readSuccessor(offset);
-    // The entries of another segment, which has overwritten this file, are no evidence.
-    if (successor != null && scanner.readAt(offset, null) == null) {
-      LogPosition storedEnd = successor.getPreviousCursor().position();
-      if (storedEnd.isAfter(batch.getPreviousCursor().position())
-          && storedEnd.isBefore(segmentEnd)) {
-        return !endCursors.contains(successor.getPreviousCursor());
-      }
-    }
-    return !batch.getEndCursor().position().isBefore(segmentEnd);
+    return confirmedCount;
   }
 }

@@ -9,6 +9,7 @@ import io.turnstile.runtime.Registration;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -390,14 +391,70 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
-  public void repair(List<Batch> batches) {
+  public RepairRequest createRepairRequest(Cursor damage, int maxBytes) {
+    return new RepairRequest(damage, maxBytes, listCursorsAfter(damage.position()));
+  }
+
+  /**
+   * Returns the next indexed cursor, if any, which a lagging peer is likeliest to have, and the
+   * committed end of the segment, which confirms the most batches.
+   */
+  private List<Cursor> listCursorsAfter(LogPosition position) {
+    Cursor committed = cache.getCommitPoint().cursor();
+    Segment segment = writer.findSegment(position).orElse(null);
+    if (segment == null) {
+      return List.of();
+    }
+    Cursor end =
+        segment.end().position().isBefore(committed.position()) ? segment.end() : committed;
+    return reader
+        .findNextIndexed(segment, position, end.position())
+        .map(next -> List.of(next.cursor(), end))
+        .orElseGet(() -> List.of(end));
+  }
+
+  @Override
+  public RepairResponse readForRepair(RepairRequest request) {
+    while (true) {
+      int sequence = resetSequence.get();
+      ReadResult result = read(request.cursor(), request.maxBytes());
+      List<Cursor> sharedCursors =
+          result instanceof ReadResult.Batches
+              ? request.laterCursors().stream().filter(this::hasCursor).toList()
+              : List.of();
+      if (sequence == resetSequence.get()) {
+        // During a reset, the two results can come from different logs.
+        return new RepairResponse(result, sequence % 2 == 0 ? sharedCursors : List.of());
+      }
+    }
+  }
+
+  private boolean hasCursor(Cursor cursor) {
+    return cache.contains(cursor)
+        || writer
+            .findSegment(cursor.position())
+            .filter(segment -> reader.isIndexed(segment, cursor))
+            .isPresent()
+        || (read(cursor, 0) instanceof ReadResult.Batches(List<Batch> batches)
+            && !batches.isEmpty());
+  }
+
+  @Override
+  public void repair(List<Batch> batches, List<Cursor> sharedCursors) {
     synchronized (maintenanceLock) {
       SegmentReader.Location damage = reader.getDamage();
       if (damage != null) {
         LogPosition limit = cache.getReadablePosition();
+        // A reset may have replaced the log since the request.
+        LogPosition sharedPosition =
+            sharedCursors.stream()
+                .filter(this::hasCursor)
+                .map(Cursor::position)
+                .max(Comparator.naturalOrder())
+                .orElse(LogPosition.ZERO);
         writer
             .findSegment(damage.cursor().position())
-            .ifPresent(segment -> reader.repair(segment, damage, limit, batches));
+            .ifPresent(segment -> reader.repair(segment, damage, limit, batches, sharedPosition));
       }
     }
   }

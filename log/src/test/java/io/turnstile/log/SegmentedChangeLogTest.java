@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.log.ChangeLog.AppendResult;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.runtime.DiskFile;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -87,7 +86,9 @@ class SegmentedChangeLogTest {
         }
       } else {
         int damageIndex = findIndex(log.findDamage().orElseThrow());
-        log.repair(chain.subList(damageIndex, Math.min(chain.size(), damageIndex + 3)));
+        log.repair(
+            chain.subList(damageIndex, Math.min(chain.size(), damageIndex + 3)),
+            log.createRepairRequest(chain.get(damageIndex).getPreviousCursor(), 0).laterCursors());
         assertThat(++repairCount).isLessThan(chain.size());
       }
     }
@@ -99,7 +100,7 @@ class SegmentedChangeLogTest {
     for (int forkIndex = 1; forkIndex <= 3; forkIndex++) {
       createLogWithDamageInSecondEntry(20);
 
-      log.repair(createOtherHistory(forkIndex));
+      log.repair(createOtherHistory(forkIndex), List.of());
 
       assertThat(readAndRepair()).isEqualTo(forkIndex == 1 ? 1 : 0);
     }
@@ -109,7 +110,7 @@ class SegmentedChangeLogTest {
   void repairOfADamagedLengthWritesNoBatchOfAnotherHistory() {
     createLogWithDamageInSecondEntry(0);
 
-    log.repair(createOtherHistory(2));
+    log.repair(createOtherHistory(2), List.of());
 
     assertThat(readAndRepair()).isZero();
   }
@@ -118,9 +119,9 @@ class SegmentedChangeLogTest {
   void repairOfADamagedLengthAtTheForkWritesNoBatchOfAnotherHistory() {
     createLogWithDamageInSecondEntry(0);
 
-    log.repair(createOtherHistory(1));
+    log.repair(createOtherHistory(1), List.of());
 
-    KnownIssue.expectFailure(() -> assertThat(readAndRepair()).isEqualTo(1));
+    assertThat(readAndRepair()).isEqualTo(1);
   }
 
   @Test
@@ -131,10 +132,99 @@ class SegmentedChangeLogTest {
       SegmentFile.writeEntries(file, thirdOffset, List.of(chain.get(8)));
     }
 
-    log.repair(chain.subList(1, 12));
+    log.repair(chain.subList(1, 12), List.of());
 
     assertThat(log.findDamage()).isEmpty();
     assertThat(readAndRepair()).isZero();
+  }
+
+  @Test
+  void repairsAnEntryThatAMisplacedEntryFromBeyondThePeersBatchesFollows() {
+    createLogWithDamageInSecondEntry(20);
+    overwriteEntries(2, List.of(chain.get(30)));
+
+    log.repair(chain.subList(1, 12), List.of());
+
+    assertThat(log.findDamage()).isEmpty();
+    assertThat(readAndRepair()).isZero();
+  }
+
+  @Test
+  void repairsATruncatedSegmentOnlyFromAPeerWithALaterCursorOfItsHistory() {
+    createLogWithDamageInSecondEntry(0);
+    try (DiskFile file = disk.openForWriting(SegmentFile.getPath(DIRECTORY, INITIAL))) {
+      file.truncate(SegmentFile.getEntryBytes(chain.getFirst()));
+    }
+
+    repairFromPeer(createOtherHistory(1));
+    assertThat(log.read(chain.getFirst().getEndCursor(), 1)).isInstanceOf(ReadResult.Damaged.class);
+
+    repairFromPeer(chain.subList(1, chain.size()));
+    assertReadable(1);
+  }
+
+  @Test
+  void repairIgnoresASharedCursorThatTheLogLacks() {
+    createLogWithDamageInSecondEntry(0);
+    List<Batch> otherHistory = createOtherHistory(1);
+
+    log.repair(otherHistory, List.of(otherHistory.getLast().getEndCursor()));
+
+    assertThat(readAndRepair()).isEqualTo(1);
+  }
+
+  /** Repairs one batch from a log that continues the chain's first batch with {@code batches}. */
+  private void repairFromPeer(List<Batch> batches) {
+    var peerProcess = new SimulatedProcess(simulation, "peer", new SimulatedDisk(simulation));
+    try (var peer = SegmentedChangeLog.open(peerProcess, DIRECTORY, configuration)) {
+      peer.reset(chain.getFirst().getEndCursor());
+      batches.forEach(batch -> assertThat(peer.append(batch)).isEqualTo(AppendResult.APPENDED));
+      ChangeLog.RepairResponse response =
+          peer.readForRepair(log.createRepairRequest(log.findDamage().orElseThrow(), 1));
+      log.repair(((ReadResult.Batches) response.result()).batches(), response.sharedCursors());
+    }
+  }
+
+  @Test
+  void readsAfterADamagedEntryAfterARestart() {
+    for (int offsetInEntry : List.of(0, 3, 20, 70)) {
+      createLogWithDamageInSecondEntry(offsetInEntry);
+      openLog();
+
+      assertReadable(2);
+      assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
+      assertThat(readAndRepair()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void trustsNoEntryAfterDamageUnlessItChainsToTheSegmentEnd() {
+    createLogWithDamageInSecondEntry(20);
+    List<Batch> otherHistory = createOtherHistory(2).subList(1, 4);
+    overwriteEntries(2, otherHistory);
+    openLog();
+
+    for (Batch batch : List.of(otherHistory.get(0), otherHistory.get(1), chain.get(3))) {
+      assertThat(log.read(batch.getPreviousCursor(), 1)).isInstanceOf(ReadResult.Damaged.class);
+    }
+    assertReadable(20);
+  }
+
+  private void assertReadable(int index) {
+    assertThat(log.read(chain.get(index).getPreviousCursor(), 1))
+        .isInstanceOfSatisfying(
+            ReadResult.Batches.class,
+            result ->
+                assertThat(result.batches())
+                    .extracting(Batch::getEndCursor)
+                    .containsExactly(chain.get(index).getEndCursor()));
+  }
+
+  private void overwriteEntries(int index, List<Batch> batches) {
+    long offset = chain.subList(0, index).stream().mapToLong(SegmentFile::getEntryBytes).sum();
+    try (DiskFile file = disk.openForWriting(SegmentFile.getPath(DIRECTORY, INITIAL))) {
+      SegmentFile.writeEntries(file, offset, batches);
+    }
   }
 
   private void createLogWithDamageInSecondEntry(int offsetInEntry) {

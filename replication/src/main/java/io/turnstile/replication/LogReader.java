@@ -18,6 +18,13 @@ public final class LogReader {
   public static final RpcMethod<Request, ChangeLog.ReadResult> READ =
       RpcMethod.of("log.read", TrafficClass.BULK, Request.class, ChangeLog.ReadResult.class);
 
+  public static final RpcMethod<ChangeLog.RepairRequest, ChangeLog.RepairResponse> READ_FOR_REPAIR =
+      RpcMethod.of(
+          "log.readForRepair",
+          TrafficClass.BULK,
+          ChangeLog.RepairRequest.class,
+          ChangeLog.RepairResponse.class);
+
   private LogReader() {}
 
   static void register(Network network, ChangeLog changeLog, Executor diskReaders) {
@@ -27,5 +34,15 @@ public final class LogReader {
         request ->
             CompletableFuture.completedFuture(
                 changeLog.read(request.cursor, Math.min(request.maxBytes, MAX_READ_BYTES))));
+    network.register(
+        READ_FOR_REPAIR,
+        diskReaders,
+        request ->
+            CompletableFuture.completedFuture(
+                changeLog.readForRepair(
+                    new ChangeLog.RepairRequest(
+                        request.cursor(),
+                        Math.min(request.maxBytes(), MAX_READ_BYTES),
+                        request.laterCursors()))));
   }
 }

@@ -56,7 +56,8 @@ final class LogRepairer {
       Cursor cursor, Iterator<Member> members, boolean isPurgedOnPeer, boolean haveAllAnswered) {
     if (!members.hasNext()) {
       if (isPurgedOnPeer && (haveAllAnswered || ++failedRoundCount >= MAX_PARTIAL_ROUND_COUNT)) {
-        modifyLog(cursor, context.changeLog()::discardDamage);
+        failedRoundCount = 0;
+        modifyLog(cursor, context.changeLog()::discardDamage, () -> finishAfter(RETRY_DELAY));
       } else {
         finishAfter(RETRY_DELAY);
       }
@@ -70,13 +71,18 @@ final class LogRepairer {
                 .network()
                 .call(
                     member.getPeerAddress(),
-                    LogReader.READ,
-                    new LogReader.Request(cursor, readBytes),
+                    LogReader.READ_FOR_REPAIR,
+                    context.changeLog().createRepairRequest(cursor, readBytes),
                     READ_TIMEOUT),
-            result -> {
+            response -> {
+              ReadResult result = response.result();
               if (result instanceof ReadResult.Batches(List<Batch> batches) && !batches.isEmpty()) {
                 readBytes = Math.min(2 * readBytes, LogReader.MAX_READ_BYTES);
-                modifyLog(cursor, () -> context.changeLog().repair(batches));
+                // The log refuses unconfirmed batches. A lagging peer may confirm them later.
+                modifyLog(
+                    cursor,
+                    () -> context.changeLog().repair(batches, response.sharedCursors()),
+                    () -> askNext(cursor, members, isPurgedOnPeer, false));
               } else {
                 askNext(
                     cursor,
@@ -91,8 +97,8 @@ final class LogRepairer {
             });
   }
 
-  private void modifyLog(Cursor cursor, Runnable modification) {
-    failedRoundCount = 0;
+  /** Runs {@code onUnchanged} on the event loop if the damage after {@code cursor} remains. */
+  private void modifyLog(Cursor cursor, Runnable modification, Runnable onUnchanged) {
     context
         .diskReaders()
         .execute(
@@ -101,9 +107,8 @@ final class LogRepairer {
                 if (context.changeLog().findDamage().equals(Optional.of(cursor))) {
                   modification.run();
                 }
-                // The log refuses the batches of another history.
                 boolean isUnchanged = context.changeLog().findDamage().equals(Optional.of(cursor));
-                finishAfter(isUnchanged ? RETRY_DELAY : Duration.ZERO);
+                context.eventLoop().execute(isUnchanged ? onUnchanged : this::startNextRepair);
               } catch (UncheckedIOException e) {
                 logger.warn(
                     "Cannot repair the change log after position={}: {}",
@@ -112,6 +117,12 @@ final class LogRepairer {
                 finishAfter(RETRY_DELAY);
               }
             });
+  }
+
+  private void startNextRepair() {
+    failedRoundCount = 0;
+    isRepairing = false;
+    runTick();
   }
 
   private void finishAfter(Duration delay) {

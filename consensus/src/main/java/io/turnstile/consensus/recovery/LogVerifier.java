@@ -24,8 +24,7 @@ import java.util.concurrent.Executor;
 
 /**
  * Reads this node's log as its shards, or a peer's tail, would after a forced recovery. It repairs
- * damage from the peers, because no batch that follows a damaged one in a segment can be found
- * before that. All state belongs to one worker thread.
+ * damage from the peers. All state belongs to one worker thread.
  */
 public final class LogVerifier {
   private static final int READ_BYTES = 4 << 20;
@@ -177,15 +176,17 @@ public final class LogVerifier {
           network
               .call(
                   peer.peerAddress(),
-                  LogReader.READ,
-                  new LogReader.Request(damage, REPAIR_BYTES),
+                  LogReader.READ_FOR_REPAIR,
+                  log.createRepairRequest(damage, REPAIR_BYTES),
                   REPAIR_TIMEOUT)
               .whenComplete(
                   (response, _) ->
                       executeStep(
                           () -> {
-                            if (response instanceof ReadResult.Batches(List<Batch> batches)) {
-                              log.repair(batches);
+                            if (response != null
+                                && response.result()
+                                    instanceof ReadResult.Batches(List<Batch> batches)) {
+                              log.repair(batches, response.sharedCursors());
                             }
                             readFrom(cursor);
                           }));
