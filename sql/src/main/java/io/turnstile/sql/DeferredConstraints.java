@@ -102,11 +102,24 @@ public final class DeferredConstraints {
     if (violations.stream().allMatch(violation -> change.apply(violation).equals(violation))) {
       return;
     }
+    setViolations(violations.stream().map(change).toList());
+  }
+
+  /** Removes the violations of a dropped foreign key of {@code tableName}. */
+  public void removeViolations(String tableName, ForeignKey foreignKey) {
+    List<Violation> violations = new ArrayList<>(listViolations());
+    if (violations.removeIf(
+        violation ->
+            violation.tableName.equals(tableName) && violation.foreignKey.equals(foreignKey))) {
+      setViolations(violations);
+    }
+  }
+
+  private void setViolations(List<Violation> violations) {
     // A savepoint can retain the old list, with which the new one shares only the values.
     memory.reserve(2 * VIOLATION_BYTES * violations.size());
     lastViolation = null;
-    violations.forEach(
-        violation -> lastViolation = new Node(change.apply(violation), lastViolation));
+    violations.forEach(violation -> lastViolation = new Node(violation, lastViolation));
   }
 
   public void addViolation(Violation violation) {
@@ -116,15 +129,6 @@ public final class DeferredConstraints {
 
   public boolean hasPendingChecks() {
     return lastViolation != null;
-  }
-
-  /** Returns whether a violation concerns a foreign key from or to {@code tableName}. */
-  public boolean hasPendingChecks(String tableName) {
-    return listViolations().stream()
-        .anyMatch(
-            violation ->
-                violation.tableName.equals(tableName)
-                    || violation.foreignKey.referencedTableName().equals(tableName));
   }
 
   public boolean hasPendingChecksOfWrites(String tableName) {

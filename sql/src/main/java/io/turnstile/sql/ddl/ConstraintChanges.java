@@ -382,6 +382,10 @@ final class ConstraintChanges {
           "constraint \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
       return;
     }
+    table
+        .findForeignKey(name)
+        .map(ForeignKey::referencedTableName)
+        .ifPresent(editor::requireNoPendingChecksOfWrites);
     editor.modifyTable(
         table.name(), builder -> builder.checks().removeIf(check -> check.name().equals(name)));
     dropForeignKeys(table.name(), foreignKey -> foreignKey.name().equals(name));
@@ -396,6 +400,7 @@ final class ConstraintChanges {
     List<ForeignKey> droppedKeys =
         catalog.getTable(tableName).foreignKeys().stream().filter(isDropped).toList();
     for (ForeignKey dropped : droppedKeys) {
+      editor.removePendingChecks(tableName, dropped);
       TableDefinition table =
           editor.modifyTable(tableName, builder -> builder.foreignKeys().remove(dropped));
       if (table.foreignKeys().stream()

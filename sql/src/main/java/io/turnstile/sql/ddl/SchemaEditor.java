@@ -102,6 +102,10 @@ public final class SchemaEditor {
     context.getDeferredConstraints().renameForeignKey(tableName, oldName, newName);
   }
 
+  void removePendingChecks(String tableName, TableDefinition.ForeignKey foreignKey) {
+    context.getDeferredConstraints().removeViolations(tableName, foreignKey);
+  }
+
   void sendNotice(String message) {
     context.sendNotice(message);
   }
@@ -148,16 +152,7 @@ public final class SchemaEditor {
     };
   }
 
-  /** Fails if a deferred foreign key from or to the table has checks that await the commit. */
-  void requireNoPendingChecks(String tableName) {
-    if (context.getDeferredConstraints().hasPendingChecks(tableName)) {
-      throw createPendingChecksError(tableName);
-    }
-  }
-
-  /**
-   * Like {@link #requireNoPendingChecks}, only for the checks that writes to the table have left.
-   */
+  /** Fails if writes to {@code tableName} have left checks that await the commit. */
   void requireNoPendingChecksOfWrites(String tableName) {
     if (context.getDeferredConstraints().hasPendingChecksOfWrites(tableName)) {
       throw createPendingChecksError(tableName);

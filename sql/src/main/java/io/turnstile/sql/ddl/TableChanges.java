@@ -122,11 +122,9 @@ final class TableChanges {
     if (catalog.findEntry(alter.name()) instanceof ViewDefinition) {
       throw SqlException.createUnsupported("this ALTER TABLE action on a view");
     }
-    if (alter.actions().stream().allMatch(TableChanges::keepsForeignKeys)) {
-      editor.requireNoPendingChecksOfWrites(alter.name());
-    } else if (!alter.actions().stream()
+    if (!alter.actions().stream()
         .allMatch(action -> action instanceof RenameColumn || action instanceof RenameConstraint)) {
-      editor.requireNoPendingChecks(alter.name());
+      editor.requireNoPendingChecksOfWrites(alter.name());
     }
     Runnable change = () -> applyActions(alter.name(), alter.actions());
     if (alter.actions().stream()
@@ -139,14 +137,6 @@ final class TableChanges {
     } else {
       change.run();
     }
-  }
-
-  /** Returns whether {@code action} leaves every foreign key and its values as they are. */
-  private static boolean keepsForeignKeys(TableAction action) {
-    return switch (action) {
-      case AddColumn _, SetDefault _, SetNotNull _, AddCheck _, AddUnique _ -> true;
-      default -> false;
-    };
   }
 
   /** Follows the order of PostgreSQL, whatever the written one. */
@@ -236,7 +226,7 @@ final class TableChanges {
     List<String> names = new ArrayList<>(new LinkedHashSet<>(truncate.tableNames()));
     for (int i = 0; i < names.size(); i++) {
       TableDefinition table = catalog.getTable(names.get(i));
-      editor.requireNoPendingChecks(table.name());
+      editor.requireNoPendingChecksOfWrites(table.name());
       for (String referencingName : table.referencingTableNames()) {
         if (!names.contains(referencingName)) {
           if (!truncate.isCascade()) {
@@ -266,7 +256,7 @@ final class TableChanges {
 
   void dropTables(List<String> names, boolean isCascade) {
     List<String> sequenceNames = new ArrayList<>();
-    names.forEach(editor::requireNoPendingChecks);
+    names.forEach(editor::requireNoPendingChecksOfWrites);
     names.forEach(name -> new ViewChanges(editor).dropReaders(name, "table " + name, isCascade));
     names.forEach(name -> constraints.dropForeignKeys(name, _ -> true));
     for (String name : names) {
