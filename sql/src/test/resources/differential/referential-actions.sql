@@ -38,3 +38,9 @@ INSERT INTO tree VALUES (1, NULL), (2, NULL)
 UPDATE tree SET parent_id = CASE id WHEN 1 THEN 2 END, id = CASE id WHEN 2 THEN 20 ELSE id END
 INSERT INTO tree VALUES (3, 2), (2, NULL) ON CONFLICT (id) DO UPDATE SET id = 20
 TABLE tree
+CREATE TABLE linked (id int PRIMARY KEY, a int REFERENCES linked ON UPDATE CASCADE, b int REFERENCES linked ON UPDATE CASCADE)
+INSERT INTO linked VALUES (1, 1, NULL), (2, 1, NULL)
+UPDATE linked SET id = id + 10, b = 3
+UPDATE linked SET id = id + 10, a = NULL, b = 2
+UPDATE linked SET id = id + 10, b = 2
+SELECT * FROM linked ORDER BY id

@@ -1,5 +1,6 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.log.Hashes;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.DeferredConstraints;
 import io.turnstile.sql.SqlException;
@@ -69,7 +70,7 @@ public final class ForeignKeyEnforcer {
   public void checkReferences(Frame frame, byte[] key, @Nullable Object[] row) {
     for (int i = 0; i < outgoingReferences.size(); i++) {
       Reference reference = outgoingReferences.get(i);
-      checkReference(frame, reference, key, encodeReferencedKey(reference, row), true);
+      checkReference(frame, reference, key, row, encodeReferencedKey(reference, row), true);
     }
   }
 
@@ -82,7 +83,7 @@ public final class ForeignKeyEnforcer {
       byte[] referencedKey = encodeReferencedKey(reference, row);
       boolean isChanged = !Arrays.equals(referencedKey, encodeReferencedKey(reference, oldRow));
       if (isChanged || (isMoved && needsCheckAfterMove(frame, reference, oldKey))) {
-        checkReference(frame, reference, key, referencedKey, isChanged);
+        checkReference(frame, reference, key, row, referencedKey, isChanged);
       }
     }
   }
@@ -109,12 +110,13 @@ public final class ForeignKeyEnforcer {
       Frame frame,
       Reference reference,
       byte[] key,
+      @Nullable Object[] row,
       byte @Nullable [] referencedKey,
       boolean isNew) {
     if (referencedKey != null
         && ((isNew && frame.getDeferredActions().canRemoveReferencedKeys())
             || !isPresent(frame, reference, referencedKey))) {
-      deferAction(frame, key, () -> recheckReference(frame, reference, key));
+      deferCheck(frame, reference, key, hashReferences(row));
       if (!table.isValidated(reference.foreignKey.name())) {
         frame.reserveMemory(MemoryReservation.HASH_ENTRY_BYTES);
         frame.getDeferredActions().recordCheck(reference.foreignKey.name(), key);
@@ -122,16 +124,40 @@ public final class ForeignKeyEnforcer {
     }
   }
 
-  private void recheckReference(Frame frame, Reference reference, byte[] key) {
+  private void deferCheck(Frame frame, Reference reference, byte[] key, long referencesHash) {
+    deferAction(frame, key, () -> recheckReference(frame, reference, key, referencesHash));
+  }
+
+  /** Detects a change to another reference of {@code row}. A collision only keeps a check early. */
+  private long hashReferences(@Nullable Object[] row) {
+    long hash = 0;
+    if (outgoingReferences.size() > 1) {
+      for (Reference reference : outgoingReferences) {
+        byte[] referencedKey = encodeReferencedKey(reference, row);
+        hash = referencedKey == null ? hash + 1 : Hashes.hashBytes(referencedKey, hash);
+      }
+    }
+    return hash;
+  }
+
+  /**
+   * As in PostgreSQL, if a referential action has changed the row since {@code referencesHash} was
+   * computed, the check follows the actions that are already queued.
+   */
+  private void recheckReference(Frame frame, Reference reference, byte[] key, long referencesHash) {
     byte[] value = frame.getWrites().get(key);
     if (value == null) {
       return;
     }
     @Nullable Object[] row = new RowCodec(table).decodeRow(key, value);
     byte[] referencedKey = encodeReferencedKey(reference, row);
-    if (referencedKey != null
-        && !isPresent(frame, reference, referencedKey)
-        && !deferViolation(frame, reference, reference.foreignKey.columnIndexes(), row)) {
+    if (referencedKey == null || isPresent(frame, reference, referencedKey)) {
+      return;
+    }
+    long currentHash = hashReferences(row);
+    if (currentHash != referencesHash) {
+      deferCheck(frame, reference, key, currentHash);
+    } else if (!deferViolation(frame, reference, reference.foreignKey.columnIndexes(), row)) {
       throw ConstraintErrors.createMissingReference(frame, table, reference.foreignKey, row);
     }
   }
