@@ -233,3 +233,4 @@ WITH q AS (SELECT 2 / a n, random() FROM divisors) SELECT v FROM (SELECT * FROM 
 WITH q AS (INSERT INTO divisors SELECT 9 / (1 - a) FROM divisors RETURNING a n) SELECT v FROM (SELECT * FROM (SELECT a, (SELECT sum(n + d.a) FROM q) v FROM divisors d) x) y WHERE a + 0 > 99 ORDER BY a
 SELECT count(*) FROM divisors
 SELECT v FROM (SELECT * FROM (SELECT a, (CASE a WHEN 0 THEN 'on day 3' ELSE '2027-01-31' END)::date v FROM divisors) x) y WHERE a + 0 > 0
+SELECT (SELECT array_agg(g ORDER BY n) FROM generate_series(1, 2) n) FROM generate_series(1, 2) g ORDER BY g

@@ -95,3 +95,4 @@ SELECT 'January 8, 1999 at 4:05 pm'::timestamptz
 SELECT '1999-01-08 Friday'::timestamptz
 SELECT '1999-01-08 04:05 MSK'::timestamptz
 SELECT now() AT TIME ZONE 'MSK'
+SELECT (SELECT array_agg(1 ORDER BY g)) FROM generate_series(1, 2) g

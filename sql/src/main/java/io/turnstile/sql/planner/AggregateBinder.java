@@ -48,7 +48,9 @@ final class AggregateBinder {
       arguments.forEach(Coercions::requireComparable);
     }
     Expression filter = argumentBinder.bindCondition(call.filter());
+    List<Sort.Key> orderBy = bindAggregateOrder(call, argumentBinder, writtenArguments, arguments);
     BitSet slots = filter.getSlots();
+    orderBy.forEach(key -> key.expression().collectSlots(slots));
     arguments.forEach(argument -> argument.collectSlots(slots));
     state.getVolatileGroupKeys(binder.scope()).forEach(key -> slots.clear(key.column().slot()));
     if (!slots.isEmpty() && !slots.intersects(binder.scope().namespace().getSlots())) {
@@ -59,7 +61,6 @@ final class AggregateBinder {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + binder.clauseName());
     }
-    List<Sort.Key> orderBy = bindAggregateOrder(call, argumentBinder, writtenArguments, arguments);
     int slot = findAggregateSlot(aggregates, call, arguments, orderBy, filter);
     if (slot < 0) {
       slot = state.allocateSlots(1);
