@@ -14,7 +14,7 @@ on the rows. Such a check becomes `NOT VALID`. A nested array gets the cast to t
 **Rejected.** Rewriting the text to its old meaning, as for `lower()`: a pattern can be a column, and a unique index would not enforce its declared meaning.
 
 **Cost.** Catalog version 4 has another list. Until a stale index is created again, queries lose it, and if it is unique, each statement with a new key
-scans the table. The recognition is by syntax, so it also marks some unchanged expressions, such as all computed patterns. A view with a nested array, or an
-expression in which a function or operator returns the inner array, still gets `0A000`.
+scans the table. The recognition is by syntax, so it also marks some unchanged expressions, such as all computed patterns. Views, and inner arrays that a function or
+operator returns, [followed later](bug-stored-nested-array-refused.md).
 
 **Test.** `ChangedExpressionUpgradeTest`

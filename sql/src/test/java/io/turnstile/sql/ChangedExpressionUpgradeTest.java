@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableBuilder;
-import io.turnstile.testing.KnownIssue;
+import io.turnstile.sql.catalog.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,15 +137,51 @@ final class ChangedExpressionUpgradeTest {
     assertThat(database.tryExecute("INSERT INTO seats VALUES (2)").sqlState()).isEqualTo("23505");
   }
 
-  @Test
-  void arrayFromAFunctionKeepsItsValueAsText() {
-    database.query("CREATE INDEX ON seats ((ARRAY[string_to_array(code, ',')::text]::text))");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "string_to_array(code, ',')",
+        "ARRAY[code] || ARRAY[code]",
+        "CASE WHEN other > 0 THEN ARRAY[code] END"
+      })
+  void arrayFromAFunctionKeepsItsValueAsText(String element) {
+    database.query("CREATE UNIQUE INDEX ON seats ((ARRAY[(" + element + ")::text]::text))");
     storeExpressions(
+        3, text -> text.contains("ARRAY") ? "ARRAY[" + element + "]::text[]::text" : text);
+    assertThat(database.tryExecute("INSERT INTO seats VALUES (2)").sqlState()).isEqualTo("23505");
+    assertThat(database.tryExecute("INSERT INTO seats VALUES (2, '13')").sqlState()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "varchar(2)", "bpchar", "char(4)"})
+  void arrayOfScalarsKeepsItsIndex(String typeName) {
+    String key =
+        "ARRAY[lower(code), other + 1, coalesce(fixed, fixed), other > 0]::%s[]::text"
+            .formatted(typeName);
+    database.query("CREATE UNIQUE INDEX elements ON seats ((" + key + "))");
+    storeExpressions(3, text -> text.contains("ARRAY") ? key : text);
+    assertThat(database.tryExecute("INSERT INTO seats VALUES (2)").sqlState()).isEqualTo("23505");
+    assertThat(database.query("EXPLAIN SELECT id FROM seats WHERE " + key + " = ''"))
+        .contains("elements");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ARRAY[q.code]", "string_to_array(q.code, ',')", "q.codes", "(SELECT q.codes)"})
+  void nestedArrayOfAViewKeepsItsValueAsText(String element) {
+    String query =
+        "SELECT ARRAY[%s]::varchar[] AS nested FROM (SELECT seats.code, ARRAY[seats.code] AS codes FROM seats) q";
+    database.query("CREATE VIEW labels AS " + query.formatted("q.code"));
+    storeEntry(
         3,
-        text -> text.contains("ARRAY") ? "ARRAY[string_to_array(code, ',')]::text[]::text" : text);
-    String sqlState = database.tryExecute("INSERT INTO seats VALUES (2)").sqlState();
-    assertThat(sqlState).isIn("", "0A000");
-    KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
+        "labels",
+        catalog ->
+            ((ViewDefinition) catalog.getRelation("labels"))
+                .withQueryText(query.formatted(element)));
+    assertThat(database.query("SELECT nested[1] FROM labels")).isEqualTo("{12}");
+    database.query("ALTER TABLE seats ADD note text");
+    database.query("ALTER VIEW labels RENAME TO renamed");
+    assertThat(database.query("SELECT nested[1] FROM renamed")).isEqualTo("{12}");
   }
 
   private void storeCondition(int version, String condition) {
@@ -152,15 +190,22 @@ final class ChangedExpressionUpgradeTest {
 
   /** Changes the definition and its format version, and leaves the index entries as they are. */
   private void storeExpressions(int version, UnaryOperator<String> change) {
+    storeEntry(
+        version,
+        "seats",
+        catalog ->
+            TableBuilder.modify(
+                catalog.getTable("seats"), builder -> builder.replaceExpressions(change)));
+  }
+
+  private void storeEntry(int version, String name, Function<Catalog, CatalogEntry> entryFactory) {
     BinaryWriter key = KeyLayout.startKey(Catalog.RELATION_ID);
-    KeyLayout.writeBytes(key, "seats".getBytes(StandardCharsets.UTF_8));
+    KeyLayout.writeBytes(key, name.getBytes(StandardCharsets.UTF_8));
     InternalTransactions.run(
         database.getTransactionManager(),
         transaction -> {
           var catalog = new Catalog(transaction);
-          catalog.putEntry(
-              TableBuilder.modify(
-                  catalog.getTable("seats"), builder -> builder.replaceExpressions(change)));
+          catalog.putEntry(entryFactory.apply(catalog));
           byte[] value = Objects.requireNonNull(transaction.get(key.toByteArray())).clone();
           value[0] = (byte) version;
           transaction.put(key.toByteArray(), value);

@@ -378,6 +378,9 @@ public final class Catalog {
    * other values for its expressions.
    */
   private static CatalogEntry markChangedExpressions(CatalogEntry entry) {
+    if (entry instanceof ViewDefinition view) {
+      return view.withQueryText(ChangedExpressions.castNestedArraysInQuery(view.queryText()));
+    }
     if (!(entry instanceof TableDefinition table)) {
       return entry;
     }

@@ -33,6 +33,8 @@ public final class ChangedExpressions {
   private static final Pattern CANDIDATE = Pattern.compile("(?i)~|regexp_replace|in\\b");
 
   private static final Pattern ARRAY_KEYWORD = Pattern.compile("(?i)array\\b");
+  private static final Pattern ARRAY_FUNCTION =
+      Pattern.compile("array|current_schemas|pg_blocking_pids|acldefault");
   private static final Pattern REGEX_OPERATOR = Pattern.compile("!?~\\*?");
   private static final Pattern COUNT_WITH_LEADING_ZERO = Pattern.compile("\\{(?:[0-9]+,)?0[0-9]");
   private static final Set<String> EXACT_OPERATORS = Set.of("+", "-", "*", "/", "%", "||");
@@ -79,22 +81,59 @@ public final class ChangedExpressions {
       return expression;
     }
     var rewriter = new TextRewriter(expression);
-    for (ExpressionSyntax node : listNodes(parseIfValid(rewriter)).toList()) {
-      if (node instanceof TypeCast cast
-          && cast.type().isArray()
-          && cast.operand() instanceof ArrayConstructor array) {
-        array.elements().stream()
-            .filter(element -> isArray(element) && rewriter.containsNode(element))
-            .forEach(element -> rewriter.encloseNode(element, "(", ")::text"));
-      }
-    }
+    listNodes(parseIfValid(rewriter)).forEach(node -> castElements(rewriter, node));
     return rewriter.applyEdits();
   }
 
-  private boolean isArray(ExpressionSyntax node) {
-    SqlType type = findDeclaredType(node);
-    return node instanceof ArrayConstructor
-        || (node instanceof TypeCast cast ? cast.type().isArray() : type != null && type.isArray());
+  /** Like {@link #castNestedArrays}, for the {@code query} of a view. */
+  public static String castNestedArraysInQuery(String query) {
+    if (!ARRAY_KEYWORD.matcher(query).find()) {
+      return query;
+    }
+    var rewriter = new TextRewriter(query);
+    try {
+      Parser.parseStoredQuery(rewriter);
+    } catch (SqlException e) {
+      // The statements that read the view report its error.
+      e.rethrowIfTransient();
+      return query;
+    }
+    var changes = new ChangedExpressions(Map.of());
+    rewriter.getNodes().forEach(node -> changes.castElements(rewriter, node));
+    return rewriter.applyEdits();
+  }
+
+  /** The constructor applies the same cast to each element, so a scalar keeps its value. */
+  private void castElements(TextRewriter rewriter, Object node) {
+    if (!(node instanceof TypeCast cast) || !cast.type().isArray()) {
+      return;
+    }
+    SqlType type = cast.type().builtInType();
+    if (type != null
+        && type.getCategory() == SqlType.Category.STRING
+        && cast.operand() instanceof ArrayConstructor array) {
+      array.elements().stream()
+          .filter(element -> canBeArray(element) && rewriter.containsNode(element))
+          .forEach(element -> rewriter.encloseNode(element, "(", ")::" + type.getCatalogName()));
+    }
+  }
+
+  private boolean canBeArray(ExpressionSyntax element) {
+    return element instanceof TypeCast cast
+        ? cast.type().isArray()
+        : listNodes(element).anyMatch(this::canProduceArray);
+  }
+
+  /** Returns whether {@code node} can be an array although none of its children is one. */
+  private boolean canProduceArray(ExpressionSyntax node) {
+    return switch (node) {
+      case ArrayConstructor _, ExpressionSyntax.ArrayQuery _, ExpressionSyntax.Subquery _ -> true;
+      case TypeCast cast -> cast.type().isArray();
+      case FunctionCall call -> ARRAY_FUNCTION.matcher(call.name()).find();
+      case ColumnReference _ ->
+          Stream.ofNullable(findDeclaredType(node)).allMatch(SqlType::isArray);
+      default -> false;
+    };
   }
 
   private static @Nullable ExpressionSyntax parseIfValid(TextRewriter rewriter) {
