@@ -22,6 +22,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Migrating the Ratis log](ratis-migration.md)
 - [Suspected faults in consensus](suspected-consensus-faults.md)
 - [Suspected faults in sessions](suspected-session-faults.md)
+- [Suspected faults in cascades and schema changes](suspected-schema-faults.md)
 
 ## Commits
 
@@ -398,6 +399,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A regular expression misread a count with a leading zero](bug-regex-count-with-leading-zero.md)
 - [A rename ended another table's primary key build](bug-rename-ends-primary-key-build.md)
 - [`RENAME` failed beside a pending deferred check](bug-rename-with-pending-check.md)
+- [A deferred violation blocked changes to the other table](bug-alter-beside-pending-check.md)
+- [Cascades and checks ran in another order than PostgreSQL's](bug-cascade-and-check-order.md)
 - [A renamed foreign key lost its `SET CONSTRAINTS` mode](bug-renamed-constraint-loses-mode.md)
 - [A repeated subquery did not match itself](bug-repeated-subquery-refused.md)
 - [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)
@@ -432,9 +435,11 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Unlisted functions of PostgreSQL got `42883`](bug-unlisted-function-code.md)
 - [A change to an unrelated object failed a block](bug-unrelated-schema-change-conflicts.md)
 - [An upgrade changed the values of indexed expressions](bug-upgrade-changes-indexed-values.md)
+- [A stored nested array was refused after the upgrade](bug-stored-nested-array-refused.md)
 - [A large load failed under a unique `lower(email)` from 0.2.0](bug-upgraded-index-fails-large-load.md)
 - [A unique `lower(email)` from 0.2.0 admitted `É` and `é`](bug-upsert-after-upgrade.md)
 - [An upsert used an unfinished index](bug-upsert-on-unfinished-index.md)
 - [A column change missed a concurrent view](bug-view-created-during-column-change.md)
 - [Volatile calls ran more or less often than in PostgreSQL](bug-volatile-call-counts.md)
 - [An aggregate called a volatile group key again](bug-volatile-group-key-in-aggregate.md)
+- [An aggregate's `ORDER BY` did not decide its query level](bug-aggregate-level-ignores-order.md)
