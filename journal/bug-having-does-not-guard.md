@@ -8,7 +8,9 @@ Found by an independent tester (a model), also in 0.3.0. `SELECT g, sum(4 / g) F
 
 **Rejected.** Adding it to the join's conditions would change plans, and the number of volatile calls in `WHERE`.
 
-**Open.** A guard outside a subquery with `GROUP BY` or `DISTINCT` does not move below it. One in `HAVING` does not guard `WHERE` or leave a `NOT` that also covers an aggregate, and a `SELECT` without `FROM` evaluates its conditions in their order.
+**Second fix.** `NOT (a OR b)` in `HAVING` counts as two conjuncts, and a correlated `SELECT` without `FROM` suppresses an error if another condition is false, as a scan does.
+
+**Open.** A guard outside a subquery with `GROUP BY` or `DISTINCT` does not move below it, and one in `HAVING` does not guard `WHERE`. Both would change the plans of plain queries.
 
 **Cost.** One evaluation of the conjunct for each input row.
 

@@ -102,3 +102,7 @@ WITH c AS (INSERT INTO no_rows SELECT 4 / (3 - id) FROM t RETURNING v) SELECT v 
 WITH c AS (INSERT INTO no_rows SELECT 4 / (3 - id) FROM t RETURNING v) SELECT v FROM c WHERE 0 <> 0
 SELECT count(*) FROM no_rows
 WITH c AS (SELECT 4 / (3 - id) n FROM t) SELECT (SELECT sum(n) FROM c WHERE 0 <> 0), (SELECT sum(n) FROM c)
+SELECT g, sum(4 / g) FROM generate_series(0, 2) g GROUP BY g HAVING NOT (g = 0 OR count(*) > 5) ORDER BY g
+SELECT g, sum(4 / g) FROM generate_series(0, 2) g GROUP BY g HAVING NOT (g = 0 AND count(*) > 0) ORDER BY g
+SELECT (SELECT 1 WHERE 4 / g > 0 AND g <> 0) FROM generate_series(0, 2) g ORDER BY g
+SELECT (SELECT 1 WHERE 4 / g > 0 AND g <> 1) FROM generate_series(0, 2) g ORDER BY g

@@ -148,6 +148,11 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
       strings = {
         "(SELECT id, random() r FROM item) q ON q.id = o.id",
         "(SELECT id, random() r FROM item) q ON o.id = q.id",
+        "(SELECT id, random() r FROM item) q ON q.id + 0 = o.id",
+        "(SELECT id, random() r FROM item) q ON q.id = o.id + 0",
+        "(SELECT code, random() r FROM item GROUP BY code) q ON q.code = o.id",
+        "(SELECT max(id) m, random() r FROM item GROUP BY code) q ON q.m = o.id + 0",
+        "(SELECT * FROM (SELECT id + 1 n, code r FROM item FOR UPDATE) a ORDER BY -n) q ON q.n = o.id + 1",
         "(SELECT code, random() r FROM item) q ON q.code = o.id",
         "(SELECT * FROM (SELECT id, random() r FROM item) a ORDER BY -id) q ON q.id = o.id",
         "(SELECT id, code r FROM item FOR UPDATE) q ON q.id = o.id",
@@ -155,18 +160,6 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
       })
   void correlatedEqualityDoesNotScanTheSubqueryForEachOuterRow(String joinClause) {
     assertThat(countReadsPerOuterRow(joinClause)).isLessThan(10);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "(SELECT id, random() r FROM item) q ON q.id + 0 = o.id",
-        "(SELECT id, random() r FROM item) q ON q.id = o.id + 0",
-        "(SELECT code, random() r FROM item GROUP BY code) q ON q.code = o.id"
-      })
-  void someCorrelatedEqualitiesStillScanTheSubqueryForEachOuterRow(String joinClause) {
-    long readCount = countReadsPerOuterRow(joinClause);
-    KnownIssue.expectFailure(() -> assertThat(readCount).isLessThan(10));
   }
 
   @ParameterizedTest
@@ -194,8 +187,6 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
       strings = {
         "* FROM (SELECT id, sum(4 / (id - 1)) FROM seat GROUP BY id) q WHERE id <> 1",
         "id FROM (SELECT DISTINCT id, 4 / (id - 1) FROM seat) q WHERE id <> 1",
-        "sum(4 / (id - 1)) FROM seat GROUP BY id HAVING NOT (id = 1 OR count(*) > 5)",
-        "(SELECT 1 WHERE 4 / (id - 1) > 0 AND id <> 1) FROM seat",
         "(SELECT count(*) FROM seat WHERE id = 4 / (o.id - 1) HAVING o.id <> 1) FROM seat o"
       })
   void someGuardsStillFollowTheDataError(String selection) {

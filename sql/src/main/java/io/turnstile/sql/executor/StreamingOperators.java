@@ -6,6 +6,8 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Predicates;
+import io.turnstile.sql.expression.Predicates.Comparison;
+import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -255,6 +257,26 @@ public final class StreamingOperators {
               Arrays.stream(indexes).map(i -> projection.slots[i]).toArray()));
     }
 
+    /**
+     * Returns {@code condition} over the inputs of {@code outputs}, if it is a comparison. Its
+     * operands raise their data errors, so it can be the key of a {@link HashLookup}, but not of an
+     * index.
+     */
+    public @Nullable Comparison findComparison() {
+      Expression inner =
+          condition instanceof PushedCondition pushed ? pushed.findComparison() : condition;
+      return inner instanceof Comparison comparison && !Projection.containsVolatileSubquery(this)
+          ? new Comparison(
+              comparison.operator(),
+              comparison.left().stream().map(this::pushOperand).toList(),
+              comparison.right().stream().map(this::pushOperand).toList())
+          : null;
+    }
+
+    private Expression pushOperand(Expression operand) {
+      return new PushedOperand(of(operand, outputs));
+    }
+
     @Override
     public Object evaluate(Frame frame) {
       try {
@@ -289,6 +311,40 @@ public final class StreamingOperators {
     @Override
     public String format() {
       return condition.format();
+    }
+  }
+
+  /** The value, of any type, of the expression that {@code pushed} wraps. */
+  private record PushedOperand(PushedCondition pushed) implements Expression {
+    @Override
+    public SqlType type() {
+      return pushed.condition.type();
+    }
+
+    @Override
+    public @Nullable Object evaluate(Frame frame) {
+      pushed.outputs.evaluateOutputs(frame);
+      return frame.evaluate(pushed.condition);
+    }
+
+    @Override
+    public String getLabel() {
+      return pushed.getLabel();
+    }
+
+    @Override
+    public List<Expression> operands() {
+      return pushed.operands();
+    }
+
+    @Override
+    public void collectSlots(BitSet slots) {
+      pushed.collectSlots(slots);
+    }
+
+    @Override
+    public String format() {
+      return pushed.format();
     }
   }
 

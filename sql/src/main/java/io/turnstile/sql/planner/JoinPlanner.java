@@ -99,7 +99,11 @@ final class JoinPlanner {
 
   private Result plan() {
     if (tree.relations().isEmpty()) {
-      return new Result(Filter.of(ValuesScan.SINGLE_ROW, tree.conjuncts()), true);
+      PlanNode filter = Filter.of(ValuesScan.SINGLE_ROW, tree.conjuncts());
+      boolean isCorrelated =
+          tree.conjuncts().stream().anyMatch(conjunct -> !conjunct.getSlots().isEmpty());
+      return new Result(
+          isCorrelated ? GuardedScan.of(filter, tree.conjuncts(), new BitSet()) : filter, true);
     }
     state.countChainedOperators(tree.relations().size());
     List<Conjunct> conjuncts =
@@ -366,7 +370,9 @@ final class JoinPlanner {
   static List<Comparison> findHashConditions(List<Expression> conditions, BitSet slots) {
     List<Comparison> result = new ArrayList<>();
     for (Expression condition : conditions) {
-      if (condition instanceof Comparison comparison
+      Expression unwrapped =
+          condition instanceof PushedCondition pushed ? pushed.findComparison() : condition;
+      if (unwrapped instanceof Comparison comparison
           && comparison.operator() == Predicates.ComparisonOperator.EQUAL) {
         for (Comparison oriented : List.of(comparison, comparison.commute())) {
           BitSet keySlots = oriented.left().getFirst().getSlots();

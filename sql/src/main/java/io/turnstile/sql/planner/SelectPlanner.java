@@ -5,6 +5,8 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.ChangedRowFilter;
 import io.turnstile.sql.executor.FunctionScan;
+import io.turnstile.sql.executor.Guards;
+import io.turnstile.sql.executor.HashLookup;
 import io.turnstile.sql.executor.LockBound;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
@@ -334,10 +336,12 @@ final class SelectPlanner {
     if (isGrouped()) {
       boolean hasVolatileKey =
           !sharedGroupKeys.isEmpty() || groupKeys.stream().anyMatch(Expression::isVolatile);
-      PlanNode groups =
-          Filter.of(buildAggregation(hasVolatileKey ? List.of() : listKeyConditions()), having);
+      Aggregation aggregation = buildAggregation(hasVolatileKey ? List.of() : listKeyConditions());
+      PlanNode groups = Filter.of(aggregation, having);
       if (!hasVolatileKey) {
-        state.putFilterPlanner(groups, conditions -> Filter.of(groups, conditions));
+        state.putFilterPlanner(
+            groups,
+            conditions -> Filter.of(addGroupLookup(groups, aggregation, conditions), conditions));
       }
       node = groups;
     } else {
@@ -433,6 +437,51 @@ final class SelectPlanner {
     return rowBoundSlot < 0 ? node : new Limit(node, limit, offset, rowBoundSlot);
   }
 
+  /**
+   * Looks up the equalities with an outer row among {@code conditions} in a hash table, if {@code
+   * groups} has the same rows, and no side effect, in each execution.
+   */
+  private PlanNode addGroupLookup(
+      PlanNode groups, Aggregation aggregation, List<Expression> conditions) {
+    var slots = new BitSet();
+    Arrays.stream(aggregation.carriedSlots()).forEach(slots::set);
+    slots.and(tree.getSlots());
+    aggregates.forEach(aggregate -> slots.set(aggregate.slot()));
+    List<Predicates.Comparison> equalities = JoinPlanner.findHashConditions(conditions, slots);
+    List<Expression> inputs = new ArrayList<>(tree.conjuncts());
+    inputs.addAll(groupKeys);
+    inputs.addAll(having);
+    aggregates.stream().flatMap(SelectPlanner::streamInputs).forEach(inputs::add);
+    BitSet outerSlots = collectSlots(inputs.stream());
+    Arrays.stream(aggregation.carriedSlots()).forEach(outerSlots::set);
+    tree.relations().forEach(relation -> outerSlots.or(relation.getRequiredSlots()));
+    outerSlots.andNot(tree.getSlots());
+    outerSlots.andNot(slots);
+    if (equalities.isEmpty() || !outerSlots.isEmpty() || hasEffects(tree.filter(inputs))) {
+      return groups;
+    }
+    return new HashLookup(
+        groups,
+        equalities.stream().map(equality -> equality.left().getFirst()).toList(),
+        equalities.stream().map(equality -> equality.right().getFirst()).toList(),
+        Guards.of(conditions, slots),
+        slots.stream().toArray(),
+        state.allocateCache(outerSlots),
+        state.allocateSlots(1));
+  }
+
+  private static boolean hasEffects(JoinTree tree) {
+    return tree.conjuncts().stream()
+            .anyMatch(
+                conjunct -> conjunct.isVolatile() || Projection.containsVolatileSubquery(conjunct))
+        || tree.relations().stream()
+            .anyMatch(
+                relation ->
+                    relation instanceof Relation.OuterJoined(JoinTree inner)
+                        ? hasEffects(inner)
+                        : JoinRewriter.containsVolatileQuery(relation));
+  }
+
   /** Sorts the rows if {@code conditions} select an index that does not have the {@code order}. */
   private PlanNode planFilteredJoins(List<Expression> conditions, List<Sort.Key> order) {
     JoinPlanner.Result joins = JoinPlanner.planJoins(state, tree.filter(conditions), order, false);
@@ -517,10 +566,21 @@ final class SelectPlanner {
     var aggregateSlots = new BitSet();
     aggregates.forEach(aggregate -> aggregateSlots.set(aggregate.slot()));
     return having.stream()
+        .flatMap(SelectPlanner::splitNegatedDisjunction)
         .filter(conjunct -> !conjunct.isVolatile() && !containsSubquery(conjunct))
         .filter(conjunct -> !conjunct.getSlots().intersects(aggregateSlots))
         .map(PushedCondition::of)
         .toList();
+  }
+
+  /** Turns {@code NOT (a OR b)} into the conjuncts {@code NOT a} and {@code NOT b}. */
+  private static Stream<Expression> splitNegatedDisjunction(Expression condition) {
+    return condition instanceof Predicates.Negation(Predicates.Junction junction)
+            && !junction.isAnd()
+        ? junction.operands().stream()
+            .map(Predicates.Negation::new)
+            .flatMap(SelectPlanner::splitNegatedDisjunction)
+        : Stream.of(condition);
   }
 
   private static boolean containsSubquery(Expression expression) {
@@ -528,7 +588,7 @@ final class SelectPlanner {
         || expression.operands().stream().anyMatch(SelectPlanner::containsSubquery);
   }
 
-  private PlanNode buildAggregation(List<Expression> keyConditions) {
+  private Aggregation buildAggregation(List<Expression> keyConditions) {
     PlanNode input = Filter.of(planAggregationInput(), keyConditions);
     for (PlanningState.VolatileKey key : sharedGroupKeys) {
       input = new Projection(input, List.of(key.expression()), new int[] {key.column().slot()});
