@@ -373,6 +373,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A node acknowledged commits into a deleted log segment](bug-node-wrote-to-deleted-segment.md)
 - [A shard appended to a deleted MANIFEST](bug-shard-wrote-to-deleted-manifest.md)
 - [A rewritten MANIFEST left a shard that did not open](bug-manifest-repair-broke-shard.md)
+- [A shard's `CURRENT` named a stale MANIFEST, or was unreadable](bug-current-names-stale-manifest.md)
 - [The test of a corrupt relay could end without reading a corrupt chunk](bug-relay-test-missed-corruption.md)
 - [A join stalled although the sequencer was a healthy source](bug-probes-skipped-only-healthy-source.md)
 - [`verify` reported a difference while an endpoint was starting](bug-verify-rejected-starting-endpoint.md)

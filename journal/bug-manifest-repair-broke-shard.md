@@ -10,9 +10,16 @@
 
 **Rejected.** Writing `CURRENT` directly, which races with RocksDB's own rollover.
 
-**Open.** If the scrubber misses a table file before the kill, it closes the shard, and RocksDB itself then rewrites the `MANIFEST` of the older copy.
-With real processes, that case still failed in four runs of five, and in one of three with 0.3.0. `olderCopyThatReplacedTheDirectorySurvivesAClose` shows it.
+**The close.** RocksDB itself still damaged the copy when the shard closed, as in 0.3.0: it deletes unknown files, and replaces a missing `MANIFEST`.
+Once the guard misses both the open `MANIFEST` and a table file, it disables file deletions, and restores the copy's `CURRENT` after the close.
+The node also saves its newer inventory into the copy, so an open now durably drops the entries whose names RocksDB will reuse.
+On real processes, the node serves every row after SIGTERM and a restart. That needs a log that still reaches back to the copy.
+
+Never closing the database was rejected: RocksDB keeps its lock by path, so the process could not install that shard again.
+
+**Limit.** After a crash within that close, the copy's files are intact, but `CURRENT` names the wrong `MANIFEST`.
 
 **Cost.** One read of 16 bytes for each check.
 
 **Tests.** `ManifestGuardTest.rewritesACurrentFileThatNamesAnEarlierManifest`, `rewritesADeletedCurrentFile` and `keepsTheManifestOfAnOlderCopyThatReplacedTheDirectory`.
+For the close, `olderCopyThatReplacedTheDirectorySurvivesAClose`, `closeKeepsTheTableFilesThatOnlyTheCopyHas` and `FileReuseTest.openDurablyDropsTheEntriesOfNamesThatTheEngineWillReuse`.

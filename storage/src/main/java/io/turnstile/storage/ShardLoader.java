@@ -170,7 +170,9 @@ final class ShardLoader {
   private static void checkFiles(
       ShardEngine engine, FileInventory inventory, boolean shouldVerify) {
     Set<String> changedNames = new HashSet<>();
-    for (String name : inventory.retainLiveFiles(engine)) {
+    List<FileInventory.Entry> storedEntries = inventory.listEntries();
+    List<String> names = inventory.retainLiveFiles(engine);
+    for (String name : names) {
       Optional<Disk.FileStatus> status = findStatus(inventory, name);
       if (status.flatMap(found -> inventory.findTrustedHash(name, found)).isPresent()) {
         continue;
@@ -192,6 +194,12 @@ final class ShardLoader {
       }
     }
     inventory.suspectFiles(changedNames::contains);
+    if (!storedEntries.isEmpty()
+        && names.stream().allMatch(name -> name.compareTo(storedEntries.getLast().name()) < 0)) {
+      // The inventory is newer than the other files. The engine will reuse its names, and their
+      // stored hashes would then indicate damage after a crash.
+      inventory.trySave();
+    }
   }
 
   /** Empty on any failure, since a compaction can have deleted the file meanwhile. */

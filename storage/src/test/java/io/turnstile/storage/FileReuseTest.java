@@ -389,6 +389,22 @@ final class FileReuseTest {
     source.appendBatches(history);
   }
 
+  /** A node saves its inventory also into an older copy that has replaced the directory. */
+  @Test
+  void openDurablyDropsTheEntriesOfNamesThatTheEngineWillReuse() {
+    joiner.store.close();
+    var context = new FileContext(source.environment, source.faults, StoreTuning.DEFAULT);
+    var inventory = new FileInventory(context, getShardDirectory());
+    FileInventory.Entry entry = inventory.listEntries().getFirst();
+    inventory.putEntry(
+        new FileInventory.Entry("000900.sst", entry.status(), entry.digest(), entry.state(), 0));
+    inventory.save();
+
+    restartJoiner(/* shouldVerify= */ false);
+
+    assertThat(new FileInventory(context, getShardDirectory()).findEntry("000900.sst")).isEmpty();
+  }
+
   private void restartJoiner(boolean shouldVerify) {
     Cursor end = joiner.changeLog.getBounds().orElseThrow().end();
     joiner.close();

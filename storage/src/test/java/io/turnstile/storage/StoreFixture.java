@@ -31,7 +31,7 @@ final class StoreFixture implements AutoCloseable {
   final FaultyEngineFactory faults;
   final ShardedStore store;
   final Map<Integer, String> lostShards = new ConcurrentHashMap<>();
-  private final SystemEnvironment environment = new SystemEnvironment();
+  final SystemEnvironment environment = new SystemEnvironment();
   private final RocksDbEngineFactory engines;
 
   StoreFixture(Path directory, StoreTuning tuning) {

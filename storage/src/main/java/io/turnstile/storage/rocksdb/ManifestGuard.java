@@ -1,14 +1,19 @@
 package io.turnstile.storage.rocksdb;
 
+import io.turnstile.storage.ShardException;
 import java.io.IOException;
+import java.io.Serial;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
-import java.util.regex.Matcher;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
@@ -28,20 +33,32 @@ import org.slf4j.LoggerFactory;
 final class ManifestGuard {
   private static final Logger logger = LoggerFactory.getLogger(ManifestGuard.class);
   private static final String NAME_PREFIX = "/MANIFEST-";
-  private static final Pattern CURRENT_PATTERN =
-      Pattern.compile("(?<name>MANIFEST-(?<number>[0-9]{1,18}))\n");
+  private static final Pattern CURRENT_PATTERN = Pattern.compile("MANIFEST-[0-9]{1,18}\n");
   private static final byte[] UNUSED_KEY = {0, 'm'};
 
   /** RocksDB's default for {@code max_manifest_space_amp_pct}. */
   private static final int DEFAULT_AMPLIFICATION_PERCENT = 500;
 
+  /** A compaction that saw the lowered size limit can still be in a rollover of its own. */
+  private static final int MAX_ROLLOVER_COUNT = 3;
+
   /** The MANIFEST that RocksDB has open, and how much of it is synced. */
-  private record Manifest(Path path, long number, long sizeBytes) {}
+  private record Manifest(Path path, long sizeBytes) {}
+
+  /** The directory's files are not the database's, although no system call has failed. */
+  private static final class FileMismatchException extends IOException {
+    @Serial private static final long serialVersionUID = 1;
+
+    FileMismatchException(String message) {
+      super(message);
+    }
+  }
 
   private final Path directory;
   private final RocksDB database;
   private @Nullable Path checkedPath;
   private @Nullable Object checkedFileKey;
+  private boolean areDeletionsDisabled;
 
   ManifestGuard(Path directory, RocksDB database) {
     this.directory = directory;
@@ -50,14 +67,89 @@ final class ManifestGuard {
 
   /** Returns normally only if a restart would find every flush that ended before this call. */
   synchronized void repairIfUnlinked() throws IOException, RocksDBException {
-    if (isUnlinked()) {
-      requireTableFiles();
-      forceRollover();
-      if (isUnlinked()) {
-        throw new IOException("the open MANIFEST is still deleted or replaced after a rollover");
-      }
-      logger.warn("Rewrote the MANIFEST in directory={}, which was deleted or replaced", directory);
+    if (needsRepair()) {
+      int rolloverCount = 0;
+      do {
+        if (rolloverCount++ == MAX_ROLLOVER_COUNT) {
+          throw new FileMismatchException(
+              "the open MANIFEST is still deleted or replaced after a rollover");
+        }
+        requireTableFiles();
+        forceRollover();
+      } while (isUnlinked());
+      logger.warn(
+          "Rewrote the MANIFEST in directory={}, because it or CURRENT was deleted, replaced or unreadable",
+          directory);
     }
+    if (areDeletionsDisabled) {
+      database.enableFileDeletions();
+      areDeletionsDisabled = false;
+    }
+  }
+
+  /**
+   * Closes the database. RocksDB then deletes the files that it does not know, and writes a new
+   * MANIFEST if the open one is missing. Neither may damage a copy that has replaced {@code
+   * directory}.
+   */
+  synchronized void closeDatabase() {
+    Optional<String> copyCurrent = Optional.empty();
+    try {
+      if (isUnlinked() && findMissingTableFile().isPresent()) {
+        disableDeletions();
+        copyCurrent = Optional.of(readCurrentFile());
+      }
+    } catch (IOException | RocksDBException e) {
+      logger.warn(
+          "Cannot check the MANIFEST in directory={} before closing it: {}",
+          directory,
+          e.toString());
+    } finally {
+      database.close();
+    }
+    copyCurrent.ifPresent(this::restoreCurrentFile);
+  }
+
+  private void restoreCurrentFile(String expected) {
+    try {
+      if (readCurrentFile().equals(expected)
+          || !CURRENT_PATTERN.matcher(expected).matches()
+          || !Files.exists(directory.resolve(expected.strip()))) {
+        return;
+      }
+      Path temporaryPath = directory.resolve("CURRENT.tmp");
+      Files.writeString(temporaryPath, expected, StandardCharsets.ISO_8859_1);
+      syncPath(temporaryPath);
+      Files.move(temporaryPath, directory.resolve("CURRENT"), StandardCopyOption.ATOMIC_MOVE);
+      syncPath(directory);
+
+    } catch (IOException e) {
+      logger.error(
+          "Cannot restore CURRENT in directory={} to manifest={}", directory, expected.strip(), e);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /** A rollover writes both files anew, so it also repairs a bad block in either. */
+  private boolean needsRepair() throws IOException, RocksDBException {
+    try {
+      return isUnlinked();
+    } catch (IOException e) {
+      if (isDeviceError(e)) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  boolean isDeviceError(IOException failure) {
+    return ShardException.translate(directory, new UncheckedIOException(failure)).getKind()
+        == ShardException.Kind.DEVICE_ERROR;
   }
 
   private boolean isUnlinked() throws IOException, RocksDBException {
@@ -89,27 +181,53 @@ final class ManifestGuard {
         && Objects.equals(attributes.fileKey(), checkedFileKey);
   }
 
-  /** During its own rollover, RocksDB names the next MANIFEST before it reports that as open. */
+  /**
+   * During its own rollover, RocksDB names the next MANIFEST before it reports that as open. A
+   * stale file with a higher number looks the same, so that rare case costs a second rollover.
+   */
   private boolean isNamedByCurrentFile(Manifest manifest) throws IOException {
     try {
-      Matcher current =
-          CURRENT_PATTERN.matcher(
-              Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1));
-      return current.matches()
-          && Long.parseLong(current.group("number")) >= manifest.number()
-          && Files.size(directory.resolve(current.group("name"))) > 0;
+      return readCurrentFile().equals(manifest.path().getFileName() + "\n");
     } catch (NoSuchFileException e) {
       return false;
     }
   }
 
-  /** A MANIFEST that lists absent files would destroy an older copy in {@code directory}. */
-  private void requireTableFiles() throws IOException {
+  private String readCurrentFile() throws IOException {
+    return Files.readString(directory.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
+  }
+
+  /**
+   * A MANIFEST that lists absent files would destroy an older copy in {@code directory}, and so
+   * would the deletion of a compaction's inputs.
+   */
+  private void requireTableFiles() throws IOException, RocksDBException {
+    Optional<Path> missingPath = findMissingTableFile();
+    if (missingPath.isPresent()) {
+      disableDeletions();
+      throw new FileMismatchException(
+          "path=" + missingPath.get() + " is missing or has another size");
+    }
+  }
+
+  private Optional<Path> findMissingTableFile() throws IOException {
     for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
       Path path = Path.of(table.path(), table.fileName());
-      if (Files.size(path) != table.size()) {
-        throw new IOException("path=" + path + " does not have sizeBytes=" + table.size());
+      try {
+        if (Files.size(path) != table.size()) {
+          return Optional.of(path);
+        }
+      } catch (NoSuchFileException e) {
+        return Optional.of(path);
       }
+    }
+    return Optional.empty();
+  }
+
+  private void disableDeletions() throws RocksDBException {
+    if (!areDeletionsDisabled) {
+      database.disableFileDeletions();
+      areDeletionsDisabled = true;
     }
   }
 
@@ -120,10 +238,7 @@ final class ManifestGuard {
             .filter(file -> file.startsWith(NAME_PREFIX))
             .findAny()
             .orElseThrow();
-    return new Manifest(
-        directory.resolve(name.substring(1)),
-        Long.parseLong(name.substring(NAME_PREFIX.length())),
-        liveFiles.manifestFileSize);
+    return new Manifest(directory.resolve(name.substring(1)), liveFiles.manifestFileSize);
   }
 
   /** A flush that finds the MANIFEST above its size limit writes a complete new one. */

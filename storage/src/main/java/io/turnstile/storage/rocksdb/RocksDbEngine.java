@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -24,11 +25,14 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One RocksDB instance with one column family and no write-ahead log. */
 final class RocksDbEngine implements BaseEngine {
   static final String TABLE_SUFFIX = ".sst";
   static final String LIVE_BYTES_PROPERTY = "rocksdb.live-sst-files-size";
+  private static final Logger logger = LoggerFactory.getLogger(RocksDbEngine.class);
   private static final byte[] STATE_KEY = {0, 's'};
 
   private final Path directory;
@@ -41,6 +45,7 @@ final class RocksDbEngine implements BaseEngine {
   private final SpaceReclaimer reclaimer;
   private final SmallFileMerger merger;
   private final ManifestGuard manifestGuard;
+  private final AtomicBoolean hasManifestRepairFailed = new AtomicBoolean();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
   private final Set<RocksDbIterator> openIterators = ConcurrentHashMap.newKeySet();
@@ -175,14 +180,26 @@ final class RocksDbEngine implements BaseEngine {
         });
   }
 
-  /** A failed repair is no evidence of damage, and closing the shard would prevent a retry. */
+  /**
+   * Except for a device error, a failed repair is no evidence of damage, and closing the shard
+   * would prevent a retry.
+   */
   private void repairManifest() throws RocksDBException {
     try {
       manifestGuard.repairIfUnlinked();
+      hasManifestRepairFailed.set(false);
     } catch (IOException | RocksDBException e) {
+      if (!hasManifestRepairFailed.getAndSet(true)) {
+        logger.warn(
+            "Cannot check or rewrite the MANIFEST in directory={}; its log is kept until that succeeds: {}",
+            directory,
+            e.toString());
+      }
       checkBackgroundErrors();
       throw new ShardException(
-          ShardException.Kind.TRANSIENT,
+          e instanceof IOException failure && manifestGuard.isDeviceError(failure)
+              ? ShardException.Kind.DEVICE_ERROR
+              : ShardException.Kind.TRANSIENT,
           "cannot check or rewrite the MANIFEST in directory=" + directory + ": " + e,
           e);
     }
@@ -268,7 +285,7 @@ final class RocksDbEngine implements BaseEngine {
         () -> database.cancelAllBackgroundWork(false),
         () -> {
           openIterators.forEach(RocksDbIterator::freeMemory);
-          database.close();
+          manifestGuard.closeDatabase();
           pacer.removeBacklog(directory);
           shardOptions.close();
           writeOptions.close();

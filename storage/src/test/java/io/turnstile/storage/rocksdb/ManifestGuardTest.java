@@ -1,11 +1,9 @@
 package io.turnstile.storage.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.storage.ShardException;
-import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,10 +136,62 @@ final class ManifestGuardTest {
     replaceDirectoryWithOlderCopy();
     engine.close();
 
-    KnownIssue.expectFailure(
-        () ->
-            assertThatCode(() -> factory.readCheckpointState(shardDirectory))
-                .doesNotThrowAnyException());
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
+  }
+
+  @Test
+  void closeKeepsTheTableFilesThatOnlyTheCopyHas() throws IOException {
+    Path copyDirectory = directory.resolve("checkpoint");
+    assertThat(engine.createCheckpoint(copyDirectory)).containsExactly(0);
+    try (RocksDbEngine copy = factory.openDatabase(copyDirectory, /* shouldCreate= */ false)) {
+      copy.write(List.of(), new byte[] {9});
+      copy.flush();
+    }
+    // Each rollover takes file numbers, so the copy's last table file is none of the engine's.
+    for (byte state = 1; state <= 3; state++) {
+      injectFault(Fault.DELETE);
+      flushState(state);
+    }
+    Files.move(shardDirectory, directory.resolve("moved"));
+    Files.move(copyDirectory, shardDirectory);
+
+    engine.close();
+
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(9);
+  }
+
+  @Test
+  void rewritesACurrentFileThatNamesAStaleManifestWithAHigherNumber() throws IOException {
+    Files.copy(readManifestPath(), shardDirectory.resolve("MANIFEST-000900"));
+    Files.writeString(shardDirectory.resolve("CURRENT"), "MANIFEST-000900\n");
+
+    flushState((byte) 1);
+
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(1);
+  }
+
+  /** {@code ELOOP} has the same classification as {@code EIO}. */
+  @Test
+  void rewritesAnUnreadableCurrentFile() throws IOException {
+    Path currentPath = shardDirectory.resolve("CURRENT");
+    Files.delete(currentPath);
+    Files.createSymbolicLink(currentPath, currentPath);
+
+    flushState((byte) 1);
+
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(1);
+  }
+
+  @Test
+  void reportsADeviceErrorIfTheCurrentFileStaysUnreadable() throws IOException {
+    Path currentPath = shardDirectory.resolve("CURRENT");
+    Files.delete(currentPath);
+    Files.createDirectory(currentPath);
+
+    assertThatThrownBy(engine::getDurableState)
+        .isInstanceOfSatisfying(
+            ShardException.class,
+            failure -> assertThat(failure.getKind()).isEqualTo(ShardException.Kind.DEVICE_ERROR));
   }
 
   private void replaceDirectoryWithOlderCopy() throws IOException {
