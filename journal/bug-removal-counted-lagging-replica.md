@@ -10,6 +10,6 @@ Found by an independent tester (a model). With the archiver stopped, a replica w
 Two overlapping logs do not count as one: `/archives` does not show whether the later one is pinned.
 
 **Cost.** A removal can take longer, and must be repeated if the only other copy needs more than 5 s to catch up. `/archives` and the three removal
-RPC methods, none of which 0.3.0 has, carry `logEndPosition`. The check still compares bounds, and does not read the log for damage.
+RPC methods, none of which 0.3.0 has, carry `logEndPosition`. A [later fix](bug-removal-counted-unusable-log.md) also reads the log.
 
 **Test.** `RemovalGuardTest.aNodeThatLacksTheEndOfTheUnreadLogDoesNotCount` and `waitsUntilALaggingNodeReachesTheInitialEndOfTheRemovedLog`.

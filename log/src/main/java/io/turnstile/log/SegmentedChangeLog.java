@@ -385,6 +385,40 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     }
   }
 
+  /**
+   * Reads from disk the committed batches of the segment that continues {@code position}, or of the
+   * first one if that is purged. Returns the position through which the log is intact, or empty
+   * after damage, which {@link #findDamage} then reports. Blocks.
+   */
+  public Optional<LogPosition> verifySegmentAfter(LogPosition position) {
+    int sequence = resetSequence.get();
+    LogPosition limit = cache.getReadablePosition();
+    Segment segment =
+        writer.getSegments().stream()
+            .filter(candidate -> candidate.end().position().isAfter(position))
+            .findFirst()
+            .orElse(null);
+    if (segment == null || !position.isBefore(limit)) {
+      // The remaining batches are in memory.
+      return getBounds().map(bounds -> bounds.end().position()).filter(position::isBefore);
+    }
+    LogPosition end = LogPosition.min(limit, segment.end().position());
+    Cursor cursor = segment.start();
+    while (cursor.position().isBefore(end)
+        && reader.read(segment, cursor, limit, MAX_SYNC_BYTES)
+            instanceof ReadResult.Batches(List<Batch> batches)) {
+      cursor = batches.getLast().getEndCursor();
+    }
+    if (sequence != resetSequence.get()) {
+      reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
+      return Optional.empty();
+    }
+    if (cursor.position().isBefore(end) && writer.findSegment(cursor.position()).isEmpty()) {
+      reader.forgetBefore(cursor.position().plus(1));
+    }
+    return cursor.position().isBefore(end) ? Optional.empty() : Optional.of(end);
+  }
+
   @Override
   public Optional<Cursor> findDamage() {
     return Optional.ofNullable(reader.getDamage()).map(SegmentReader.Location::cursor);

@@ -89,7 +89,13 @@ public final class Node {
             createCoreConfiguration(configuration, memory, budgets.transactions()),
             writeStatistics::record);
     archives = BackupSource.registerHandlers(environment, network, core, directory);
-    removalGuard = new RemovalGuard(environment, network, archives::getRetainedLog);
+    removalGuard =
+        new RemovalGuard(
+            environment,
+            network,
+            archives::getRetainedLog,
+            core.getChangeLog()::getRecoveryCount,
+            core.getChangeLog()::verifySegmentAfter);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.turnstile.server.backup;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Environment;
@@ -11,6 +12,7 @@ import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +21,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Refuses to remove the last live node with the log that an archive has yet to read. The node is
@@ -33,6 +38,7 @@ public final class RemovalGuard {
   record NodeLog(
       long logStartPosition,
       long logEndPosition,
+      long recoveryCount,
       List<ArchivePosition> archives,
       boolean isBeingRemoved) {
     RetainedLog toRetainedLog() {
@@ -76,6 +82,14 @@ public final class RemovalGuard {
   private static final RpcMethod<RpcMethod.Empty, NodeLog> DESCRIBE_LOG =
       RpcMethod.of(
           "backup.describeLog", TrafficClass.CONTROL, RpcMethod.Empty.class, NodeLog.class);
+  private static final RpcMethod<UnreadLogVerifier.Range, UnreadLogVerifier.Result> VERIFY_RANGE =
+      RpcMethod.of(
+          "backup.verifyLogRange",
+          TrafficClass.CONTROL,
+          UnreadLogVerifier.Range.class,
+          UnreadLogVerifier.Result.class);
+  private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(6);
+  private static final String OUTCOME = "the node was not removed";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
 
   /**
@@ -88,17 +102,32 @@ public final class RemovalGuard {
   private final EventLoop eventLoop;
   private final Network network;
   private final Supplier<RetainedLog> retainedLog;
+  private final LongSupplier recoveryCount;
 
   /** When each pending removal of this node began, by its ID. Confined to the event loop. */
   private final Map<UUID, Long> removalStartNanos = new HashMap<>();
 
-  /** Registers the handlers that answer for this node, which has {@code retainedLog}. */
-  public RemovalGuard(Environment environment, Network network, Supplier<RetainedLog> retainedLog) {
+  /**
+   * Registers the handlers that answer for this node, which has {@code retainedLog}. The last two
+   * parameters are the methods of its change log.
+   */
+  public RemovalGuard(
+      Environment environment,
+      Network network,
+      Supplier<RetainedLog> retainedLog,
+      LongSupplier recoveryCount,
+      Function<LogPosition, Optional<LogPosition>> verifySegmentAfter) {
+    this.recoveryCount = recoveryCount;
     this.environment = environment;
     this.network = network;
     this.retainedLog = retainedLog;
     clock = environment.getClock();
     eventLoop = environment.createEventLoop("removal-guard");
+    var verifier = new UnreadLogVerifier(clock, recoveryCount, verifySegmentAfter);
+    network.register(
+        VERIFY_RANGE,
+        environment.createWorkerPool("removal-log-verifier", 1),
+        range -> CompletableFuture.completedFuture(verifier.verifyRange(range)));
     network.register(DESCRIBE_LOG, eventLoop, _ -> describeLog());
     network.register(
         BEGIN_REMOVAL,
@@ -194,21 +223,116 @@ public final class RemovalGuard {
             answers -> {
               List<NodeLog> others = answers.stream().flatMap(Optional::stream).toList();
               MissingLog missingLog = findMissingLogOfNode(removed, others).orElse(null);
-              if (missingLog == null) {
-                return CompletableFuture.allOf();
+              if (missingLog != null && !missingLog.hasLaggingCopy()) {
+                throw new IllegalStateException(missingLog.formatMessage(OUTCOME));
               }
-              if (!missingLog.hasLaggingCopy() || !canRetry) {
-                throw new IllegalStateException(
-                    missingLog.formatMessage("the node was not removed"));
-              }
-              var delay = new CompletableFuture<Boolean>();
-              var _ = eventLoop.schedule(CATCH_UP_POLL_INTERVAL, () -> delay.complete(true));
-              return delay.thenCompose(_ -> compareLogs(removed, otherAddresses, deadlineNanos));
+              CompletableFuture<Optional<String>> refusal =
+                  missingLog == null
+                      ? verifyCopies(removed, otherAddresses, answers)
+                      : CompletableFuture.completedFuture(
+                          Optional.of(missingLog.formatMessage(OUTCOME)));
+              return refusal.thenComposeAsync(
+                  message -> {
+                    if (message.isEmpty()) {
+                      return CompletableFuture.allOf();
+                    }
+                    if (!canRetry
+                        || (missingLog == null && clock.getMonotonicNanos() - deadlineNanos >= 0)) {
+                      throw new IllegalStateException(message.get());
+                    }
+                    // A lagging log catches up meanwhile, and a damaged one is repaired.
+                    var delay = new CompletableFuture<Boolean>();
+                    var _ = eventLoop.schedule(CATCH_UP_POLL_INTERVAL, () -> delay.complete(true));
+                    return delay.thenCompose(
+                        _ -> compareLogs(removed, otherAddresses, deadlineNanos));
+                  },
+                  eventLoop);
             },
             eventLoop);
   }
 
+  /** Completes with the refusal, unless each archive has an intact copy of its unread log. */
+  private CompletableFuture<Optional<String>> verifyCopies(
+      NodeLog removed, List<Address> addresses, List<Optional<NodeLog>> answers) {
+    List<CompletableFuture<Optional<String>>> refusals = new ArrayList<>();
+    long endPosition = removed.logEndPosition();
+    mergeArchivePositions(removed, answers.stream().flatMap(Optional::stream).toList())
+        .forEach(
+            (archiveId, archivePosition) -> {
+              long position = Math.max(archivePosition, removed.logStartPosition());
+              if (position >= endPosition) {
+                return;
+              }
+              List<Address> holders =
+                  IntStream.range(0, addresses.size())
+                      .filter(
+                          index ->
+                              answers
+                                  .get(index)
+                                  .map(NodeLog::toRetainedLog)
+                                  .filter(
+                                      log ->
+                                          log.canContinueArchiveThrough(
+                                              archiveId, position, endPosition))
+                                  .isPresent())
+                      .mapToObj(addresses::get)
+                      .toList();
+              refusals.add(
+                  verifyAnyCopy(
+                      archiveId,
+                      holders,
+                      new UnreadLogVerifier.Range(
+                          new LogPosition(position),
+                          new LogPosition(endPosition),
+                          removed.recoveryCount())));
+            });
+    return Futures.collectAll(refusals)
+        .thenApply(all -> all.stream().flatMap(Optional::stream).findFirst());
+  }
+
+  /** Completes with empty as soon as one of {@code holders} has {@code range} intact. */
+  private CompletableFuture<Optional<String>> verifyAnyCopy(
+      UUID archiveId, List<Address> holders, UnreadLogVerifier.Range range) {
+    var refusal = new CompletableFuture<Optional<String>>();
+    List<CompletableFuture<String>> problems = new ArrayList<>();
+    for (Address address : holders) {
+      problems.add(
+          network
+              .call(address, VERIFY_RANGE, range, VERIFICATION_TIMEOUT)
+              .thenApply(UnreadLogVerifier.Result::problem)
+              .exceptionally(_ -> Optional.of("it has not finished reading its log"))
+              .thenApply(
+                  problem -> {
+                    if (problem.isEmpty()) {
+                      refusal.complete(Optional.empty());
+                    }
+                    return "address=" + address + ": " + problem.orElse("intact");
+                  }));
+    }
+    var _ =
+        Futures.collectAll(problems)
+            .thenAccept(
+                all ->
+                    refusal.complete(
+                        Optional.of(
+                            "no remaining node has verified the log after position=%s, which archiveId=%s has not read (%s); %s. Repeat the command, or run 'turnstile log archive', or 'turnstile log release'"
+                                .formatted(
+                                    range.startPosition(),
+                                    archiveId,
+                                    String.join("; ", all),
+                                    OUTCOME))));
+    return refusal;
+  }
+
   private static Optional<MissingLog> findMissingLogOfNode(NodeLog removed, List<NodeLog> others) {
+    return findMissingLog(
+        mergeArchivePositions(removed, others),
+        removed.logStartPosition(),
+        removed.logEndPosition(),
+        others.stream().filter(log -> !log.isBeingRemoved()).map(NodeLog::toRetainedLog).toList());
+  }
+
+  private static Map<UUID, Long> mergeArchivePositions(NodeLog removed, List<NodeLog> others) {
     // The latest, because a node that has missed an archive's last report has an earlier position.
     Map<UUID, Long> positions = new TreeMap<>(removed.toRetainedLog().archivePositions());
     others.stream()
@@ -216,11 +340,7 @@ public final class RemovalGuard {
         .flatMap(log -> log.archives().stream())
         .filter(archive -> positions.containsKey(archive.archiveId()))
         .forEach(archive -> positions.merge(archive.archiveId(), archive.position(), Math::max));
-    return findMissingLog(
-        positions,
-        removed.logStartPosition(),
-        removed.logEndPosition(),
-        others.stream().filter(log -> !log.isBeingRemoved()).map(NodeLog::toRetainedLog).toList());
+    return positions;
   }
 
   private <RequestT> CompletableFuture<Optional<NodeLog>> callNode(
@@ -239,6 +359,7 @@ public final class RemovalGuard {
         new NodeLog(
             log.logStartPosition(),
             log.logEndPosition(),
+            recoveryCount.getAsLong(),
             log.archivePositions().entrySet().stream()
                 .map(entry -> new ArchivePosition(entry.getKey(), entry.getValue()))
                 .toList(),

@@ -11,8 +11,11 @@ import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +30,8 @@ final class RemovalGuardTest {
   private final NetworkLinks links = new NetworkLinks(simulation);
   private final List<RemovalGuard> guards = new ArrayList<>();
   private final List<RetainedLog> retainedLogs = new ArrayList<>();
+  private final Set<Integer> recoveredIndexes = new HashSet<>();
+  private final Set<Integer> damagedIndexes = new HashSet<>();
 
   @Test
   void keepsTheLastNodeWithUnreadLog() {
@@ -92,6 +97,36 @@ final class RemovalGuardTest {
     assertThat(simulation.await(canRemove(0, 2))).isTrue();
   }
 
+  @Test
+  void aNodeWithADiscardedHistoryDoesNotCount() {
+    addNodes(UNREAD_LOG, UNREAD_LOG, JOINER_LOG);
+    recoveredIndexes.addAll(List.of(0, 2));
+
+    assertThat(simulation.await(canRemove(2, 0))).isFalse();
+    assertThat(simulation.await(canRemove(2, 1))).isTrue();
+  }
+
+  @Test
+  void aNodeWithADamagedEntryCountsOnlyAfterItsRepair() {
+    addNodes(UNREAD_LOG, UNREAD_LOG);
+    damagedIndexes.add(1);
+    assertThat(simulation.await(canRemove(1, 0))).isFalse();
+
+    CompletableFuture<Boolean> removal = canRemove(1, 0);
+    simulation.runFor(Duration.ofSeconds(1));
+    damagedIndexes.clear();
+
+    assertThat(simulation.await(removal)).isTrue();
+  }
+
+  @Test
+  void oneIntactCopySuffices() {
+    addNodes(UNREAD_LOG, UNREAD_LOG, UNREAD_LOG);
+    damagedIndexes.add(1);
+
+    assertThat(simulation.await(canRemove(1, 0))).isTrue();
+  }
+
   private static RetainedLog createUnreadLog(long endPosition) {
     return new RetainedLog(0, endPosition, UNREAD_LOG.archivePositions());
   }
@@ -106,7 +141,12 @@ final class RemovalGuardTest {
           new RemovalGuard(
               process,
               new SimulatedNetwork(simulation, links, host, process),
-              () -> retainedLogs.get(nodeIndex)));
+              () -> retainedLogs.get(nodeIndex),
+              () -> recoveredIndexes.contains(nodeIndex) ? 1 : 0,
+              position ->
+                  damagedIndexes.contains(nodeIndex) && position.value() == 20
+                      ? Optional.empty()
+                      : Optional.of(position.plus(1))));
     }
   }
 
