@@ -21,8 +21,9 @@ An unlimited backoff lets a lagging learner block one that has recovered for eve
 A learner that needs over 5 s can lose its promotion to a node in a zone with more voters.
 Growth can stay at two or four voters while the last candidate lags, as it already did if that one had the highest node ID.
 
-**Open.** A demotion or an operator's removal still waits for a replacement while all candidates lag, although it proceeds if they are dead.
-A demoted node discards its data, so that condition was left unchanged. `LaggingLearnerTest.demotionDoesNotWaitForALaggingOnlyCandidate` is marked as a known issue.
+**Demotions.** A demotion or an operator's removal also waited while all candidates lagged. Once each has timed out, it now proceeds as if they were dead, with the same checks of the remaining voters.
+That can leave two or four voters until a candidate catches up. The removal of one of two voters still waits on purpose, because it would leave commits on one disk.
+`LaggingLearnerTest.demotionDoesNotWaitForALaggingOnlyCandidate` and `oneOfTwoVotersKeepsItsVoteInsteadOfWaitingForALaggingCandidate` test this; it has not run on real processes.
 
 **Tests.** In `LaggingLearnerTest`, `healthyReplicaReplacesADeadVoter` and `replicaThatStopsLaggingIsPromotedAfterItsTimeouts` fail without the fix,
 and `slowLearnerIsPromotedIfOneBatchOutlastsTheInitialTimeout` without the backoff. `VoterPlannerTest` checks the order of candidates.

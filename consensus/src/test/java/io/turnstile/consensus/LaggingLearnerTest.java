@@ -3,7 +3,6 @@ package io.turnstile.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusProtocol.AppendRequest;
-import io.turnstile.testing.KnownIssue;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -99,11 +98,24 @@ final class LaggingLearnerTest {
     CompletableFuture<Void> demotion =
         cluster.waitForLeader().consensus.demoteVoter(cluster.getFollowerIds().getFirst());
 
-    cluster.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(cluster.simulation.pollUntil(demotion::isDone, Duration.ofSeconds(60))).isTrue();
+    assertThat(demotion).isCompleted();
+    assertThat(cluster.voterNodeIds).hasSize(2).doesNotContain(laggingId);
+  }
 
-    KnownIssue.expectFailure(() -> assertThat(demotion).isCompleted());
-    cluster.stopNode(laggingId);
-    cluster.simulation.await(demotion);
+  @Test
+  void oneOfTwoVotersKeepsItsVoteInsteadOfWaitingForALaggingCandidate() {
+    TestCluster cluster = createCluster(3, LONG_BACKLOG_BATCH_COUNT);
+    List<Integer> followerIds = cluster.getFollowerIds();
+    cluster.simulation.await(cluster.waitForLeader().consensus.demoteVoter(followerIds.getFirst()));
+    cluster.stopNode(followerIds.getFirst());
+    addThrottledNodes(cluster, 1);
+
+    CompletableFuture<Void> demotion =
+        cluster.waitForLeader().consensus.demoteVoter(followerIds.getLast());
+    assertThat(cluster.simulation.pollUntil(demotion::isDone, Duration.ofSeconds(60))).isTrue();
+    assertThat(demotion).isCompleted();
+    assertThat(cluster.voterNodeIds).hasSize(2).contains(followerIds.getLast());
   }
 
   private static TestCluster createCluster(int voterCount, int backlogBatchCount) {

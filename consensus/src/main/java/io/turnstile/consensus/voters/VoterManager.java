@@ -234,8 +234,13 @@ public final class VoterManager {
         current.stream().map(voter -> describeVoter(voter.nodeId(), membership)).toList();
     Pool pool = createPool(membership, current);
     switch (VoterPlanner.planChange(leaderNodeId, voters, pool).orElse(null)) {
-      case Change.Add(int nodeId) ->
-          continuePromotion(Voter.of(membership.findMember(nodeId).orElseThrow()));
+      case Change.Add(int nodeId) -> {
+        continuePromotion(Voter.of(membership.findMember(nodeId).orElseThrow()));
+        if (pool.timedOutNodeIds().contains(nodeId) && leader.canChangeVoters()) {
+          // Every candidate has timed out, and a slow one must not be worse than a dead one.
+          waiveDemotions(voters);
+        }
+      }
       case Change.Remove(int nodeId) -> continueRemoval(nodeId, previousCheck);
       case null -> {
         leader.stopLearner();
@@ -248,14 +253,19 @@ public final class VoterManager {
               .completeExceptionally(
                   new Consensus.RefusedException("nodeId=" + leaderNodeId + " is the last voter"));
         }
-        if (voters.size() == VoterPlanner.MIN_REDUNDANT_VOTER_COUNT) {
-          voters.stream()
-              .filter(voter -> voter.condition() == Condition.DEMOTED)
-              .forEach(voter -> completeDemotion(voter.nodeId()));
-        }
-        List.copyOf(optionalDemotionNodeIds).forEach(this::completeDemotion);
+        waiveDemotions(voters);
       }
     }
+  }
+
+  /** Completes the demotions of the nodes that may copy their data as voters. */
+  private void waiveDemotions(List<Node> voters) {
+    if (voters.size() == VoterPlanner.MIN_REDUNDANT_VOTER_COUNT) {
+      voters.stream()
+          .filter(voter -> voter.condition() == Condition.DEMOTED)
+          .forEach(voter -> completeDemotion(voter.nodeId()));
+    }
+    List.copyOf(optionalDemotionNodeIds).forEach(this::completeDemotion);
   }
 
   private Pool createPool(Membership membership, List<Voter> voters) {

@@ -104,6 +104,12 @@ final class VoterPlanner {
             && staying.size() >= 3
             && staying.size() % 2 == 1
             && voters.size() == staying.size() + 1;
+    // The same removal would proceed if the slow learners were dead.
+    boolean isRemovalRequested =
+        voters.size() > MIN_REDUNDANT_VOTER_COUNT
+            && removal
+                .filter(voter -> voter.condition().compareTo(Condition.DEMOTED) <= 0)
+                .isPresent();
     Optional<Node> addition = Optional.empty();
     if (staying.size() < targetCount && voters.size() <= MAX_VOTER_COUNT) {
       boolean canWait = staying.size() == voters.size() && voters.size() % 2 == 1;
@@ -111,7 +117,10 @@ final class VoterPlanner {
           candidates.stream()
               .filter(node -> !canWait || !hasBetterJoiner(staying, node, pool))
               // A surplus voter raises the majority, so its removal waits for no slow learner.
-              .filter(node -> !isSurplus || !pool.timedOutNodeIds().contains(node.nodeId()))
+              .filter(
+                  node ->
+                      !(isSurplus || isRemovalRequested)
+                          || !pool.timedOutNodeIds().contains(node.nodeId()))
               .min(candidateOrder);
     } else if (removal.isPresent() && voters.size() == MAX_VOTER_COUNT) {
       long removedZoneCount = countInZone(staying, removal.get().zone());
