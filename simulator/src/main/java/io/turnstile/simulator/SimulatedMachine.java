@@ -39,6 +39,10 @@ final class SimulatedMachine implements Machine {
 
   void changeFingerprint() {
     commitMark = UNKNOWN_COMMIT_MARK;
+    changeDirectoryFingerprint();
+  }
+
+  void changeDirectoryFingerprint() {
     directoryFingerprint = Long.toHexString(simulation.getRandom().nextLong());
   }
 

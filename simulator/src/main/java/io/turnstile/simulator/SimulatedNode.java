@@ -248,6 +248,11 @@ final class SimulatedNode {
     machine.changeFingerprint();
   }
 
+  /** Replaces the directory by its copy, without a reboot, so the commit mark stays valid. */
+  void replaceDirectoryWithCopy() {
+    machine.changeDirectoryFingerprint();
+  }
+
   void moveToHost(String newHost, boolean isRebooted) {
     logger.info("Moving host={} to host={} with isRebooted={}", host, newHost, isRebooted);
     host = newHost;

@@ -1,6 +1,7 @@
 package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every voter that a set of images names returns on its image, without the nodes that are newer.
@@ -138,6 +140,35 @@ final class OldImageSimulationTest {
     assertThat(nodeId).isEqualTo(1);
   }
 
+  /** After a move, the reason for the wait names only that move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationLosesNoMarkedCommitsBeforeTheirLossIsReported(boolean hasMoved) {
+    addNodes(2, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    cluster.getNodes().getLast().killProcess();
+    voter.saveImage();
+    commitBarriers(voter, 20);
+    voter.killProcess();
+    voter.restoreImage(/* isWholeMachine= */ false);
+    if (hasMoved) {
+      voter.replaceDirectoryWithCopy();
+      voter.moveToHost("moved", /* isRebooted= */ false);
+    }
+    voter.startProcess();
+    simulation.runFor(OBSERVATION_TIME);
+
+    if (hasMoved) {
+      assertThatThrownBy(() -> confirmMove(voter))
+          .hasMessageContaining("this node had committed position=");
+      checkNodesWait(List.of(voter));
+    } else {
+      assertThat(voter.describeState()).contains("this node had committed position=");
+    }
+
+    assertThat(confirmMove(voter)).isEqualTo(1);
+  }
+
   @Test
   void twoRestoredVotersWaitIfTheirRunningReplicaLacksTheMarkedCommits() {
     addNodes(3, 3);
@@ -202,6 +233,10 @@ final class OldImageSimulationTest {
     voter.startProcess();
 
     assertThat(simulation.pollUntil(voter::isServing, OBSERVATION_TIME)).isTrue();
+  }
+
+  private int confirmMove(SimulatedNode node) {
+    return simulation.await(node.runCommand(core -> core.getLifecycle().confirmMove(List.of())));
   }
 
   private void addNodes(int nodeCount, int expectedVoterCount) {

@@ -34,22 +34,20 @@ final class VoterDiskSimulationTest {
 
   @Test
   void onlyVoterServesWithBothLogManifestsDamaged() {
-    SimulatedNode node = startFirstNode();
-    LogPosition startPosition = cluster.getModel().getCommittedPosition().plus(100);
-    simulation.runUntil(
-        () ->
-            node.getCore()
-                .getChangeLog()
-                .getBounds()
-                .orElseThrow()
-                .start()
-                .position()
-                .isAfter(startPosition),
-        TIMEOUT);
-    node.killProcess();
-    for (String fileName : List.of("log/manifest", "log/manifest.spare")) {
-      node.getDisk().corruptByte(SimulatedNode.DATA_DIRECTORY.resolve(fileName), 9, 1);
-    }
+    SimulatedNode node = stopOnlyVoterAndDamageLogManifests();
+
+    node.startProcess();
+
+    assertThat(simulation.pollUntil(node::isServing, TIMEOUT)).as(node::describeState).isTrue();
+    operator.restoreWrites();
+    node.checkContents();
+    assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
+  }
+
+  @Test
+  void rebootedOnlyVoterServesWithBothLogManifestsDamaged() {
+    SimulatedNode node = stopOnlyVoterAndDamageLogManifests();
+    node.moveToHost(node.getHost(), /* isRebooted= */ true);
     node.startProcess();
 
     boolean isServing = simulation.pollUntil(node::isServing, TIMEOUT);
@@ -90,6 +88,26 @@ final class VoterDiskSimulationTest {
     promoted.getLast().getDisk().setFull(false);
     operator.waitForAll(SimulatedNode::isServing, "serve");
     cluster.getNodes().forEach(SimulatedNode::checkContents);
+  }
+
+  private SimulatedNode stopOnlyVoterAndDamageLogManifests() {
+    SimulatedNode node = startFirstNode();
+    LogPosition startPosition = cluster.getModel().getCommittedPosition().plus(100);
+    simulation.runUntil(
+        () ->
+            node.getCore()
+                .getChangeLog()
+                .getBounds()
+                .orElseThrow()
+                .start()
+                .position()
+                .isAfter(startPosition),
+        TIMEOUT);
+    node.killProcess();
+    for (String fileName : List.of("log/manifest", "log/manifest.spare")) {
+      node.getDisk().corruptByte(SimulatedNode.DATA_DIRECTORY.resolve(fileName), 9, 1);
+    }
+    return node;
   }
 
   private SimulatedNode startFirstNode() {

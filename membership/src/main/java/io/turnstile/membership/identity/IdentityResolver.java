@@ -7,6 +7,7 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.TermHistory;
+import io.turnstile.log.Voter;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.membership.identity.Identity.Location;
@@ -92,6 +93,7 @@ public final class IdentityResolver {
   private long roundNumber;
   private boolean hasPingTimeoutElapsed;
   private boolean isResolved;
+  private boolean hasReportedCommitLoss;
   private Optional<LogPosition> incarnation = Optional.empty();
   private volatile boolean hasMetOtherRecovery;
   private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
@@ -342,6 +344,11 @@ public final class IdentityResolver {
   private void handleSurvey(Survey survey) {
     StartPolicy policy = createPolicy();
     Decision decision = policy.decideStart(survey);
+    Optional<String> commitLoss = policy.describeCommitLoss(survey);
+    if (decision instanceof Decision.Resume && commitLoss.isPresent() && !hasReportedCommitLoss) {
+      // The operator has confirmed only a move. A second confirmation accepts the loss.
+      decision = new Decision.Wait(commitLoss.get());
+    }
     if (decision instanceof Decision.Wait && !survey.isComplete()) {
       return;
     }
@@ -355,6 +362,7 @@ public final class IdentityResolver {
             : List.of();
     switch (decision) {
       case Decision.Wait(String reason) -> {
+        hasReportedCommitLoss |= commitLoss.equals(Optional.of(reason));
         reportWait(reason);
         scheduleRound();
       }
@@ -428,14 +436,38 @@ public final class IdentityResolver {
     Identity located = locate(store.get(), moveCount);
     if (!isMove) {
       // A full disk must not keep a voter from starting.
-      return CompletableFuture.runAsync(() -> node.membershipView().offer(view), worker)
+      return CompletableFuture.runAsync(() -> adoptView(view, nodeId), worker)
           .thenComposeAsync(
               _ -> store.write(located).exceptionallyCompose(_ -> CompletableFuture.allOf()), loop);
     }
     logger.info("nodeId={} has moved to peerAddress={}", nodeId, getOwnAddress());
     CompletableFuture<Void> written = store.write(located);
     Membership movedView = view.withMoves(List.of(createDescriptor()));
-    return written.thenRunAsync(() -> node.membershipView().offer(movedView), worker);
+    return written.thenRunAsync(() -> adoptView(movedView, nodeId), worker);
+  }
+
+  /**
+   * A log whose manifests were both damaged can have lost its voters. The view supplies them only
+   * if this node led the log's last term as the only voter. Should the view be stale, the commit
+   * mark still proves that at most two voters exist and that this log has all of their commits.
+   * Blocks.
+   */
+  private void adoptView(Membership view, int nodeId) {
+    node.membershipView().offer(view);
+    LogState log = node.changeLog().getState();
+    List<Voter> voters = view.members().stream().filter(Member::isVoter).map(Voter::of).toList();
+    if (log.hasLog()
+        && log.voters().isEmpty()
+        && commitMark.isDirectoryCurrent()
+        && view.term() == log.lastTerm()
+        && !view.position().isAfter(log.last().position())
+        && view.sequencerNodeId() == nodeId
+        && voters.size() == 1
+        && voters.getFirst().nodeId() == nodeId) {
+      logger.warn(
+          "The change log names no voters; continuing with nodeId={} as the only one", nodeId);
+      node.changeLog().initializeVoters(log.last(), voters);
+    }
   }
 
   /**

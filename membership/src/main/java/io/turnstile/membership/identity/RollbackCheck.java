@@ -51,6 +51,21 @@ record RollbackCheck(
   }
 
   /**
+   * Returns the wait reason if a start would lose commits that the mark proves. One of two voters
+   * can tell that only from the other's log, without which it commits nothing.
+   */
+  Optional<String> describeCommitLoss(Survey survey) {
+    if (unreachedMark.isEmpty()
+        || !isUnprovenVoter()
+        || (listVoterNodeIds().size() > 1
+            && (listOtherVoters(survey).findAny().isEmpty()
+                || findMissingCommits(survey).isEmpty()))) {
+      return Optional.empty();
+    }
+    return findPossiblyNewerPeers(survey).or(() -> findMissingCommits(survey));
+  }
+
+  /**
    * No quorum keeps a copy of an only voter from committing beside its original. A process pings
    * only once it holds its ID, so pings with this ID are from another process.
    */
@@ -121,8 +136,21 @@ record RollbackCheck(
         : Optional.of(
             "this data directory may be an old image, and these nodes may have later commits: "
                 + String.join("; ", possiblyNewerPeers)
-                + ". Start those nodes. If the directory has not been restored from an image, run"
-                + " 'turnstile node confirm-move --endpoints HOST:HTTP_PORT'; that loses nothing");
+                + ". Start those nodes. "
+                + describeConfirmation());
+  }
+
+  private String describeConfirmation() {
+    String command = "'turnstile node confirm-move --endpoints HOST:HTTP_PORT'";
+    return unreachedMark
+        .map(
+            mark ->
+                "The directory's log ends at position=%s, but this node had committed position=%s. To continue without those commits, run %s"
+                    .formatted(log.last().position(), mark, command))
+        .orElse(
+            "If the directory has not been restored from an image, run "
+                + command
+                + "; that loses nothing");
   }
 
   /**

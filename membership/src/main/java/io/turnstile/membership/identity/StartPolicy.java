@@ -325,6 +325,14 @@ record StartPolicy(
         .orElseGet(() -> new Decision.Resume(view, moveCount, check.findRequiredPosition(survey)));
   }
 
+  /** See {@link RollbackCheck#describeCommitLoss}. */
+  Optional<String> describeCommitLoss(Survey survey) {
+    return identity
+        .filter(stored -> stored.nodeId() != 0 && log.unreachedMark().isPresent())
+        .flatMap(_ -> findNewestView(survey))
+        .flatMap(view -> createRollbackCheck(view).describeCommitLoss(survey));
+  }
+
   private RollbackCheck createRollbackCheck(Membership view) {
     return new RollbackCheck(
         identity.orElseThrow().nodeId(),
