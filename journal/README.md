@@ -171,6 +171,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A stale archive position made a replica replay a damaged backlog](bug-stale-archive-position-prevented-copy.md)
 - [`node remove` counted on a lagging replica](bug-removal-counted-lagging-replica.md)
 - [A removal deleted the middle of an archive's unread log](bug-removal-deleted-middle-of-log.md)
+- [`node remove` counted on a damaged or discarded log](bug-removal-counted-unusable-log.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity
@@ -189,6 +190,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [An only voter served from a directory that its commit mark proved to be old](bug-old-directory-ignores-higher-mark.md)
 - [An old replica's tail overwrote the commits after `recover`](bug-old-tail-replaces-recovery.md)
 - [A lagging replica ended the wait of a rolled-back only voter](bug-only-voter-ignores-higher-mark.md)
+- [`node confirm-move` lost commits after promising to lose nothing](bug-confirm-move-loses-marked-commits.md)
 - [Two races left a commit to the sequencer although its origin could count the majority](bug-origin-quorum-races.md)
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
 - [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
@@ -200,7 +202,9 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`recover` accepted a joiner without data](bug-recover-without-data.md)
 - [`recover` accepted a log that the shards could not replay](bug-recover-accepts-unreadable-log.md)
 - [`recover` accepted a log that ended before the shards](bug-recover-accepts-log-behind-shards.md)
-- [A survivor's shards wait for the log to reach their discarded position (open)](bug-shards-ahead-after-recover.md)
+- [`recover` accepted a survivor with a damaged table file](bug-recover-accepts-damaged-tables.md)
+- [Suspected faults of `recover` and `confirm-move` that were not confirmed](recover-check-leads.md)
+- [A survivor's shards waited for the log to reach their discarded position](bug-shards-ahead-after-recover.md)
 - [A node refused to rejoin after `recover` from a former leader](bug-recovery-from-former-leader.md)
 - [`recover` exhausted the heap of a survivor that was far behind](bug-recovery-padding-exhausts-heap.md)
 - [A removal that raced with a promotion ended a voter that the majority needed](bug-rejected-removal-ends-voter.md)
@@ -211,6 +215,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A voter skipped its log although its replacement was down](bug-skip-beside-dead-replica.md)
 - [A voter skipped its log although its replacement had a full disk or damaged shards](bug-skip-beside-faulty-replica.md)
 - [A lagging replica blocked the replacement of dead voters](bug-lagging-learner-blocks-replacement.md)
+- [A voter skipped purged batches although no other could take its place](bug-skip-counted-paused-voter.md)
 - [Faulty replicas kept a healthy one from becoming a voter](bug-faulty-candidates-starve-healthy.md)
 - [A healthy replica was promoted only 25 s after a log skip](bug-promotion-delayed-after-skip.md)
 - [A voter that repaired shards purged commits that it had acknowledged](bug-repairing-voter-purges-its-log.md)

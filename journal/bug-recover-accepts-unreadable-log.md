@@ -17,8 +17,8 @@ survivors. If a shard remains, the command refuses, and runs the same check with
 - Combining the nodes' readable ranges without a repair. A damaged entry also hides the intact ones after it in its segment.
 
 **Cost.** Both runs of `recover` open the closed shards and read the unapplied log. A request times out after 30 s; a slow result is kept for one repetition, so a
-long backlog cannot prevent the recovery. There are two new peer methods, `consensus.readShardCursor` and `consensus.verifyLog`. The check does not read every
-block of the table files.
+long backlog cannot prevent the recovery. There are two new peer methods, `consensus.readShardCursor` and `consensus.verifyLog`. A [later fix](bug-recover-accepts-damaged-tables.md)
+also reads the table files.
 
 **Test.** `DamagedSurvivorTest`: `refusesALogThatTheShardsCannotReplay`, `refusesAShardThatWaitsForTheReplayOfAnother`, `refusesAShardThatDoesNotOpen` and
 `namesAnIntactSurvivorWithAShorterLog`. The two `recoversIf` tests cover recoveries that must not be refused.

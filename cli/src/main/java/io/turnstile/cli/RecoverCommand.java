@@ -32,6 +32,13 @@ final class RecoverCommand implements Runnable {
       description = "Recover, if the log is kept through exactly this position.")
   private @Nullable Long acceptedPosition;
 
+  @Option(
+      names = "--skip-table-check",
+      fallbackValue = "true",
+      description =
+          "Do not read the shards' table files, so that a damaged copy can become the only one.")
+  private boolean shouldSkipTableCheck;
+
   @Override
   public void run() {
     RecoveryPlan plan;
@@ -40,7 +47,7 @@ final class RecoverCommand implements Runnable {
           client.post(
               endpoints.selectEndpoint(client),
               "/recover",
-              new RecoverRequest(acceptedPosition),
+              new RecoverRequest(acceptedPosition, shouldSkipTableCheck),
               RecoveryPlan.class,
               TIMEOUT);
     }

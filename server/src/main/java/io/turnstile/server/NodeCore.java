@@ -162,7 +162,8 @@ public final class NodeCore {
         Runnable::run,
         request ->
             store
-                .readShardCursor(request.shardIndex(), request.shardCount())
+                .readShardCursor(
+                    request.shardIndex(), request.shardCount(), request.shouldVerifyTables())
                 .<CursorCheck>thenApply(CursorCheck.Passed::new)
                 .exceptionally(
                     failure ->

@@ -9,7 +9,6 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
@@ -72,6 +71,37 @@ final class DamagedSurvivorTest {
     survivor.startProcess();
 
     assertRefused(survivor, "shardIndexes=[1]", "restore a backup");
+  }
+
+  @Test
+  void refusesAShardWithADamagedTableFile() {
+    SimulatedNode survivor = startNodes(1, /* clientCount= */ 1).getFirst();
+    nodes.forEach(SimulatedNode::stopClients);
+    nodes.getFirst().killProcess();
+    simulation.runFor(TIMEOUT.multipliedBy(3));
+    corruptTableFiles(survivor, 1);
+
+    assertRefused(survivor, "shardIndexes=[1]", "--skip-table-check");
+
+    RecoveryPlan plan =
+        simulation.await(
+            survivor.runCommand(
+                core -> core.getConsensus().planRecovery(/* shouldVerifyTables= */ false)));
+    assertThat(plan.sourceNodeId()).isEqualTo(survivor.getLastNodeId());
+  }
+
+  @Test
+  void recoversIfTheLogIsDamagedOnlyBeforeTheShards() {
+    SimulatedNode survivor = startNodes(1).getFirst();
+    long offset = commitBarriers(survivor);
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      flushShard(survivor, shardIndex);
+    }
+    stopNodes();
+    corruptLog(survivor, offset);
+    survivor.startProcess();
+
+    recoverAndCheckContents(List.of(survivor));
   }
 
   /** Apply starts at a node's lowest cursor, so the damage also blocks the flushed shard. */
@@ -157,18 +187,18 @@ final class DamagedSurvivorTest {
     survivors.forEach(SimulatedNode::startProcess);
     recoverAndCheckContents(List.of(intact));
 
-    boolean isServing = simulation.pollUntil(damaged::isServing, TIMEOUT);
-
-    KnownIssue.expectFailure(() -> assertThat(isServing).isTrue());
-    commitBarriers(intact);
-    simulation.runUntil(damaged::isServing, TIMEOUT);
+    assertThat(simulation.pollUntil(damaged::isServing, TIMEOUT)).isTrue();
     damaged.checkContents();
   }
 
   /** Returns the last {@code survivorCount} nodes. */
   private List<SimulatedNode> startNodes(int survivorCount) {
+    return startNodes(survivorCount, /* clientCount= */ 0);
+  }
+
+  private List<SimulatedNode> startNodes(int survivorCount, int clientCount) {
     cluster.markEstablishedNodeFaulted();
-    cluster.addNodes(1 + survivorCount, 0);
+    cluster.addNodes(1 + survivorCount, clientCount);
     new Operator(cluster).waitForAll(SimulatedNode::isServing, "serve");
     simulation.runFor(SETTLING_TIME);
     nodes.forEach(SimulatedNode::markFaulted);
@@ -203,6 +233,15 @@ final class DamagedSurvivorTest {
             .findAny()
             .orElseThrow();
     node.getDisk().corruptByte(segment, offset, 1);
+  }
+
+  private static void corruptTableFiles(SimulatedNode node, int shardIndex) {
+    node
+        .getDisk()
+        .listNonEmptyFiles(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-" + shardIndex))
+        .stream()
+        .filter(path -> path.toString().endsWith(".table"))
+        .forEach(path -> node.getDisk().corruptByte(path, 1, 1));
   }
 
   private static void corruptShard(SimulatedNode node, int shardIndex) {

@@ -17,6 +17,9 @@ import java.util.function.Consumer;
  * Methods block and throw {@link ShardException}; calls for one shard are serial.
  */
 final class ShardLoader {
+  /** A shard's cursor and live table files. */
+  record Contents(Cursor cursor, FileInventory inventory, List<String> tableNames) {}
+
   private final FileContext context;
   private final ChangeLog changeLog;
   private final ShardDirectories directories;
@@ -66,7 +69,7 @@ final class ShardLoader {
    * Opens a closed shard with the checks of {@link #recoverShard}, and closes it again. It creates
    * no pin, because the first pin lets the change log purge.
    */
-  Cursor readCursor(int shardIndex, int shardCount) {
+  Contents readContents(int shardIndex, int shardCount, Set<String> suspectedNames) {
     Path directory = directories.getDirectory(shardIndex);
     try {
       if (!context.disk().exists(directory)) {
@@ -79,9 +82,10 @@ final class ShardLoader {
         ShardState state = ShardState.decode(engine.getDurableState(), directory);
         state.checkIdentity(shardIndex, shardCount, changeLog.getLastBounds().end().clusterId());
         checkFiles(engine, inventory, /* shouldVerify= */ false);
+        inventory.suspectFiles(suspectedNames::contains);
         // Saves the verified files, so that a repetition after a timeout does not read them again.
         inventory.close();
-        return state.cursor();
+        return new Contents(state.cursor(), inventory, engine.listTableFiles());
       }
     } catch (UncheckedIOException e) {
       throw ShardException.translate(directory, e);

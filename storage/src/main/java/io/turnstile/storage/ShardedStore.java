@@ -65,6 +65,7 @@ public final class ShardedStore implements Store, AutoCloseable {
   private final SpareFiles spareFiles;
   private final ShardLoader loader;
   private final Checkpoints checkpoints;
+  private final TableFileChecker tableFileChecker;
   private final Applier applier;
   private final ShardMaintenance maintenance;
   private final List<Listener> damageListeners = new CopyOnWriteArrayList<>();
@@ -105,6 +106,7 @@ public final class ShardedStore implements Store, AutoCloseable {
     spareFiles = new SpareFiles(context, directories);
     loader = new ShardLoader(context, changeLog, directories, spareFiles);
     checkpoints = new Checkpoints(context);
+    tableFileChecker = new TableFileChecker(context);
     applier =
         new Applier(
             environment, eventLoop, changeLog, engineFactory, tuning, this::closeFailedShard);
@@ -158,7 +160,39 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Cursor> readShardCursor(int shardIndex, int shardCount) {
+  public CompletableFuture<Cursor> readShardCursor(
+      int shardIndex, int shardCount, boolean shouldVerifyTables) {
+    return inspectShard(shardIndex, shardCount, Set.of())
+        .thenCompose(
+            contents ->
+                shouldVerifyTables
+                    ? verifyTableFiles(shardIndex, shardCount, contents)
+                    : CompletableFuture.completedFuture(contents.cursor()));
+  }
+
+  /** Reads outside the shard's operations, so that a long check delays no start of the shard. */
+  private CompletableFuture<Cursor> verifyTableFiles(
+      int shardIndex, int shardCount, ShardLoader.Contents contents) {
+    return tableFileChecker
+        .findFailedFile(contents.inventory(), contents.tableNames())
+        .thenCompose(
+            result -> {
+              if (result.isEmpty()) {
+                return CompletableFuture.completedFuture(contents.cursor());
+              }
+              String name = result.get().name();
+              // A compaction can have deleted the file meanwhile.
+              return inspectShard(shardIndex, shardCount, Set.of(name))
+                  .thenCompose(
+                      current ->
+                          current.tableNames().contains(name)
+                              ? CompletableFuture.failedFuture(result.get().failure())
+                              : verifyTableFiles(shardIndex, shardCount, current));
+            });
+  }
+
+  private CompletableFuture<ShardLoader.Contents> inspectShard(
+      int shardIndex, int shardCount, Set<String> suspectedNames) {
     return callOnEventLoop(
         () ->
             enqueueOperation(
@@ -169,14 +203,23 @@ public final class ShardedStore implements Store, AutoCloseable {
                     // Its engine is open until the next operation.
                     return CompletableFuture.failedFuture(failedShard.failure());
                   }
-                  return applier.getShards().stream()
-                      .filter(shard -> shard.getIndex() == shardIndex)
-                      .findAny()
-                      .map(shard -> CompletableFuture.completedFuture(shard.getCursor()))
-                      .orElseGet(
-                          () ->
-                              CompletableFuture.supplyAsync(
-                                  () -> loader.readCursor(shardIndex, shardCount), workers));
+                  Optional<Shard> openShard =
+                      applier.getShards().stream()
+                          .filter(shard -> shard.getIndex() == shardIndex)
+                          .findAny();
+                  return CompletableFuture.supplyAsync(
+                      () ->
+                          openShard
+                              .map(
+                                  shard ->
+                                      new ShardLoader.Contents(
+                                          shard.getCursor(),
+                                          shard.getInventory(),
+                                          shard.getEngine().listTableFiles()))
+                              .orElseGet(
+                                  () ->
+                                      loader.readContents(shardIndex, shardCount, suspectedNames)),
+                      workers);
                 }));
   }
 
@@ -314,6 +357,28 @@ public final class ShardedStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<Boolean> tryReopenShard(int shardIndex) {
     return callOnEventLoop(() -> enqueueOperation(shardIndex, () -> reopenLostShard(shardIndex)));
+  }
+
+  @Override
+  public List<Cursor> listUnconfirmedCursors() {
+    return applier.getShards().stream()
+        .filter(shard -> !shard.isCursorConfirmed())
+        .map(Shard::getCursor)
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public void rejectUnconfirmedCursor(Cursor cursor) {
+    for (Shard shard : applier.getShards()) {
+      if (!shard.isCursorConfirmed() && shard.getCursor().equals(cursor)) {
+        applier.reportFailure(
+            shard,
+            new ShardException(
+                ShardException.Kind.STALE,
+                "the cluster's log ends before the shard's position=" + cursor.position()));
+      }
+    }
   }
 
   @Override

@@ -47,8 +47,11 @@ public interface Store {
   /**
    * Returns the cursor from which a shard continues, which the change log may lack. Also works
    * before {@link #open}. Fails with {@link ShardException} if a closed shard does not open.
+   *
+   * @param shouldVerifyTables whether to read every table file, and fail if one is damaged
    */
-  CompletableFuture<Cursor> readShardCursor(int shardIndex, int shardCount);
+  CompletableFuture<Cursor> readShardCursor(
+      int shardIndex, int shardCount, boolean shouldVerifyTables);
 
   /**
    * Opens the shards on disk and starts applying. Called once, after the change log has bounds.
@@ -124,6 +127,12 @@ public interface Store {
    * closed. Attempts are several seconds apart; an earlier call returns false.
    */
   CompletableFuture<Boolean> tryReopenShard(int shardIndex);
+
+  /** Returns the cursors of the open shards that the change log has yet to reach. */
+  List<Cursor> listUnconfirmedCursors();
+
+  /** Reports as lost the shards that wait at {@code cursor}, which no batch will ever confirm. */
+  void rejectUnconfirmedCursor(Cursor cursor);
 
   /** Returns the cursor of an open shard, once the change log is known to contain it. */
   Optional<Cursor> findShardCursor(int shardIndex);

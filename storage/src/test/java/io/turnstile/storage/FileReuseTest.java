@@ -389,6 +389,37 @@ final class FileReuseTest {
     source.appendBatches(history);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkForARecoveryFindsDamageInATrustedFile(boolean isOpen) throws IOException {
+    if (!isOpen) {
+      Cursor end = joiner.changeLog.getBounds().orElseThrow().end();
+      joiner.close();
+      joiner = new StoreFixture(joiner.directory, StoreTuning.DEFAULT);
+      joiner.changeLog.reset(end);
+    }
+    Path path = findLargestTables(getShardDirectory()).getFirst();
+    FileTime modifiedTime = Files.getLastModifiedTime(path);
+    byte[] bytes = Files.readAllBytes(path);
+    // Opening the shard does not read this offset.
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(path, bytes);
+    Files.setLastModifiedTime(path, modifiedTime);
+
+    assertThat(
+            getResult(
+                joiner.store.readShardCursor(0, SHARD_COUNT, /* shouldVerifyTables= */ false)))
+        .isEqualTo(history.getEndCursor());
+    assertThatThrownBy(
+            () ->
+                getResult(
+                    joiner.store.readShardCursor(0, SHARD_COUNT, /* shouldVerifyTables= */ true)))
+        .hasMessageContaining(getName(path));
+    assertThat(
+            getResult(joiner.store.readShardCursor(1, SHARD_COUNT, /* shouldVerifyTables= */ true)))
+        .isEqualTo(history.getEndCursor());
+  }
+
   /** A node saves its inventory also into an older copy that has replaced the directory. */
   @Test
   void openDurablyDropsTheEntriesOfNamesThatTheEngineWillReuse() {

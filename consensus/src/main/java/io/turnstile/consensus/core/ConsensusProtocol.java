@@ -244,7 +244,8 @@ public final class ConsensusProtocol {
   public record ShardsResponse(List<Integer> shardIndexes) {}
 
   /** Asks for the cursor from which a shard would continue, whether or not it is open. */
-  public record ShardCursorRequest(int targetNodeId, int shardIndex, int shardCount)
+  public record ShardCursorRequest(
+      int targetNodeId, int shardIndex, int shardCount, boolean shouldVerifyTables)
       implements Request {}
 
   /** The outcome of reading a shard or a log. */

@@ -152,15 +152,24 @@ public final class Leader {
     return node.hasElapsed(lastCommitTick, duration);
   }
 
-  /** Returns whether a majority of the voters other than {@code nodeId} answers. */
-  public boolean hasAnsweringMajorityWithout(int nodeId) {
+  /** Returns the configuration in effect, whether or not it is committed. */
+  public List<Voter> getVoters() {
+    return voters;
+  }
+
+  /**
+   * Returns whether a majority of the voters other than {@code nodeId} answers and {@code
+   * canAppend}.
+   */
+  public boolean hasAnsweringMajorityWithout(int nodeId, IntPredicate canAppend) {
     return Quorums.hasMajority(
         voters.stream().filter(voter -> voter.nodeId() != nodeId).toList(),
         other ->
             other == node.getNodeId()
-                || !node.hasElapsed(
-                    Objects.requireNonNull(replicators.get(other)).getLastResponseTick(),
-                    node.getTuning().election()));
+                || (canAppend.test(other)
+                    && !node.hasElapsed(
+                        Objects.requireNonNull(replicators.get(other)).getLastResponseTick(),
+                        node.getTuning().election())));
   }
 
   public List<Voter> getCommittedVoters() {

@@ -41,10 +41,12 @@ import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.RpcMethod.Empty;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -345,15 +347,31 @@ public final class RaftConsensus implements Consensus {
    * RefusedException} if the voters can continue without it.
    */
   public CompletableFuture<RecoveryPlan> planRecovery() {
-    return runWithCurrentView(view -> ForcedRecovery.planRecovery(getParts().node(), view));
+    return planRecovery(/* shouldVerifyTables= */ true);
+  }
+
+  /** Without {@code shouldVerifyTables}, a shard with a damaged table file counts as a copy. */
+  public CompletableFuture<RecoveryPlan> planRecovery(boolean shouldVerifyTables) {
+    return runWithCurrentView(
+        view -> ForcedRecovery.planRecovery(getParts().node(), view, shouldVerifyTables));
   }
 
   /** Forces a recovery, unless it would keep another position than the plan that was accepted. */
   public CompletableFuture<RecoveryPlan> executeRecovery(long expectedKeptPosition) {
+    return executeRecovery(expectedKeptPosition, /* shouldVerifyTables= */ true);
+  }
+
+  /** {@code shouldVerifyTables} is as in {@link #planRecovery(boolean)}. */
+  public CompletableFuture<RecoveryPlan> executeRecovery(
+      long expectedKeptPosition, boolean shouldVerifyTables) {
     return runWithCurrentView(
         view ->
             ForcedRecovery.executeRecovery(
-                getParts().node(), view, expectedKeptPosition, environment.getClock()));
+                getParts().node(),
+                view,
+                expectedKeptPosition,
+                shouldVerifyTables,
+                environment.getClock()));
   }
 
   private void registerHandlers(RaftNode node) {
@@ -488,15 +506,59 @@ public final class RaftConsensus implements Consensus {
       return CompletableFuture.completedFuture(new SkipResponse(Optional.empty()));
     }
     CompletableFuture<Boolean> demotionCheck =
-        node.getLeader().orElseThrow().hasAnsweringMajorityWithout(request.voterNodeId())
-            ? CompletableFuture.completedFuture(true)
-            : probeReplacements(node);
+        probeOtherVoters(node, request.voterNodeId())
+            .thenCompose(
+                hasMajority ->
+                    hasMajority
+                        ? CompletableFuture.completedFuture(true)
+                        : probeReplacements(node));
     return demotionCheck.thenApply(
         canDemote ->
             new SkipResponse(
                 canDemote && isSkipRequired(node, request)
                     ? Optional.of(log.getCommitPoint())
                     : Optional.empty()));
+  }
+
+  /**
+   * Completes with whether the voters other than {@code skippingNodeId} have a majority that takes
+   * batches. A voter whose appends are paused still answers heartbeats.
+   */
+  private static CompletableFuture<Boolean> probeOtherVoters(RaftNode node, int skippingNodeId) {
+    Leader leader = node.getLeader().orElseThrow();
+    var result = new CompletableFuture<Boolean>();
+    Map<Integer, Boolean> canAppendByNodeId = new HashMap<>();
+    Runnable completeIfDecided =
+        () -> {
+          if (leader.hasAnsweringMajorityWithout(
+              skippingNodeId, nodeId -> canAppendByNodeId.getOrDefault(nodeId, false))) {
+            result.complete(true);
+          } else if (!leader.hasAnsweringMajorityWithout(
+              skippingNodeId, nodeId -> canAppendByNodeId.getOrDefault(nodeId, true))) {
+            result.complete(false);
+          }
+        };
+    completeIfDecided.run();
+    for (Voter voter : leader.getVoters()) {
+      if (!result.isDone()
+          && voter.nodeId() != skippingNodeId
+          && voter.nodeId() != node.getNodeId()) {
+        Consumer<Boolean> recordAnswer =
+            canAppend -> {
+              canAppendByNodeId.put(voter.nodeId(), canAppend);
+              completeIfDecided.run();
+            };
+        node.getIo()
+            .send(
+                voter,
+                ConsensusProtocol.CHECK_DISK,
+                new ConsensusProtocol.DiskRequest(voter.nodeId()),
+                ConsensusTuning.RPC,
+                response -> recordAnswer.accept(response.canAppend()),
+                _ -> recordAnswer.accept(false));
+      }
+    }
+    return result;
   }
 
   private boolean isSkipRequired(RaftNode node, SkipRequest request) {

@@ -53,14 +53,19 @@ public final class ForcedRecovery {
    * Polls all members. Fails with {@link RefusedException} if the voters can continue, or if some
    * shard could not serve after the recovery.
    */
-  public static CompletableFuture<RecoveryPlan> planRecovery(RaftNode node, Membership membership) {
-    return makeDecision(node, membership).thenApply(Decision::plan);
+  public static CompletableFuture<RecoveryPlan> planRecovery(
+      RaftNode node, Membership membership, boolean shouldVerifyTables) {
+    return makeDecision(node, membership, shouldVerifyTables).thenApply(Decision::plan);
   }
 
   /** Plans again, and recovers unless the plan keeps another position than the accepted one. */
   public static CompletableFuture<RecoveryPlan> executeRecovery(
-      RaftNode node, Membership membership, long expectedKeptPosition, Clock clock) {
-    return makeDecision(node, membership)
+      RaftNode node,
+      Membership membership,
+      long expectedKeptPosition,
+      boolean shouldVerifyTables,
+      Clock clock) {
+    return makeDecision(node, membership, shouldVerifyTables)
         .thenCompose(
             decision -> {
               RecoveryPlan plan = decision.plan();
@@ -174,7 +179,8 @@ public final class ForcedRecovery {
         "the plan has changed: keptPosition=" + actual + "; expected " + expected);
   }
 
-  private static CompletableFuture<Decision> makeDecision(RaftNode node, Membership membership) {
+  private static CompletableFuture<Decision> makeDecision(
+      RaftNode node, Membership membership, boolean shouldVerifyTables) {
     var responses = new CompletableFuture<List<PollResponse>>();
     PollResult.pollPeers(
         node.getIo(),
@@ -191,7 +197,8 @@ public final class ForcedRecovery {
                   .map(response -> fetchSource(node, membership, response))
                   .toList();
           return Futures.collectAll(sources)
-              .thenCompose(all -> chooseCheckedSource(node, membership, received, all));
+              .thenCompose(
+                  all -> chooseCheckedSource(node, membership, received, all, shouldVerifyTables));
         });
   }
 
@@ -200,9 +207,13 @@ public final class ForcedRecovery {
    * files, which can be the last copy of later commits.
    */
   private static CompletableFuture<Decision> chooseCheckedSource(
-      RaftNode node, Membership membership, List<PollResponse> responses, List<Source> sources) {
+      RaftNode node,
+      Membership membership,
+      List<PollResponse> responses,
+      List<Source> sources,
+      boolean shouldVerifyTables) {
     Decision decision = chooseSource(membership, responses, sources);
-    return new ReplayCheck(node.getIo(), membership, sources, decision.plan())
+    return new ReplayCheck(node.getIo(), membership, sources, decision.plan(), shouldVerifyTables)
         .findProblem()
         .thenCompose(
             problem ->
@@ -213,12 +224,38 @@ public final class ForcedRecovery {
                             membership,
                             responses,
                             sources,
-                            List.of(decision.plan().sourceNodeId()))
-                        .thenApply(
-                            alternative -> {
+                            List.of(decision.plan().sourceNodeId()),
+                            shouldVerifyTables)
+                        .thenCombine(
+                            describeUncheckedRecovery(
+                                node, membership, sources, decision.plan(), shouldVerifyTables),
+                            (alternative, lastResort) -> {
                               throw new RefusedException(
-                                  problem.get() + ". Nothing has changed. " + alternative);
+                                  problem.get()
+                                      + ". Nothing has changed. "
+                                      + alternative
+                                      + lastResort);
                             }));
+  }
+
+  /** Tells the operator how to salvage the other rows, if only table files are damaged. */
+  private static CompletableFuture<String> describeUncheckedRecovery(
+      RaftNode node,
+      Membership membership,
+      List<Source> sources,
+      RecoveryPlan plan,
+      boolean wereTablesVerified) {
+    if (!wereTablesVerified) {
+      return CompletableFuture.completedFuture("");
+    }
+    return new ReplayCheck(node.getIo(), membership, sources, plan, /* shouldVerifyTables= */ false)
+        .findProblem()
+        .thenApply(
+            problem ->
+                problem.isPresent()
+                    ? ""
+                    : ". If no intact copy exists, --skip-table-check continues with the damaged files")
+        .exceptionally(_ -> "");
   }
 
   /** Tells the operator how to continue without {@code excludedNodeIds}. */
@@ -227,7 +264,8 @@ public final class ForcedRecovery {
       Membership membership,
       List<PollResponse> responses,
       List<Source> sources,
-      List<Integer> excludedNodeIds) {
+      List<Integer> excludedNodeIds,
+      boolean shouldVerifyTables) {
     List<Source> remaining =
         sources.stream().filter(source -> !excludedNodeIds.contains(source.nodeId())).toList();
     if (listUsableSources(membership, remaining).isEmpty()) {
@@ -235,7 +273,7 @@ public final class ForcedRecovery {
           "Start another member with its data directory and repeat the command, or restore a backup");
     }
     RecoveryPlan plan = chooseSource(membership, responses, remaining).plan();
-    return new ReplayCheck(node.getIo(), membership, remaining, plan)
+    return new ReplayCheck(node.getIo(), membership, remaining, plan, shouldVerifyTables)
         .findProblem()
         .thenCompose(
             problem ->
@@ -249,7 +287,8 @@ public final class ForcedRecovery {
                         responses,
                         sources,
                         Stream.concat(excludedNodeIds.stream(), Stream.of(plan.sourceNodeId()))
-                            .toList()));
+                            .toList(),
+                        shouldVerifyTables));
   }
 
   /** Without the answer, the plan could pass over the node that has the newest data. */

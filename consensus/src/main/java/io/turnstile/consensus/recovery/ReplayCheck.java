@@ -27,9 +27,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Checks that some copy of every shard opens, and can apply the log through a plan's kept position.
- * It asks the plan's source first, and other nodes only for the shards that remain. Used once, on
- * the core's thread.
+ * Checks that some copy of every shard is intact, and can apply the log through a plan's kept
+ * position. It asks the plan's source first, and other nodes only for the shards that remain. Used
+ * once, on the core's thread.
  */
 final class ReplayCheck {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -41,6 +41,7 @@ final class ReplayCheck {
   private final Membership membership;
   private final int sourceNodeId;
   private final LogPosition keptPosition;
+  private final boolean shouldVerifyTables;
 
   /** The nodes of the source's history, beginning with the source. */
   private final List<Source> holders;
@@ -48,7 +49,13 @@ final class ReplayCheck {
   /** The shards without a usable copy so far, each with the reasons by node ID. */
   private final TreeMap<Integer, Map<Integer, String>> reasonsByShard = new TreeMap<>();
 
-  ReplayCheck(RaftIo io, Membership membership, List<Source> sources, RecoveryPlan plan) {
+  ReplayCheck(
+      RaftIo io,
+      Membership membership,
+      List<Source> sources,
+      RecoveryPlan plan,
+      boolean shouldVerifyTables) {
+    this.shouldVerifyTables = shouldVerifyTables;
     this.io = io;
     this.membership = membership;
     sourceNodeId = plan.sourceNodeId();
@@ -112,7 +119,7 @@ final class ReplayCheck {
   private CompletableFuture<Optional<Requirement>> readShardCursor(int nodeId, int shardIndex) {
     return callNode(
             ConsensusProtocol.READ_SHARD_CURSOR,
-            new ShardCursorRequest(nodeId, shardIndex, membership.shardCount()))
+            new ShardCursorRequest(nodeId, shardIndex, membership.shardCount(), shouldVerifyTables))
         .thenApply(check -> recordCheck(nodeId, shardIndex, check, "the shard is"));
   }
 
@@ -213,7 +220,7 @@ final class ReplayCheck {
         failure ->
             result.completeExceptionally(
                 new RefusedException(
-                    "nodeId=%d has not finished checking its shards and its log (%s); repeat the command, or stop that node if its disk has failed"
+                    "nodeId=%d has not finished checking its shards and its log (%s). The check continues; repeat the command, or stop that node if its disk has failed"
                         .formatted(request.targetNodeId(), failure.getMessage()))));
     return result;
   }

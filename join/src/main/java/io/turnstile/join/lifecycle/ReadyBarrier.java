@@ -66,13 +66,32 @@ final class ReadyBarrier {
    */
   CompletableFuture<Optional<Duration>> applyThroughNewBarrier(int nodeId) {
     LogPosition endPosition = node.changeLog().getLastBounds().end().position();
+    List<Cursor> shardCursors = node.store().listUnconfirmedCursors();
     return node.sequencerClient()
         .appendBarrier(nodeId, false)
         .thenCompose(
-            barrier ->
-                barrier.position().isAfter(endPosition)
-                    ? applyThrough(barrier)
-                    : CompletableFuture.completedFuture(Optional.empty()));
+            barrier -> {
+              if (!barrier.position().isAfter(endPosition)) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              rejectDiscardedCursors(shardCursors, barrier);
+              return applyThrough(barrier);
+            });
+  }
+
+  /**
+   * A barrier follows every commit from before its request, so a later one of {@code shardCursors}
+   * belongs to a discarded history. The shard's files stay until another node offers a copy.
+   */
+  private void rejectDiscardedCursors(List<Cursor> shardCursors, Cursor barrier) {
+    if (node.membershipView()
+        .getMembership()
+        .filter(view -> view.history().hasRecovery())
+        .isPresent()) {
+      shardCursors.stream()
+          .filter(cursor -> cursor.position().isAfter(barrier.position()))
+          .forEach(node.store()::rejectUnconfirmedCursor);
+    }
   }
 
   private CompletableFuture<Optional<Duration>> applyThrough(Cursor barrier) {

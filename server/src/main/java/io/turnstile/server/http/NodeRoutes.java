@@ -59,7 +59,7 @@ public record NodeRoutes(
   public record MoveConfirmation(List<Integer> confirmedNodeIds) {}
 
   /** The body of {@code POST /recover}. Without a position, the node only returns the plan. */
-  public record RecoverRequest(@Nullable Long acceptedPosition) {}
+  public record RecoverRequest(@Nullable Long acceptedPosition, @Nullable Boolean skipTableCheck) {}
 
   Map<String, Route> createRoutes() {
     var routes = new HashMap<String, Route>();
@@ -192,9 +192,10 @@ public record NodeRoutes(
   private CompletableFuture<?> recoverCluster(RecoverRequest request) {
     var consensus = core.getConsensus();
     Long acceptedPosition = request.acceptedPosition();
+    boolean shouldVerifyTables = !Objects.requireNonNullElse(request.skipTableCheck(), false);
     return acceptedPosition == null
-        ? consensus.planRecovery()
-        : consensus.executeRecovery(acceptedPosition);
+        ? consensus.planRecovery(shouldVerifyTables)
+        : consensus.executeRecovery(acceptedPosition, shouldVerifyTables);
   }
 
   private void checkServing() {
