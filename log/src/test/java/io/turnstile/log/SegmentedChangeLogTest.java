@@ -96,6 +96,17 @@ class SegmentedChangeLogTest {
   }
 
   @Test
+  void verifiesASegmentOnlyAfterItsRepair() {
+    createLogWithDamageInSecondEntry(20);
+    assertThat(log.verifySegmentAfter(LogPosition.ZERO)).isEmpty();
+
+    log.repair(chain.subList(1, 2));
+
+    assertThat(log.verifySegmentAfter(LogPosition.ZERO).orElseThrow())
+        .isGreaterThan(chain.get(1).getEndCursor().position());
+  }
+
+  @Test
   void repairWritesNoBatchOfAnotherHistory() {
     for (int forkIndex = 1; forkIndex <= 3; forkIndex++) {
       createLogWithDamageInSecondEntry(20);

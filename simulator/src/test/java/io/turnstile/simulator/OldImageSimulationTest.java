@@ -161,7 +161,8 @@ final class OldImageSimulationTest {
     if (hasMoved) {
       assertThatThrownBy(() -> confirmMove(voter))
           .hasMessageContaining("this node had committed position=");
-      checkNodesWait(List.of(voter));
+      simulation.runFor(OBSERVATION_TIME);
+      assertThat(voter.getHeldNodeId()).isZero();
     } else {
       assertThat(voter.describeState()).contains("this node had committed position=");
     }
