@@ -100,7 +100,7 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     assertThat(log.verifySegmentAfter(LogPosition.ZERO)).isEmpty();
 
-    log.repair(chain.subList(1, 2));
+    log.repair(chain.subList(1, 2), List.of());
 
     assertThat(log.verifySegmentAfter(LogPosition.ZERO).orElseThrow())
         .isGreaterThan(chain.get(1).getEndCursor().position());
