@@ -9,8 +9,11 @@ session's `SKIP LOCKED` returned none. A subquery's `pg_try_advisory_lock` or `n
 volatile column, and with the constants that equalities imply. It stops at `LIMIT` and `OFFSET`. The enclosing query repeats the condition, so a
 row with invalid data is left to it. A row that changed before its lock still makes the statement run again.
 
-**Still open.** PostgreSQL also pushes a volatile condition, and passes `DISTINCT`, windows, set-returning functions, set operations and, on the way to
-a nested subquery, `GROUP BY`. Each needs its own rule for which columns are safe, and none was attempted.
+**Second fix.** An uncorrelated condition also passes set-returning functions, and `DISTINCT`, windows and `GROUP BY` if it reads only plain columns among their keys.
+Of 756 queries on real nodes, all returned PostgreSQL's rows. The number of `nextval` calls became PostgreSQL's in 200, still differs in 122, and stopped matching in none.
+
+**Still open.** PostgreSQL also pushes a volatile condition, passes set operations, and passes those operators with a correlated condition or a computed key.
+A correlated one would [run the subquery for each outer row](bug-correlated-condition-rescans.md). The others were not attempted.
 `WITH c AS (... FOR UPDATE) ... WHERE id IN (TABLE c) AND id = 2` also locks every row, because `IN` reads all of `c`. PostgreSQL stops at the match, and locks two.
 
 **Cost.** Such a subquery is planned twice. Under a correlated condition it runs again for each outer row.

@@ -57,6 +57,8 @@ SELECT count(*) FROM seat s LEFT JOIN (SELECT * FROM seat FOR UPDATE) q ON q.id 
 SELECT id FROM (SELECT * FROM seat ORDER BY id LIMIT 3 FOR UPDATE) q WHERE id > 2 | 3 | 4;5
 SELECT id FROM (SELECT * FROM seat ORDER BY id OFFSET 0 FOR UPDATE) q WHERE id = 2 | 2 | ""
 SELECT id FROM (SELECT *, random() r FROM seat ORDER BY r FOR UPDATE) q WHERE r >= 0 AND id = 2 | 2 | 1;3;4;5
+SELECT * FROM (SELECT id, count(*) FROM (SELECT * FROM seat FOR UPDATE) a GROUP BY id) q WHERE id = 1 | 1,1 | 2;3;4;5
+SELECT * FROM (SELECT DISTINCT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1 | 1 | 2;3;4;5
 WITH q AS (SELECT * FROM seat FOR UPDATE) SELECT id FROM q WHERE id = 2 | 2 | ""
 SELECT id FROM (SELECT id FROM (SELECT id FROM seat ORDER BY id FOR UPDATE) a UNION ALL SELECT 0) q LIMIT 1 | 1 | 2;3;4;5
 WITH RECURSIVE r AS (SELECT 0 id UNION ALL SELECT (SELECT id FROM seat WHERE id > r.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) FROM r WHERE id IS NOT NULL) SELECT id FROM r WHERE id > 0 LIMIT 1 | 1 | 2;3;4;5
@@ -80,6 +82,11 @@ WITH c AS (SELECT id FROM seat WHERE pg_try_advisory_lock(id)), d AS (TABLE c) S
 WITH RECURSIVE r AS (SELECT 0 id, false is_locked UNION ALL SELECT next_id, pg_try_advisory_lock(next_id) FROM (SELECT (SELECT min(id) FROM seat WHERE id > r.id) next_id FROM r WHERE id IS NOT NULL) q) SELECT id FROM r WHERE is_locked LIMIT 1 | 2;3;4;5
 SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE id = 1 | 2;3;4;5
 SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat ORDER BY -id) q WHERE is_locked AND id % 2 = 0 | 1;3;5
+SELECT * FROM (SELECT DISTINCT ON (id) id, pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | 2;3;4;5
+SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | 2;3;4;5
+SELECT * FROM (SELECT id, generate_series(1, 2), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | 2;3;4;5
+SELECT * FROM (SELECT id, rank() OVER (ORDER BY id), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | ""
+SELECT * FROM (SELECT DISTINCT ON (price) id, pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | ""
 SELECT id FROM (SELECT id FROM seat WHERE pg_try_advisory_lock(id)) q WHERE id = 2 | 1;3;4;5
 SELECT price FROM (SELECT price, count(*) n, pg_try_advisory_lock(price) FROM seat GROUP BY price) q WHERE price + n = 3 | 1;3;4;5
 SELECT id FROM (SELECT id, pg_try_advisory_lock(id) FROM seat ORDER BY id LIMIT 3) q WHERE id = 1 | 4;5
@@ -106,8 +113,8 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   @ValueSource(
       strings = {
         "SELECT * FROM (SELECT * FROM seat FOR UPDATE) q WHERE id + 0 * random() = 1",
-        "SELECT * FROM (SELECT id, count(*) FROM (SELECT * FROM seat FOR UPDATE) a GROUP BY id) q WHERE id = 1",
-        "SELECT * FROM (SELECT DISTINCT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1"
+        "SELECT * FROM (SELECT -id n FROM (SELECT * FROM seat FOR UPDATE) a GROUP BY -id) q WHERE n = -1",
+        "SELECT (SELECT id FROM (SELECT DISTINCT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = g) FROM generate_series(1, 1) g"
       })
   void someConditionsStillFollowTheRowLocks(String query) {
     try (Transaction holder = database.begin()) {
@@ -120,9 +127,6 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT * FROM (SELECT DISTINCT ON (id) id, pg_try_advisory_lock(id) FROM seat) q WHERE id = 1",
-        "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1",
-        "SELECT * FROM (SELECT id, generate_series(1, 2), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1",
         "SELECT * FROM (SELECT id, pg_try_advisory_lock(id) FROM seat UNION ALL SELECT 0, false) q WHERE id = 1",
         "SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)) TABLE c LIMIT 1) FROM generate_series(0, 0) g",
         "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seat WHERE pg_try_advisory_lock(id); FETCH 1 FROM c; COMMIT"

@@ -2,12 +2,16 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.ChangedRowFilter;
+import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.RowSource;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
+import io.turnstile.sql.executor.StreamingOperators.Distinct;
+import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
+import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.SubqueryExpressions.CachedRows;
@@ -15,6 +19,7 @@ import io.turnstile.sql.executor.SubqueryExpressions.Membership;
 import io.turnstile.sql.executor.SubqueryExpressions.Quantification;
 import io.turnstile.sql.executor.SubqueryExpressions.Subplan;
 import io.turnstile.sql.executor.SubqueryExpressions.SubplanKind;
+import io.turnstile.sql.executor.WindowScan;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Operations;
@@ -169,7 +174,10 @@ final class JoinRewriter {
       }
       Optional<Expression> comparison = translateComparison(conjunct, projection);
       Expression condition = comparison.orElseGet(() -> PushedCondition.of(conjunct, projection));
+      BitSet outerSlots = conjunct.getSlots();
+      outerSlots.andNot(derived.getSlots());
       if (!condition.isVolatile()
+          && canPassOperators(projection.input(), condition.getSlots(), !outerSlots.isEmpty())
           && (!containsRowSubquery(conjunct) || (isPlainJoin && comparison.isPresent()))) {
         conditions.add(condition);
         conjunct.collectSlots(requiredSlots);
@@ -200,6 +208,43 @@ final class JoinRewriter {
     return isRowSubquery || expression.operands().stream().anyMatch(this::containsRowSubquery);
   }
 
+  /**
+   * Returns whether a condition on {@code slots} can precede each {@code DISTINCT}, window and
+   * set-returning function of {@code node}. One that {@code isCorrelated} does not, because it
+   * would invalidate the cached rows of the subquery.
+   */
+  private boolean canPassOperators(PlanNode node, BitSet slots, boolean isCorrelated) {
+    if (state.findFilterPlanner(node).isPresent()) {
+      return true;
+    }
+    boolean canPass =
+        switch (node) {
+          case Distinct distinct -> !isCorrelated && areKeySlots(slots, distinct.keys().stream());
+          case WindowScan window ->
+              !isCorrelated
+                  && areKeySlots(
+                      slots,
+                      window.keys().stream()
+                          .limit(window.partitionKeyCount())
+                          .map(Sort.Key::expression));
+          case NestedLoop loop ->
+              !isCorrelated
+                  && (loop.inner() instanceof FinalEvaluation last ? last.input() : loop.inner())
+                      instanceof FunctionScan scan
+                  && Arrays.stream(scan.slots()).noneMatch(slots::get);
+          default -> node.getInputs().size() == 1;
+        };
+    return canPass && canPassOperators(node.getInputs().getFirst(), slots, isCorrelated);
+  }
+
+  /** Returns whether each of {@code slots} is that of a plain column among {@code keys}. */
+  static boolean areKeySlots(BitSet slots, Stream<Expression> keys) {
+    BitSet otherSlots = (BitSet) slots.clone();
+    keys.filter(key -> key instanceof Leaves.Column)
+        .forEach(key -> otherSlots.andNot(key.getSlots()));
+    return otherSlots.isEmpty();
+  }
+
   /** Returns empty if {@code node} has a {@code LIMIT} or another operator that needs all rows. */
   private Optional<PlanNode> filterBelowEffects(PlanNode node, List<Expression> conditions) {
     if (conditions.isEmpty()) {
@@ -221,6 +266,23 @@ final class JoinRewriter {
       case CacheReset reset ->
           filterBelowEffects(reset.input(), conditions)
               .map(input -> new CacheReset(input, reset.caches()));
+      case Distinct distinct ->
+          filterBelowEffects(distinct.input(), conditions)
+              .map(input -> new Distinct(input, distinct.keys()));
+      case WindowScan window ->
+          filterBelowEffects(window.input(), conditions)
+              .map(
+                  input ->
+                      new WindowScan(
+                          input,
+                          window.keys(),
+                          window.partitionKeyCount(),
+                          window.calls(),
+                          window.slots()));
+      // The set-returning functions.
+      case NestedLoop loop ->
+          filterBelowEffects(loop.outer(), conditions)
+              .map(input -> new NestedLoop(input, loop.inner()));
       // The volatile sort keys.
       case Projection keys ->
           filterBelowEffects(

@@ -340,8 +340,7 @@ final class SelectPlanner {
       PlanNode groups = Filter.of(aggregation, having);
       if (!hasVolatileKey) {
         state.putFilterPlanner(
-            groups,
-            conditions -> Filter.of(addGroupLookup(groups, aggregation, conditions), conditions));
+            groups, conditions -> planFilteredGroups(groups, aggregation, conditions));
       }
       node = groups;
     } else {
@@ -437,9 +436,41 @@ final class SelectPlanner {
     return rowBoundSlot < 0 ? node : new Limit(node, limit, offset, rowBoundSlot);
   }
 
+  /** If the grouping has side effects, the {@code conditions} on its keys also precede them. */
+  private PlanNode planFilteredGroups(
+      PlanNode groups, Aggregation aggregation, List<Expression> conditions) {
+    if (!hasEffects(new JoinTree(tree.relations(), listGroupingInputs()))) {
+      return Filter.of(addGroupLookup(groups, aggregation, conditions), conditions);
+    }
+    List<Expression> keyConditions =
+        conditions.stream()
+            .filter(condition -> !condition.getSlots().isEmpty())
+            .filter(condition -> JoinRewriter.areKeySlots(condition.getSlots(), groupKeys.stream()))
+            .toList();
+    if (keyConditions.isEmpty()) {
+      return Filter.of(groups, conditions);
+    }
+    PlanNode input = Filter.of(planFilteredJoins(keyConditions, List.of()), listKeyConditions());
+    return Filter.of(
+        Filter.of(
+            new Aggregation(
+                input, aggregation.keys(), aggregation.carriedSlots(), aggregation.aggregates()),
+            having),
+        conditions);
+  }
+
+  /** Returns the expressions that are evaluated up to and including {@code HAVING}. */
+  private List<Expression> listGroupingInputs() {
+    List<Expression> inputs = new ArrayList<>(tree.conjuncts());
+    inputs.addAll(groupKeys);
+    inputs.addAll(having);
+    aggregates.stream().flatMap(SelectPlanner::streamInputs).forEach(inputs::add);
+    return inputs;
+  }
+
   /**
    * Looks up the equalities with an outer row among {@code conditions} in a hash table, if {@code
-   * groups} has the same rows, and no side effect, in each execution.
+   * groups} has the same rows in each execution.
    */
   private PlanNode addGroupLookup(
       PlanNode groups, Aggregation aggregation, List<Expression> conditions) {
@@ -448,16 +479,12 @@ final class SelectPlanner {
     slots.and(tree.getSlots());
     aggregates.forEach(aggregate -> slots.set(aggregate.slot()));
     List<Predicates.Comparison> equalities = JoinPlanner.findHashConditions(conditions, slots);
-    List<Expression> inputs = new ArrayList<>(tree.conjuncts());
-    inputs.addAll(groupKeys);
-    inputs.addAll(having);
-    aggregates.stream().flatMap(SelectPlanner::streamInputs).forEach(inputs::add);
-    BitSet outerSlots = collectSlots(inputs.stream());
+    BitSet outerSlots = collectSlots(listGroupingInputs().stream());
     Arrays.stream(aggregation.carriedSlots()).forEach(outerSlots::set);
     tree.relations().forEach(relation -> outerSlots.or(relation.getRequiredSlots()));
     outerSlots.andNot(tree.getSlots());
     outerSlots.andNot(slots);
-    if (equalities.isEmpty() || !outerSlots.isEmpty() || hasEffects(tree.filter(inputs))) {
+    if (equalities.isEmpty() || !outerSlots.isEmpty()) {
       return groups;
     }
     return new HashLookup(
