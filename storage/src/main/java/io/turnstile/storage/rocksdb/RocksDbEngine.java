@@ -9,6 +9,7 @@ import io.turnstile.storage.buffer.BaseEngine;
 import io.turnstile.storage.buffer.SortedRecords;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,7 +102,7 @@ final class RocksDbEngine implements BaseEngine {
                 case DELETE -> writeBatch.delete(mutation.key());
                 case DELETE_RANGE -> {
                   hasNewRanges |= reclaimer.recordRangeDelete(mutation.key(), mutation.value());
-                  writeBatch.deleteRange(mutation.key(), mutation.value());
+                  addRangeDeletion(writeBatch, mutation.key(), mutation.value());
                 }
               }
             }
@@ -112,6 +113,25 @@ final class RocksDbEngine implements BaseEngine {
             database.write(writeOptions, writeBatch);
           }
         });
+  }
+
+  /**
+   * Also deletes one key near the end of the range. RocksDB ignores a reverse scan's lower bound
+   * while it skips range-deleted keys, so without that tombstone every reverse scan of the next
+   * relation would step through all of them.
+   */
+  private static void addRangeDeletion(WriteBatch batch, byte[] startKey, byte[] endKey)
+      throws RocksDBException {
+    batch.deleteRange(startKey, endKey);
+    if (endKey.length == 0) {
+      return;
+    }
+    byte[] sentinelKey = Arrays.copyOf(endKey, endKey.length + 1);
+    sentinelKey[endKey.length - 1]--;
+    sentinelKey[endKey.length] = (byte) 0xFF;
+    if (new KeyRange(startKey, endKey).contains(sentinelKey)) {
+      batch.delete(sentinelKey);
+    }
   }
 
   /** Returns null unless {@code mutations} has many range deletions. */

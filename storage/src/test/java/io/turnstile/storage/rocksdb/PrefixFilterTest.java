@@ -101,6 +101,29 @@ final class PrefixFilterTest {
     }
   }
 
+  @Test
+  void reverseScanDoesNotReadThePrecedingDeletedRelation() throws RocksDBException {
+    try (ShardEngine engine = factory.openEngine(directory.resolve("shard"));
+        RocksDB other = RocksDB.open(directory.resolve("other").toString())) {
+      engine.write(createPuts(7, new Random(1)), EMPTY);
+      // This snapshot keeps the deleted keys in the file of their range tombstone.
+      try (ShardEngine.Snapshot earlier = engine.createSnapshot()) {
+        KeyRange deleted = KeyRange.ofPrefix(KeyLayout.startKey(7).toByteArray());
+        engine.write(
+            List.of(new Mutation(Mutation.Kind.DELETE_RANGE, deleted.start(), deleted.end())),
+            EMPTY);
+        engine.flush();
+        try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
+          other.getPerfContext().reset();
+          assertThat(scanKeys(snapshot, createRange(8, 0, 1), true)).isEmpty();
+          assertThat(other.getPerfContext().getUserKeyComparisonCount()).isBetween(1L, 1000L);
+          assertThat(scanKeys(snapshot, deleted, true)).isEmpty();
+        }
+        assertThat(scanKeys(earlier, deleted, false)).isEqualTo(keys.toArray());
+      }
+    }
+  }
+
   /** Uses the filters of release 0.2.0. */
   private void writeFileWithoutPrefixes(List<Mutation> puts) throws RocksDBException {
     try (var filter = new BloomFilter(10);
