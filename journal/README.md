@@ -413,7 +413,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`ALTER SEQUENCE` stopped inserts on every node](bug-reservation-deadlock.md)
 - [A large commit over a slow link got neither a result nor an error](bug-resent-commit-never-times-out.md)
 - [A staged transaction waited twice for a sequencer](bug-staged-write-waits-twice.md)
-- [The commit of a large index sometimes stalls](bug-index-commit-stalls.md)
+- [Reverse scans stepped through a dropped relation](bug-index-commit-stalls.md)
+- [A large transaction's `COMMIT` never ended](bug-heartbeat-starves-staged-commit.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
 - [A locking query delayed the release of advisory locks](bug-locking-query-keeps-advisory-locks.md)
 - [A locking query returns a row that its own statement updated](bug-locking-query-returns-own-update.md)

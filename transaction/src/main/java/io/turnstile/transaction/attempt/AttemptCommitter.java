@@ -103,7 +103,7 @@ final class AttemptCommitter {
         .thenCompose(
             position -> {
               if (position.isEmpty()) {
-                return resubmitWrites();
+                return resubmitWrites(plan.hasReadDirectory());
               }
               attempt
                   .history()
@@ -116,7 +116,7 @@ final class AttemptCommitter {
             });
   }
 
-  private CompletableFuture<Long> resubmitWrites() {
+  private CompletableFuture<Long> resubmitWrites(boolean hasReadDirectory) {
     attempt.contention().recordRefusal();
     for (Outcome.ForwardedValue value : remote.getForwardedValues()) {
       if (reads.hasReadOtherValue(value.keyHash(), value.value())) {
@@ -124,7 +124,11 @@ final class AttemptCommitter {
       }
     }
     return protectReadsIfStarving()
-        .thenCompose(_ -> refresher.refresh(remote.getRequiredPosition()))
+        .thenCompose(
+            _ ->
+                hasReadDirectory
+                    ? refresher.refreshToRecentSnapshot(remote.getRequiredPosition())
+                    : refresher.refresh(remote.getRequiredPosition()))
         .thenComposeAsync(
             _ -> shouldStageForCommit() ? stageAndSubmitWrites() : submitWrites(false),
             context.workers());

@@ -28,6 +28,7 @@ public final class CommitPlan {
   private final List<KeyRange> ranges = new ArrayList<>();
   private final Set<Long> relationHashes = new HashSet<>();
   private @Nullable StageDirectory changedDirectory;
+  private boolean hasReadDirectory;
 
   public CommitPlan(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -53,7 +54,12 @@ public final class CommitPlan {
       return changedDirectory;
     }
     addPointRead(StageDirectory.KEY, KeyHashes.hashKey(StageDirectory.KEY));
+    hasReadDirectory = true;
     return snapshot.getDirectory();
+  }
+
+  boolean hasReadDirectory() {
+    return hasReadDirectory;
   }
 
   public void updateDirectory(Function<StageDirectory, StageDirectory> update) {

@@ -4,10 +4,12 @@ import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.Snapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,9 @@ final class SnapshotRefresher {
   /** Bounds the extra reads with which a conflict is attributed to rows. */
   private static final int MAX_EXAMINED_KEY_COUNT = 32;
 
+  /** A shorter comparison leaves a snapshot about as recent as a round trip does. */
+  private static final Duration LONG_COMPARISON_DURATION = Duration.ofMillis(100);
+
   private final Attempt attempt;
   private final Supplier<CompletableFuture<Long>> readIndexes;
   private final OriginContext context;
@@ -36,6 +41,7 @@ final class SnapshotRefresher {
   private @Nullable CompletableFuture<Long> prefetchedReadIndex;
   private volatile boolean isSnapshotStrict;
   private volatile boolean isCanceled;
+  private volatile long lastComparisonNanos;
   private volatile @Nullable CompletableFuture<?> lastWait;
 
   SnapshotRefresher(
@@ -187,6 +193,65 @@ final class SnapshotRefresher {
         .whenComplete((_, failure) -> attempt.recordIfConflict(failure));
   }
 
+  /**
+   * Like {@link #refresh}, but the new snapshot is recent however long the reads take to repeat. A
+   * commit that reads the stage directory needs that, because heartbeats keep rewriting it.
+   */
+  CompletableFuture<Void> refreshToRecentSnapshot(long position) {
+    if (lastComparisonNanos < LONG_COMPARISON_DURATION.toNanos()
+        || attempt.getSnapshot().isProvisional()) {
+      return refresh(position);
+    }
+    // After a refusal, the sequencer watches the validator's reads beyond its conflict window.
+    RemoteTransaction validator = attempt.services().commits().createTransaction();
+    return tryMoveWithoutComparison(validator, position)
+        .thenCompose(
+            hasMoved ->
+                hasMoved
+                    ? TRUE
+                    : refresh(Math.max(position, validator.getRequiredPosition()))
+                        .thenCompose(_ -> tryMoveWithoutComparison(validator, position)))
+        .whenComplete((_, _) -> validator.release())
+        .thenAccept(_ -> {});
+  }
+
+  /**
+   * Moves to a snapshot at or after {@code position} if the sequencer then confirms that no write
+   * since the current snapshot has touched the reads.
+   */
+  private CompletableFuture<Boolean> tryMoveWithoutComparison(
+      RemoteTransaction validator, long position) {
+    return makeCancelable(
+            acquireSnapshot(Math.max(position, attempt.getSnapshotPosition())), Snapshot::close)
+        .thenComposeAsync(
+            snapshot ->
+                Attempt.runCatching(() -> validateReads(validator))
+                    .thenApplyAsync(
+                        isValid -> {
+                          if (isValid) {
+                            moveToSnapshot(snapshot, Optional.empty());
+                          }
+                          return isValid;
+                        },
+                        context.workers())
+                    .whenComplete((_, _) -> closeIfUnused(snapshot)),
+            context.workers());
+  }
+
+  private CompletableFuture<Boolean> validateReads(RemoteTransaction validator) {
+    attempt.checkReadSetIsComplete();
+    var plan = new CommitPlan(attempt.getSnapshot());
+    reads.addTo(plan, 0);
+    return makeCancelable(validator.commitWithoutLocks(plan), _ -> {})
+        .thenApply(OptionalLong::isPresent);
+  }
+
+  private void closeIfUnused(Snapshot snapshot) {
+    if (!snapshot.equals(attempt.getSnapshot())) {
+      snapshot.close();
+    }
+  }
+
   private boolean includesPosition(long position) {
     return position <= attempt.getSnapshotPosition() && !attempt.getSnapshot().isProvisional();
   }
@@ -215,19 +280,17 @@ final class SnapshotRefresher {
       BiConsumer<Snapshot, Optional<byte[]>> action) {
     return makeCancelable(newSnapshot, Snapshot::close)
         .thenCompose(
-            snapshot ->
-                findChangedRead(comparedReads, snapshot)
-                    .thenApply(
-                        changedKey -> {
-                          action.accept(snapshot, changedKey);
-                          return changedKey.isEmpty();
-                        })
-                    .whenComplete(
-                        (_, _) -> {
-                          if (!snapshot.equals(attempt.getSnapshot())) {
-                            snapshot.close();
-                          }
-                        }));
+            snapshot -> {
+              long startNanos = context.getNowNanos();
+              return findChangedRead(comparedReads, snapshot)
+                  .thenApply(
+                      changedKey -> {
+                        lastComparisonNanos = context.getNowNanos() - startNanos;
+                        action.accept(snapshot, changedKey);
+                        return changedKey.isEmpty();
+                      })
+                  .whenComplete((_, _) -> closeIfUnused(snapshot));
+            });
   }
 
   private CompletableFuture<Optional<byte[]>> findChangedRead(

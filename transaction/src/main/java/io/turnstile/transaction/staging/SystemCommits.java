@@ -31,6 +31,11 @@ public final class SystemCommits {
     return attemptCommit(remote, minimumPosition, planner).whenComplete((_, _) -> remote.release());
   }
 
+  /** Returns an internal transaction, which the caller must release. */
+  public RemoteTransaction createTransaction() {
+    return remoteFactory.get();
+  }
+
   private CompletableFuture<Long> attemptCommit(
       RemoteTransaction remote, long minimumPosition, Consumer<CommitPlan> planner) {
     return snapshots
