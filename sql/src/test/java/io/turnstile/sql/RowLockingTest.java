@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,31 @@ class RowLockingTest {
   void createSeats() {
     database.query("CREATE TABLE seats (id int PRIMARY KEY, is_held bool, version int)");
     database.query("INSERT INTO seats SELECT g, false, 0 FROM generate_series(1, 1000) g");
+  }
+
+  @Test
+  void queuedLockingQueriesLeaveQueryMemoryToOthers() throws Exception {
+    database.query("INSERT INTO seats SELECT g, false, 0 FROM generate_series(1001, 8000) g");
+    String query = "SELECT count(id) FROM (SELECT id FROM seats FOR UPDATE) s";
+    InMemoryTransactionManager manager = database.getTransactionManager();
+    List<Future<String>> waiters = new ArrayList<>();
+    try (ExecutorService executor = Executors.newCachedThreadPool();
+        Transaction holder = database.begin()) {
+      database.query(holder, "SELECT FROM seats WHERE id = 1 FOR UPDATE");
+      // The rows of all waiters are three times the query memory.
+      for (int i = 0; i < 75; i++) {
+        long requestCount = manager.getLockRequestCount();
+        waiters.add(executor.submit(() -> database.query(query)));
+        while (manager.getLockRequestCount() == requestCount && !waiters.getLast().isDone()) {
+          Thread.sleep(1);
+        }
+      }
+      assertThat(database.query("SELECT count(DISTINCT g) FROM generate_series(1, 50000) g"))
+          .isEqualTo("50000");
+    }
+    for (Future<String> waiter : waiters) {
+      assertThat(waiter.get()).isEqualTo("8000");
+    }
   }
 
   @Test
