@@ -8,6 +8,15 @@
 
 **Fix.** The error releases the row locks that followed the last savepoint, and its message follows the release. After a cancel request or `statement_timeout`, the release can follow the message.
 
-**Cost.** One round trip before such an error. An open portal that has locked rows since the savepoint [still keeps all those locks](bug-portal-loses-locks-at-rollback.md), and advisory locks stay until `ROLLBACK TO`.
+**Second fix.** Three more cases kept their locks:
 
-**Test.** `PortalTest.errorInASavepointReleasesLocksUnlessAPortalNeedsThem` and `LockingTest.failedStatementReleasesTheLocksAfterItsSavepoint`.
+- The error did not restore the transaction-level advisory locks. It now does.
+- After a write, not even `ROLLBACK TO` released them, because an unlocked lock may guard uncommitted writes. A rolled-back lock guards only rolled-back writes, so `SessionLocks` now keeps only the unlocked ones.
+- A portal that was bound inside the savepoint kept the row locks, although it can return no further row.
+
+**Cost.** One round trip before such an error, and one commit if it releases advisory locks.
+
+**Open.** A portal that was bound before the savepoint and has locked rows since [still keeps all the savepoint's row locks](bug-portal-loses-locks-at-rollback.md). It survives the rollback, and would have to lock its remaining rows again.
+
+**Test.** `PortalTest.errorInASavepointReleasesLocksUnlessAPortalNeedsThem`, `errorInASavepointReleasesTheLocksOfAPortalThatWasBoundInIt`, `LockingTest.failedStatementReleasesTheLocksAfterItsSavepoint`,
+`AdvisoryLockTest.errorInASavepointReleasesTheLaterLocks` and `onlyAWriteDelaysTheRelease`. Expected failure: `PortalTest.errorInASavepointReleasesOtherLocksBesideASurvivingPortal`.

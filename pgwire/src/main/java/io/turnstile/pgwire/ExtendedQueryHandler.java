@@ -214,6 +214,7 @@ final class ExtendedQueryHandler {
           session.startWithinBoundary(
               bound.writeBoundary, hasRowLimit ? () -> session.startForFetching(start) : start);
       bound.releaseWriteBoundary();
+      portal.setBindSavepointNumber(bound.savepointNumber);
       return portal;
     } finally {
       bound.isStarting = false;

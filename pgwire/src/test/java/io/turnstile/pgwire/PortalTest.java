@@ -152,6 +152,30 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
+  void errorInASavepointReleasesTheLocksOfAPortalThatWasBoundInIt() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0)");
+    client.query("SAVEPOINT a");
+    bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    assertThat(client.query("SELECT 1 / 0")).endsWith("Z:E");
+    assertThat(replica.lockReleaseRequestCount).hasValue(1);
+    assertThat(executePortal(1)).isEqualTo("E:25P02 Z:E");
+    client.query("ROLLBACK TO a");
+    assertThat(executePortal(1)).isEqualTo("E:34000 Z:E");
+  }
+
+  @Test
+  void errorInASavepointReleasesOtherLocksBesideASurvivingPortal() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    bindPortal("SELECT id FROM items WHERE id < 3 ORDER BY id FOR UPDATE");
+    client.query("SAVEPOINT a");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    assertThat(client.query("SELECT FROM items WHERE id = 3 FOR UPDATE; SELECT 1 / 0"))
+        .endsWith("Z:E");
+    KnownIssue.expectFailure(() -> assertThat(replica.lockReleaseRequestCount).hasValue(1));
+  }
+
+  @Test
   void portalThatSurvivesARollbackKeepsItsLocks() throws IOException {
     connect().query("INSERT INTO items VALUES (2, 0)");
     bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");

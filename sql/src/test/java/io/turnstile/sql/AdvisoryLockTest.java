@@ -8,7 +8,6 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.catalog.InternalTransactions;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException;
 import java.time.Duration;
 import java.util.List;
@@ -148,16 +147,28 @@ final class AdvisoryLockTest {
     holder.execute("SELECT pg_advisory_unlock(1)");
     assertThat(isAvailable("1")).isEqualTo(isReleaseExpected);
     holder.execute("ROLLBACK TO s");
-    assertThat(isAvailable("2")).isEqualTo(isReleaseExpected);
+    assertThat(isAvailable("2")).isTrue();
   }
 
   @Test
   void errorInASavepointReleasesTheLaterLocks() {
-    holder.execute("BEGIN; SAVEPOINT s; SELECT pg_advisory_xact_lock(1)");
+    holder.execute("BEGIN; SAVEPOINT a; SELECT pg_advisory_xact_lock(1)");
+    holder.execute("SAVEPOINT b; SELECT pg_advisory_xact_lock(2), pg_advisory_lock(3)");
     assertThat(holder.execute("SELECT 1 / 0").sqlState()).isNotEmpty();
-    boolean isReleased = isAvailable("1");
-    holder.execute("ROLLBACK");
-    KnownIssue.expectFailure(() -> assertThat(isReleased).isTrue());
+    assertThat(List.of(isAvailable("1"), isAvailable("2"), isAvailable("3")))
+        .containsExactly(false, true, false);
+    holder.execute("ROLLBACK TO b; SELECT pg_advisory_xact_lock(2)");
+    assertThat(List.of(isAvailable("1"), isAvailable("2"))).containsExactly(false, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1 / 0", "ROLLBACK TO s"})
+  void failedSavepointKeepsAnUnlockedLockThatGuardsAnEarlierWrite(String statement) {
+    holder.execute("CREATE TABLE seats (id int)");
+    holder.execute("BEGIN; SELECT pg_advisory_lock(1); INSERT INTO seats VALUES (1)");
+    holder.execute("SELECT pg_advisory_unlock(1); SAVEPOINT s; SELECT pg_advisory_xact_lock(1)");
+    holder.execute(statement);
+    assertThat(isAvailable("1")).isFalse();
   }
 
   @Test

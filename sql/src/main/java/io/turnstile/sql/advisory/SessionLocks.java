@@ -64,6 +64,9 @@ public final class SessionLocks implements AdvisoryLocks {
   private volatile @Nullable Lock awaitedLock;
   private long grantCount;
 
+  /** The stored locks that were unlocked since the last {@link #releaseUnused}. */
+  private final Set<Lock> unlockedLocks = new HashSet<>();
+
   public SessionLocks(TransactionManager manager, LeaseMonitor monitor, Host host) {
     this.manager = manager;
     this.monitor = monitor;
@@ -176,11 +179,13 @@ public final class SessionLocks implements AdvisoryLocks {
     }
     sessionLockCounts = new HashMap<>(sessionLockCounts);
     sessionLockCounts.computeIfPresent(lock, (_, count) -> count == 1 ? null : count - 1);
+    unlockedLocks.add(lock);
     return true;
   }
 
   @Override
   public void unlockAll() {
+    unlockedLocks.addAll(sessionLockCounts.keySet());
     sessionLockCounts = Map.of();
   }
 
@@ -279,11 +284,20 @@ public final class SessionLocks implements AdvisoryLocks {
    * Releases the stored locks that are no longer in use. It never fails: the lease then retries.
    */
   public void releaseUnused() {
+    unlockedLocks.clear();
+    releaseRolledBackLocks();
+  }
+
+  /**
+   * Like {@link #releaseUnused}, but keeps the unlocked locks, which may guard uncommitted writes.
+   */
+  public void releaseRolledBackLocks() {
     LockLease current = lease;
     if (current == null) {
       return;
     }
     Set<Lock> unused = findUnusedLocks();
+    unused.removeAll(unlockedLocks);
     try {
       if (!unused.isEmpty()) {
         current.release(unused);

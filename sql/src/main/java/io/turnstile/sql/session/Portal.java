@@ -18,6 +18,8 @@ public final class Portal implements AutoCloseable {
   /** The session's last savepoint number when the statement locked its rows, or 0. */
   private final long lockSavepointNumber;
 
+  private long bindSavepointNumber;
+
   Portal(
       StatementResult result,
       StatementContext context,
@@ -76,8 +78,14 @@ public final class Portal implements AutoCloseable {
     }
   }
 
+  /** Declares that a rollback to savepoint {@code number}, or an earlier one, closes the portal. */
+  public void setBindSavepointNumber(long number) {
+    bindSavepointNumber = number;
+  }
+
+  /** Returns whether it has locked rows since that savepoint, and survives a rollback to it. */
   boolean hasLockedSince(long savepointNumber) {
-    return lockSavepointNumber >= savepointNumber;
+    return lockSavepointNumber >= savepointNumber && bindSavepointNumber < savepointNumber;
   }
 
   void hideLaterWrites() {

@@ -285,6 +285,7 @@ final class TransactionBlock {
       storage.unlockKeysAfter(savepoints.getLast().writes);
       storage.awaitLockRelease();
     }
+    savepoints.getLast().restoreLocksAndConstraints.run();
   }
 
   /** A portal locks all its rows when it starts, and one that survives will return more of them. */
@@ -314,6 +315,7 @@ final class TransactionBlock {
             isStateShared ? savepoints.getLast().settings : state,
             () -> {
               restoreLocks.run();
+              context.getAdvisoryLocks().releaseRolledBackLocks();
               restoreConstraints.run();
             },
             sizeBytes));
