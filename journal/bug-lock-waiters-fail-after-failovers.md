@@ -10,8 +10,9 @@
 
 **Rejected.** Exempting lock requests by type: a commit also waits for locks, and a large lock request can fail in transfer.
 
-**Open.** A commit of 64 KiB or more still counts each loss. Its own replication can take that long and end the term, and the origin cannot tell that from a lock wait without a new reply in the protocol.
+**Second fix.** A commit of 64 KiB or more still counted each loss, because its own replication can take that long and end the term. The sequencer now sends `Outcome.LockWait` when such a commit
+begins and ends a wait for locks. Its count restarts only if the session is lost between the two.
 
-**Cost.** One clock read for each request.
+**Cost.** One clock read for each request. `Outcome` has one more type, and a bulk commit that conflicts or waits gets two more replies.
 
-**Tests.** `OverloadTest.lockRequestsKeepWaitingThroughManyFailovers` and `commitKeepsWaitingForALockThroughManyFailovers`.
+**Tests.** `OverloadTest.lockRequestsKeepWaitingThroughManyFailovers`, `commitKeepsWaitingForALockThroughManyFailovers` and `bulkCommitKeepsWaitingForALockThroughManyFailovers`.

@@ -3,6 +3,7 @@ package io.turnstile.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.workload.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -77,6 +78,39 @@ final class ContentionTest {
       for (Future<Void> writer : writers) {
         writer.get();
       }
+    }
+  }
+
+  @Test
+  void blockCommitsAfterADeadlockInASavepoint() throws Exception {
+    LocalNode node = testCluster.start(1).getNodes().getFirst();
+    String update = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection olderConnection = testCluster.connect(node);
+        Connection victimConnection = testCluster.connect(node);
+        Statement older = olderConnection.createStatement();
+        Statement victim = victimConnection.createStatement()) {
+      older.execute("CREATE TABLE wallets (id int PRIMARY KEY, balance int)");
+      older.execute("INSERT INTO wallets VALUES (1, 0), (2, 0)");
+      older.execute("BEGIN; SET LOCAL turnstile.idle_lock_timeout = '200s'; " + update + 1);
+      victim.execute("BEGIN; SET LOCAL turnstile.idle_lock_timeout = '200s'; " + update + 2);
+      victim.execute("SAVEPOINT s");
+      Future<Boolean> olderCommit =
+          executor.submit(
+              () -> {
+                older.execute(update + 2);
+                return older.execute("COMMIT");
+              });
+
+      assertThatThrownBy(() -> victim.execute(update + 1)).hasMessageContaining("deadlock");
+      victim.execute("ROLLBACK TO s");
+      assertThatThrownBy(() -> victim.execute(update + 1)).hasMessageContaining("deadlock");
+      victim.execute("ROLLBACK TO s");
+      victim.execute("COMMIT");
+
+      olderCommit.get();
+      assertThat(Queries.queryLong(olderConnection, "SELECT sum(balance) FROM wallets"))
+          .isEqualTo(3);
     }
   }
 

@@ -259,19 +259,26 @@ final class CommitProcessor {
         state.hasExplicitLocks
             ? state.hasOmittedLocks && !submission.commit().hasSentResults()
             : state.restartCount < MAX_PREFERRED_RESTART_COUNT);
+    state.lockOwner.setKeepLocksAtDeadlock(false);
     long retainedBytes = submission.countRetainedBytes();
-    long classBytes =
-        CommitBytes.isBulk(retainedBytes) ? waitingBytes.bulk() : waitingBytes.small();
+    boolean isBulk = CommitBytes.isBulk(retainedBytes);
+    long classBytes = isBulk ? waitingBytes.bulk() : waitingBytes.small();
     if (classBytes >= maxWaitingBytes
         && locks.isAnyLockedByOther(new KeyHashes(keyHashes), state)) {
       Runnable requestResend = () -> session.sendReply(requestId, new Outcome.Resend());
-      acquireLocks(session, requestId, state, keyHashes, requestResend, requestResend);
+      acquireLocks(session, requestId, state, keyHashes, isBulk, requestResend, requestResend);
     } else {
       dequeueSubmission(state);
       state.queuedSubmission = submission;
       setWaitingBytes(waitingBytes.plusCommit(retainedBytes));
       acquireLocks(
-          session, requestId, state, keyHashes, onGranted, () -> readmission.accept(submission));
+          session,
+          requestId,
+          state,
+          keyHashes,
+          isBulk,
+          onGranted,
+          () -> readmission.accept(submission));
     }
   }
 
@@ -281,8 +288,12 @@ final class CommitProcessor {
       long requestId,
       TransactionState state,
       long[] keyHashes,
+      boolean shouldReportWait,
       Runnable onGranted,
       Runnable onRestart) {
+    if (shouldReportWait) {
+      session.sendReply(requestId, new Outcome.LockWait(true));
+    }
     lockTable.acquire(
         state.lockOwner,
         keyHashes,
@@ -291,6 +302,9 @@ final class CommitProcessor {
           dequeueSubmission(state);
           if (session.isClosed()) {
             return;
+          }
+          if (shouldReportWait) {
+            session.sendReply(requestId, new Outcome.LockWait(false));
           }
           if (result == LockTable.Result.GRANTED) {
             onGranted.run();

@@ -103,6 +103,7 @@ final class LockService {
     var reads = new ReadFootprint(lock.snapshotPosition(), new KeyHashes(keptHashes), List.of());
     state.hasExplicitLocks = true;
     state.lockOwner.setPreferredVictim(state.hasOmittedLocks && !lock.hasSentResults());
+    state.lockOwner.setKeepLocksAtDeadlock(lock.shouldKeepLocksAtDeadlock());
     // The callback must not capture `lock` or `keyHashes`, which would retain the omitted keys.
     lockTable.acquire(
         state.lockOwner,

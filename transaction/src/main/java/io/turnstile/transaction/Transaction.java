@@ -99,6 +99,14 @@ public interface Transaction extends AutoCloseable {
   void unlockKeysAfter(Savepoint savepoint);
 
   /**
+   * Declares that the client can continue from this point after an error. A lock request that fails
+   * with {@code DEADLOCK} then keeps the locks on keys, until {@link #unlockKeysAfter}, {@link
+   * #rollbackTo} or {@link #close}. It has no effect beside the locks of {@link #lockRelations} or
+   * {@link #lockContendedReads}.
+   */
+  default void keepLocksAtDeadlock() {}
+
+  /**
    * Makes reads ignore the writes after {@code savepoint}, or none if it is null. The savepoint is
    * not released, and no write before it was rolled back. A scan keeps the value at its start.
    *

@@ -750,6 +750,41 @@ final class LockingTest {
   }
 
   @Test
+  void deadlockKeepsTheLocksBeforeASavepoint() {
+    byte[] laterKey = createKey(1, 3);
+    Transaction older = beginAndLock(0, FIRST_KEY);
+    Transaction victim = beginAndLock(1, SECOND_KEY);
+    victim.keepLocksAtDeadlock();
+    Transaction.Savepoint savepoint = victim.createSavepoint();
+    CompletableFuture<Boolean> wait = older.lock(List.of(SECOND_KEY), true);
+
+    simulation.await(victim.lock(List.of(laterKey), true));
+    cluster.assertFails(victim.lock(List.of(createKey(1, 0), FIRST_KEY), true), Reason.DEADLOCK);
+    victim.rollbackTo(savepoint);
+    simulation.await(victim.confirmRelease());
+
+    assertThat(List.of(isLocked(laterKey), isLocked(createKey(1, 0)))).containsOnly(false);
+    assertThat(wait).isNotDone();
+    victim.put(SECOND_KEY, encodeValue(1));
+    simulation.await(victim.commit());
+    assertThat(simulation.await(wait)).isFalse();
+  }
+
+  @Test
+  void deadlockBesideATableLockKeepsTheLocksBeforeASavepoint() {
+    Transaction older = beginAndLock(0, FIRST_KEY);
+    Transaction victim = beginAndLock(1, SECOND_KEY);
+    simulation.await(victim.lockRelations(Set.of(2L)));
+    victim.keepLocksAtDeadlock();
+    CompletableFuture<Boolean> wait = older.lock(List.of(SECOND_KEY), true);
+
+    cluster.assertFails(victim.lock(List.of(FIRST_KEY), true), Reason.DEADLOCK);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    KnownIssue.expectFailure(() -> assertThat(wait).isNotDone());
+  }
+
+  @Test
   void failedStatementReleasesTheLocksAfterItsSavepoint() {
     beginAndLock(0, createKey(1, 3));
     Transaction failed = beginAndLock(1, FIRST_KEY);

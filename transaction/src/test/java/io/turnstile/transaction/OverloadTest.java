@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerStatistics;
-import io.turnstile.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -265,8 +264,7 @@ final class OverloadTest {
 
   @Test
   void bulkCommitKeepsWaitingForALockThroughManyFailovers() {
-    CompletableFuture<LogPosition> commit = commitBehindLocksDuringFailovers(BULK_VALUE);
-    KnownIssue.expectFailure(() -> assertThat(commit).isNotCompletedExceptionally());
+    assertThat(commitBehindLocksDuringFailovers(BULK_VALUE)).isNotCompletedExceptionally();
   }
 
   private CompletableFuture<LogPosition> commitBehindLocksDuringFailovers(byte[] value) {

@@ -24,7 +24,7 @@ public final class LockTable {
   public enum Result {
     GRANTED,
     CANCELED,
-    /** The owner was the victim of a cycle, and has lost all its locks. */
+    /** The owner was the victim of a cycle; see {@link Owner#setKeepLocksAtDeadlock}. */
     DEADLOCK
   }
 
@@ -38,6 +38,7 @@ public final class LockTable {
     private boolean isYielding;
     private boolean hasLostYieldedLocks;
     private boolean isPreferredVictim;
+    private boolean shouldKeepLocksAtDeadlock;
 
     public Owner(int nodeId, long startMicros) {
       this.nodeId = nodeId;
@@ -55,6 +56,11 @@ public final class LockTable {
     /** A deadlock's victim is the youngest of its preferred owners, or else of all. */
     public void setPreferredVictim(boolean isPreferred) {
       isPreferredVictim = isPreferred;
+    }
+
+    /** By default, a deadlock's victim loses all its locks. */
+    public void setKeepLocksAtDeadlock(boolean shouldKeep) {
+      shouldKeepLocksAtDeadlock = shouldKeep;
     }
 
     private boolean isBetterVictimThan(Owner other) {
@@ -268,7 +274,9 @@ public final class LockTable {
     for (Lock lock = waiter.awaitedLock; lock != null; lock = lock.holder.awaitedLock) {
       if (lock.holder.equals(waiter)) {
         endRequest(victim, Result.DEADLOCK);
-        releaseLocks(victim);
+        if (!victim.shouldKeepLocksAtDeadlock) {
+          releaseLocks(victim);
+        }
         return;
       }
       if (lock.holder.isBetterVictimThan(victim)) {

@@ -61,6 +61,8 @@ public sealed interface Operation {
    * @param isOptional whether the transaction continues after {@link Outcome.TooManyLocks}, which a
    *     large request then gets once the capacity for optional locks is exhausted
    * @param hasSentResults as in {@link Commit}
+   * @param shouldKeepLocksAtDeadlock whether {@link Outcome.Deadlock} ends only the wait. The
+   *     origin then releases the locks that followed its savepoint
    */
   record Lock(
       long transactionId,
@@ -69,7 +71,8 @@ public sealed interface Operation {
       boolean shouldWait,
       KeyHashes postponedLocks,
       boolean isOptional,
-      boolean hasSentResults)
+      boolean hasSentResults,
+      boolean shouldKeepLocksAtDeadlock)
       implements Operation {
     /**
      * How many optional keys of a request are locked even without capacity for them. Every

@@ -47,7 +47,10 @@ public sealed interface Outcome {
    */
   record PartiallyLocked(int keyCount, long position) implements Outcome {}
 
-  /** The transaction was the youngest in a wait cycle, and has lost its locks. */
+  /**
+   * The transaction was the youngest in a wait cycle. It has lost its locks, unless its request had
+   * {@link Operation.Lock#shouldKeepLocksAtDeadlock}.
+   */
   record Deadlock() implements Outcome {}
 
   /**
@@ -55,4 +58,7 @@ public sealed interface Outcome {
    * and the origin sends it again unchanged.
    */
   record Resend() implements Outcome {}
+
+  /** A bulk commit has begun or ended a wait for locks. Its actual outcome follows. */
+  record LockWait(boolean isWaiting) implements Outcome {}
 }

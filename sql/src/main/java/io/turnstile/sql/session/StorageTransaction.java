@@ -156,7 +156,12 @@ final class StorageTransaction {
 
   /** Returns null before the first use, which {@link #rollbackTo} takes as the start. */
   Transaction.@Nullable Savepoint createSavepoint() {
-    return transaction == null ? null : transaction.createSavepoint();
+    Transaction current = transaction;
+    if (current == null) {
+      return null;
+    }
+    current.keepLocksAtDeadlock();
+    return current.createSavepoint();
   }
 
   /**

@@ -52,6 +52,10 @@ final class AttemptLocks {
   private boolean areWriteLocksOptional;
 
   private boolean hasRequestedLocks;
+  private boolean hasLocksBeforeSavepoint;
+
+  /** Whether {@link ContentionPolicy} has added a key that no statement had locked. */
+  private boolean hasUnrequestedLocks;
 
   /** When the locks of an idle client yield, if they do. Read by the origin's event loop. */
   private volatile OptionalLong yieldNanos = OptionalLong.empty();
@@ -169,7 +173,29 @@ final class AttemptLocks {
           List.copyOf(postponedKeys.subList(requestedPostponedCount, postponedKeys.size()));
       requestedPostponedCount = postponedKeys.size();
     }
-    return remote.lock(keys, shouldWait, attempt.getSnapshotPosition(), earlierKeys, isOptional);
+    return remote.lock(
+        keys,
+        shouldWait,
+        attempt.getSnapshotPosition(),
+        earlierKeys,
+        isOptional,
+        shouldKeepLocksAtDeadlock());
+  }
+
+  /** See {@link Transaction#keepLocksAtDeadlock}. */
+  void keepLocksAtDeadlock() {
+    hasLocksBeforeSavepoint |= remote.getKeyLockCount() > 0;
+  }
+
+  /**
+   * A client that retries from its savepoint would repeat the deadlock without end, if the cycle
+   * included a lock that it did not request or that no rollback releases.
+   */
+  private boolean shouldKeepLocksAtDeadlock() {
+    return hasLocksBeforeSavepoint
+        && !hasUnrequestedLocks
+        && !contention.shouldLockEverything()
+        && remote.getLockedRelationIds().isEmpty();
   }
 
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
@@ -199,6 +225,7 @@ final class AttemptLocks {
       return TRUE;
     }
     List<byte[]> keys = contention.chooseKeysToLock(statementId, ranges);
+    hasUnrequestedLocks |= keys.stream().anyMatch(remote::needsLockRequest);
     return (keys.isEmpty() ? TRUE : lockKeys(sortKeys(keys), true))
         .thenCompose(
             isCurrent ->

@@ -215,6 +215,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void keepLocksAtDeadlock() {
+    locks.keepLocksAtDeadlock();
+  }
+
+  @Override
   public CompletableFuture<Void> restartFrom(Savepoint savepoint) {
     return runWhileActive(
         () -> {

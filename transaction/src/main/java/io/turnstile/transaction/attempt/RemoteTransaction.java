@@ -129,7 +129,8 @@ public final class RemoteTransaction {
       boolean shouldWait,
       long snapshotPosition,
       List<byte[]> postponedKeys,
-      boolean isOptional) {
+      boolean isOptional,
+      boolean shouldKeepLocksAtDeadlock) {
     if (hasYielded || sessionCount != context.statistics().getSessionCount()) {
       forgetLocks();
     }
@@ -152,7 +153,8 @@ public final class RemoteTransaction {
                 shouldWait,
                 KeyHashes.ofKeys(earlierKeys),
                 isOptional,
-                hasSentResults))
+                hasSentResults,
+                shouldKeepLocksAtDeadlock))
         .thenApply(
             outcome -> {
               Arrays.stream(hashes).forEach(hash -> isLockedByHash.put(hash, true));
@@ -189,7 +191,8 @@ public final class RemoteTransaction {
                             true,
                             KeyHashes.NONE,
                             lock.isOptional(),
-                            hasSentResults),
+                            hasSentResults,
+                            lock.shouldKeepLocksAtDeadlock()),
                         result);
                   } else {
                     result.complete(outcome);
@@ -201,7 +204,7 @@ public final class RemoteTransaction {
     }
   }
 
-  private boolean needsLockRequest(byte[] key) {
+  boolean needsLockRequest(byte[] key) {
     long hash = KeyHashes.hashKey(key);
     return changedHashes.contains(hash)
         || !(isLockedByHash.getOrDefault(hash, false)
@@ -260,7 +263,14 @@ public final class RemoteTransaction {
     KeyHashes startKeys = KeyHashes.ofKeys(ranges.stream().map(KeyRange::start).toList());
     return requestLocks(
             new Operation.Lock(
-                id, snapshotPosition, startKeys, true, KeyHashes.NONE, false, hasSentResults))
+                id,
+                snapshotPosition,
+                startKeys,
+                true,
+                KeyHashes.NONE,
+                false,
+                hasSentResults,
+                false))
         .thenCompose(
             _ -> {
               lockedRelationIds = relationIds;

@@ -272,6 +272,13 @@ public final class CommitClient implements SessionClient.Listener {
     sendQueue.setCredit(replies.credit());
     cloneDetector.recordResponse();
     for (Reply reply : replies.replies()) {
+      if (reply.outcome() instanceof Outcome.LockWait(boolean isWaiting)) {
+        PendingOperation waiting = awaitingReply.get(reply.requestId());
+        if (waiting != null) {
+          waiting.hasReportedLockWait = isWaiting;
+        }
+        continue;
+      }
       PendingOperation pending = removeAwaited(reply.requestId());
       if (reply.outcome() instanceof Outcome.Stale stale
           && !stale.successorRequestIds().isEmpty()) {
@@ -402,6 +409,7 @@ public final class CommitClient implements SessionClient.Listener {
       SendQueue.Part part = sendQueue.pollPart(pending, maxBytes);
       if (part.isLast()) {
         pending.sentNanos = context.getNowNanos();
+        pending.hasReportedLockWait = false;
         pending.scanStart = logEnd;
         pending.firstScanPosition = Math.min(pending.firstScanPosition, logEnd.position().value());
         if (pending.hasOutcome()) {
@@ -473,10 +481,11 @@ public final class CommitClient implements SessionClient.Listener {
 
   /**
    * Returns whether the sequencer kept responding for longer than a call can take, without a reply
-   * to {@code pending}. A bulk commit is excluded, because its replication can take that long.
+   * to {@code pending}. A bulk commit also needs a report of its wait, because its replication can
+   * take that long.
    */
   private boolean isWaitingForLock(PendingOperation pending) {
-    return !CommitBytes.isBulk(pending.writeBytes)
+    return (!CommitBytes.isBulk(pending.writeBytes) || pending.hasReportedLockWait)
         && lastResponseNanos - pending.sentNanos > CommitProtocol.SESSION_TIMEOUT.toNanos();
   }
 

@@ -40,6 +40,9 @@ final class PendingOperation {
   /** When the last fragment was last sent. */
   long sentNanos;
 
+  /** The last {@link Outcome.LockWait} since then. */
+  boolean hasReportedLockWait;
+
   /** The number of sessions that ended without its outcome, since it last waited for a lock. */
   int lostSessionCount;
 
