@@ -300,6 +300,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public KeyValueIterator scanUntracked(KeyRange range, boolean isReverse) {
+      if (freshness instanceof Freshness.Validated && !isStrict) {
+        throw new IllegalStateException("an untracked scan needs a strict snapshot");
+      }
       return openIterator(range, isReverse, new AtomicReference<>());
     }
 

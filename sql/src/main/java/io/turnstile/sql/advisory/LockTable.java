@@ -72,13 +72,13 @@ final class LockTable {
     this.monitor = monitor;
   }
 
-  /** Returns the renewal ID of each stored lease, by its ID. The read is not validated. */
+  /** Returns the renewal ID of each stored lease, by its ID. The snapshot can be stale. */
   static Map<UUID, Long> readRenewalIds(Transaction transaction) {
     BinaryWriter prefix = KeyLayout.startKey(RELATION_ID);
     KeyLayout.writeInteger(prefix, LEASE_KEY);
     Map<UUID, Long> renewalIds = new HashMap<>();
     try (KeyValueIterator leases =
-        transaction.scanUntracked(KeyRange.ofPrefix(prefix.toByteArray()), false)) {
+        transaction.scan(KeyRange.ofPrefix(prefix.toByteArray()), false)) {
       while (leases.advance()) {
         byte[] key = leases.getKey();
         var id = ByteBuffer.wrap(key, key.length - 2 * Long.BYTES, 2 * Long.BYTES);
