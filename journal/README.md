@@ -417,6 +417,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A staged transaction waited twice for a sequencer](bug-staged-write-waits-twice.md)
 - [Reverse scans stepped through a dropped relation](bug-index-commit-stalls.md)
 - [A large transaction's `COMMIT` never ended](bug-heartbeat-starves-staged-commit.md)
+- [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)
+- [A rolling restart stopped the cluster after a voter had copied its data](bug-ready-before-promotion.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
 - [A locking query delayed the release of advisory locks](bug-locking-query-keeps-advisory-locks.md)
 - [A locking query returns a row that its own statement updated](bug-locking-query-returns-own-update.md)

@@ -49,6 +49,7 @@ public final class StatusService {
   private final CommitPathMonitor commitPathMonitor;
   private final CopyTimeEstimator copyTimeEstimator = new CopyTimeEstimator();
   private final JoinStallDetector stallDetector = new JoinStallDetector();
+  private final PromotionMonitor promotionMonitor = new PromotionMonitor();
   private final EventLoop eventLoop;
 
   StatusService(
@@ -109,7 +110,18 @@ public final class StatusService {
                 + " exceeds "
                 + MAX_READY_LAG.toMillis()
                 + "; check this node's disk space and load")
-        : commitPathMonitor.findProblem();
+        : commitPathMonitor.findProblem().or(this::updatePromotionWait);
+  }
+
+  private Optional<String> updatePromotionWait() {
+    if (core.getOrigin().getNotServingReason().isPresent()) {
+      promotionMonitor.recordNotServing();
+      return Optional.empty();
+    }
+    return promotionMonitor.findWaitReason(
+        core.getLifecycle().getStatus().nodeId(),
+        core.getMembershipView().getMembership().map(Membership::members).orElse(List.of()),
+        clock.getMonotonicNanos());
   }
 
   public NodeStatus getStatus(boolean includesMembers) {
@@ -229,6 +241,7 @@ public final class StatusService {
   }
 
   private void takeSample() {
+    var _ = updatePromotionWait();
     commitPathMonitor.startProbe();
     writeStatistics.takeSample();
     stallDetector.takeSample(
