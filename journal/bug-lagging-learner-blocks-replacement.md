@@ -23,7 +23,8 @@ Growth can stay at two or four voters while the last candidate lags, as it alrea
 
 **Demotions.** A demotion or an operator's removal also waited while all candidates lagged. Once each has timed out, it now proceeds as if they were dead, with the same checks of the remaining voters.
 That can leave two or four voters until a candidate catches up. The removal of one of two voters still waits on purpose, because it would leave commits on one disk.
-`LaggingLearnerTest.demotionDoesNotWaitForALaggingOnlyCandidate` and `oneOfTwoVotersKeepsItsVoteInsteadOfWaitingForALaggingCandidate` test this; it has not run on real processes.
+`LaggingLearnerTest.demotionDoesNotWaitForALaggingOnlyCandidate` and `oneOfTwoVotersKeepsItsVoteInsteadOfWaitingForALaggingCandidate` test this.
+On real processes with a replica limited to 32 Mbit/s, `node remove` ended after the first timeout, in 9 s. That run did not reproduce the endless wait: without the fix, the learner fell silent, and it took 11 s.
 
 **Tests.** In `LaggingLearnerTest`, `healthyReplicaReplacesADeadVoter` and `replicaThatStopsLaggingIsPromotedAfterItsTimeouts` fail without the fix,
 and `slowLearnerIsPromotedIfOneBatchOutlastsTheInitialTimeout` without the backoff. `VoterPlannerTest` checks the order of candidates.

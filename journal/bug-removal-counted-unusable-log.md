@@ -10,7 +10,7 @@
 while the removed node still answers, and the guard retries for 5 s.
 
 **Cost.** A removal reads the unread log on each node that has it. After 6 s it is refused; the read continues, and a repetition within an hour reuses it.
-Damage that no node can repair, even earlier in the same segment, blocks the removal until the archiver passes it or `log release` runs.
+Unread damage that no node can repair blocks the removal until `log release` runs.
 There is a new peer method, `backup.verifyLogRange`, and the three others carry the recovery count.
 
 **Tests.** `RemovalGuardTest.aNodeWithADamagedEntryCountsOnlyAfterItsRepair` and `aNodeWithADiscardedHistoryDoesNotCount`.

@@ -387,8 +387,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   /**
    * Reads from disk the committed batches of the segment that continues {@code position}, or of the
-   * first one if that is purged. Returns the position through which the log is intact, or empty
-   * after damage, which {@link #findDamage} then reports. Blocks.
+   * first one if that is purged. Returns the position through which the log is intact, or empty for
+   * damage after {@code position}, which {@link #findDamage} then reports. Blocks.
    */
   public Optional<LogPosition> verifySegmentAfter(LogPosition position) {
     int sequence = resetSequence.get();
@@ -404,10 +404,19 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     }
     LogPosition end = LogPosition.min(limit, segment.end().position());
     Cursor cursor = segment.start();
-    while (cursor.position().isBefore(end)
-        && reader.read(segment, cursor, limit, MAX_SYNC_BYTES)
-            instanceof ReadResult.Batches(List<Batch> batches)) {
-      cursor = batches.getLast().getEndCursor();
+    while (cursor.position().isBefore(end)) {
+      Optional<Cursor> next =
+          reader.read(segment, cursor, limit, MAX_SYNC_BYTES)
+                  instanceof ReadResult.Batches(List<Batch> batches)
+              ? Optional.of(batches.getLast().getEndCursor())
+              : reader
+                  .findNextIndexed(segment, cursor.position(), limit)
+                  .map(SegmentReader.Location::cursor)
+                  .filter(intact -> !intact.position().isAfter(position));
+      if (next.isEmpty()) {
+        break;
+      }
+      cursor = next.get();
     }
     if (sequence != resetSequence.get()) {
       reader.forgetBefore(new LogPosition(Long.MAX_VALUE));

@@ -98,7 +98,8 @@ class SegmentedChangeLogTest {
   @Test
   void verifiesASegmentOnlyAfterItsRepair() {
     createLogWithDamageInSecondEntry(20);
-    assertThat(log.verifySegmentAfter(LogPosition.ZERO)).isEmpty();
+    assertThat(log.verifySegmentAfter(chain.get(1).getEndCursor().position())).isPresent();
+    assertThat(log.verifySegmentAfter(chain.get(0).getEndCursor().position())).isEmpty();
 
     log.repair(chain.subList(1, 2), List.of());
 
