@@ -237,6 +237,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A `SKIP LOCKED` cursor omitted free rows](bug-skip-locked-cursor-omits-free-rows.md)
 - [A locking cursor returned rows that its transaction had changed](bug-locking-cursor-returns-changed-row.md)
 - [A portal skipped rows after a failed `MOVE`](bug-portal-survives-failed-move.md)
+- [A failed cursor no longer existed after `ROLLBACK TO`](bug-failed-cursor-disappears.md)
 - [A locking cursor raised the error of a later row](bug-locking-cursor-early-error.md)
 - [A voter that could not store its term stayed ready](bug-unwritable-vote-file.md)
 - [`verify` made the only correct node copy wrong rows](bug-verify-outvoted-correct-copy.md)

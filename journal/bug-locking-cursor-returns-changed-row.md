@@ -6,18 +6,43 @@
 
 **Cause.** A locking query buffers its rows when it starts, and nothing checked them again.
 
-**Fix, in part.** `LockedRowTracker` records the keys behind each buffered row, with a digest of the transaction's write of each. `RecheckedResult` skips a row whose digests differ at its fetch.
-Such a row counts for neither `LIMIT` nor `OFFSET`, so the query then runs again, without the later writes, and locks the rows that follow its last one.
+**First fix.** Each buffered row got its keys and a digest of the transaction's write of each, and a fetch skipped a row whose digests differed. Testers found its faults:
 
-**Follow-up.** A second tester found that a condition without columns, such as `1 = 1`, disabled the check, and that many open cursors with `LIMIT` kept writes from being staged, which gave `54000` at 80 MiB.
-Such a cursor now releases its view of the earlier writes, and gets `54000` if it later skips a changed row. A third tester reached that with 60 cursors and 30 MB (`MemoryLimitTest.stagesLargeTransactionBesideLockingCursorsWithALimit`).
+- It took about 150 bytes for each row, so 1,000,000 rows got `53200` at `--memory 2GiB`.
+- Each fetch of a replacement ran the query again: 22.6 s for 2,000 single fetches.
+- A cursor with a `LIMIT` released its savepoint so that writes could be staged, and then got `54000` for any changed row, even below the `LIMIT`.
+- A volatile order gave too few replacements, and a second write of the same value was not detected.
+- Above a sort, join, aggregate or set operation the old row was still returned.
 
-**Open.** Above a sort, join, aggregate or set operation over a locking subquery, an output row has no keys, so the old row is still returned. A query with side effects cannot run twice,
-and rows that an enclosing condition excludes are not recorded: both skip a changed row, but count it for `LIMIT` and `OFFSET`. All need the plan to lock each row when it is fetched.
-With a volatile order, the second run can find too few replacements. A second update that stores the same value as the transaction's earlier write is not detected.
+**Fix, in part.** The query still locks and buffers its rows at its start. `LockedRowTracker` records which rows of the locking operators each output row has consumed, and a fetch checks those.
+If one has changed, and skipping its output row is not enough, the query is resumed once: `LockedScan` replays the recorded rows, and the operators above it compute the rest as it is fetched.
+It locks all missing rows of a `LIMIT` together. `random()` has the same seed in both runs.
 
-**Cost.** About 150 bytes of query memory for each row of a locking cursor or of a portal with a row limit. One run of the query for each fetch that needs replacements.
-At `--memory 2GiB`, a locking cursor over 1,000,000 integers now gets `53200`; 500,000 fit.
+`LaterWrites` detects a write by its position after the cursor's savepoint, or without that savepoint through `Transaction.watchWrites`.
+Before a cursor with a `LIMIT` releases the savepoint, it reads up to 1,024 spare rows or 1 MiB.
 
-**Tests.** `PortalTest.lockingCursorSkipsRowsThatItsTransactionChangedLater`, `changedRowsCountForNeitherLimitNorOffset` and `portalLocksTheRowThatReplacesAChangedOne`.
-`someLockingCursorsStillCountADeletedRow` is an expected failure.
+**Open, and the attempts.**
+
+| Case | Attempt | Why it failed |
+|---|---|---|
+| `setval`, `set_config` or advisory locks: the query is not resumed | Resume it anyway | `pg_try_advisory_lock` took its locks twice, so one unlock did not release them |
+| Another volatile call above the locks, after the first fetch | Replay it anyway | A condition chose other rows in the replay, so the cursor continued at another position |
+| A join or set operation consumes over 16 MiB, after the first fetch | Record without a limit | An aggregate over 10,000,000 rows of `FOR SHARE`, which otherwise needs no memory, got `53200` |
+| A locking subquery inside a locking query, which reads its input in batches | [Lock rows as they are fetched](bug-locks-of-unfetched-rows.md) | Plain cursors got `40001` |
+
+Two errors remain. Without its savepoint, a cursor gets `54000` if its spare rows run out, or if its plan has more than conditions and limits above the locks.
+A cursor with `ORDER BY` gets `40001` if a volatile condition excludes its last recorded row, because that row marks where the replacements begin.
+
+**Cost.** About 40 bytes of query memory for each row, and the selected columns too under a `LIMIT`, in a subquery, or after a write that follows the Bind. `FOR UPDATE` now releases each locked row as it buffers it, which offsets that.
+A resumed query with `nextval` leaves a gap in the sequence. `ROLLBACK TO` keeps the row locks while a cursor that has locked replacements after that savepoint has not reached its end.
+Spare rows count as read, except under `SKIP LOCKED`. A cursor over more than 250,000 rows that its transaction wrote earlier keeps its savepoint.
+
+**Check on real processes.** Random sequences of writes, fetches and rollbacks over 30 query shapes, through cursors and portals, gave the rows of PostgreSQL 15.
+The exception is a select list that fails on a skipped or unfetched row, for which only PostgreSQL raises the error. The 2,000 fetches take 0.2 s.
+`FOR SHARE` over 1,000,000 rows fits at `--memory 2GiB`; `FOR UPDATE` reaches the [limit on row locks](../docs/transactions.md#limits) first.
+
+**Tests.** In `PortalTest`: `lockingCursorSkipsRowsThatItsTransactionChangedLater`, `changedRowsCountForNeitherLimitNorOffset`, `portalLocksTheRowThatReplacesAChangedOne`, `lockingCursorDoesNotCountADeletedRow`,
+`enclosingQuerySkipsARowThatWasDeletedBetweenFetches`, `lockingCursorReplacesAllChangedRowsUnderAVolatileOrder`, `lockingCursorSkipsARowAfterASecondWriteOfItsValue`,
+`singleFetchesShareOneSearchForReplacementsAndKeepItsLocks` and `lockingCursorNeedsNoMoreMemoryThanItsLockedAndBufferedRows`.
+`MemoryLimitTest.stagesLargeTransactionBesideLockingCursorsWithALimit` and `StagingTest.watchDetectsRewrittenValuesAcrossStagingAndRollback`.
+Expected failures: `PortalTest.someLockingCursorsStillCountADeletedRow` and `replacementStillFailsIfAVolatileConditionExcludesTheLastRow`, and `MemoryLimitTest.lockingCursorWithoutItsSavepointReplacesOnlyItsSpareRows`.

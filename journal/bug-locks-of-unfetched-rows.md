@@ -18,6 +18,9 @@ error when its row is fetched (`PortalTest.skipLockedCursorRetainsNoUnselectedCo
 which is worse than a wait. A cursor over a join or `WITH` around the locking query, or with side effects or a `LIMIT`, also locks at once: its
 rows cannot be computed before it is known which are locked.
 
+**Failed attempt.** Each cursor began as a [resumed query](bug-locking-cursor-returns-changed-row.md), which locks batches of doubling size. After `FETCH 1` the second row was free, but five fetches locked eight rows.
+Under a sort, another transaction's update of an unfetched row made a later fetch fail with `40001`, where PostgreSQL returns all rows.
+
 **Cost.** One round trip for each fetch. Under an enclosing condition, one for each of the first 32 rows, and about 40 for each tenfold after that.
 
 **Tests.** `RowLockingTest.locksOnlyTheRowsThatAnEnclosingQueryReads` and `leavesUnfetchedRowsUnlocked`, `PortalTest.skipLockedPortalLocksEachRowWhenItIsFetched`

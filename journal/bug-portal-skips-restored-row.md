@@ -7,12 +7,12 @@ With `ORDER BY` and `LIMIT` over thousands of rows, no other row replaced a skip
 
 **Cause.** The first Execute buffers all rows, so it decided which to skip before they were due. `FOR SHARE` had no such filter, and a sort kept only as many rows as the `LIMIT`.
 
-**Fix.** If the first run skips a row and the portal has a row limit, that run only takes the locks; the rows are computed again as they are fetched. A `SKIP LOCKED` portal keeps a changed
-candidate until it is due. `FOR SHARE` has the same `ChangedRowFilter`, which also lifts the bound of a sort.
+**Fix.** The first run records the skipped rows between the locked ones. If one is restored before it is due, the [query is resumed](bug-locking-cursor-returns-changed-row.md), and locks it.
+A `SKIP LOCKED` portal without a `LIMIT` keeps a changed candidate until it is due. `FOR SHARE` has the same `ChangedRowFilter`, which also lifts the bound of a sort.
 
-**Still open.** A query with side effects cannot run twice, and a second run of `SKIP LOCKED` with a `LIMIT` would choose other rows. Both need the plan to lock each row when it is fetched.
+**Still open.** A query with `setval`, `set_config` or advisory locks is not resumed. In an attempt, it took its advisory locks twice.
 
-**Cost.** Such a query runs twice. `FOR SHARE` reads the keys of its rows.
+**Cost.** One round trip for each restored row. `FOR SHARE` reads the keys of its rows.
 
-**Test.** `PortalTest.boundLockingQueryReturnsARowWhoseChangeWasRolledBack`, `boundLockingQuerySortsEnoughRowsToReplaceChangedOnes` and `boundLockingQuerySkipsRowsThatItsTransactionChangedLater`;
+**Test.** `PortalTest.boundLockingQueryReturnsARowWhoseChangeWasRolledBack`, `boundLockingQueryWithALimitReturnsARowWhoseChangeWasRolledBack`, `boundLockingQuerySortsEnoughRowsToReplaceChangedOnes` and `boundLockingQuerySkipsRowsThatItsTransactionChangedLater`;
 `boundLockingQueryStillSkipsARowWhoseChangeWasRolledBack` is an expected failure.

@@ -103,6 +103,30 @@ final class MemoryLimitTest {
       assertThat(Queries.queryLong(connection, "FETCH 1 c10")).isEqualTo(2);
 
       Queries.execute(connection, "DELETE FROM seat WHERE id = 2");
+      assertThat(Queries.queryLong(connection, "FETCH 1 c11")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void lockingCursorWithoutItsSavepointReplacesOnlyItsSpareRows() throws Exception {
+    try (Connection connection = testCluster.connect(testCluster.start(1).getNode(0))) {
+      Queries.execute(connection, "CREATE TABLE document (id int PRIMARY KEY, body text)");
+      Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY)");
+      connection.setAutoCommit(false);
+      Queries.execute(connection, "INSERT INTO seat SELECT generate_series(1, 2000)");
+      for (int id = 0; id < 50; id++) {
+        Queries.execute(
+            connection,
+            "DECLARE c%d CURSOR FOR SELECT id FROM seat ORDER BY id LIMIT %d FOR UPDATE"
+                .formatted(id, id == 10 ? 5000 : 1));
+        Queries.execute(
+            connection, "INSERT INTO document VALUES (" + id + ", repeat('x', 1000000))");
+      }
+      Queries.execute(connection, "UPDATE seat SET id = id WHERE id < 1000");
+      assertThat(Queries.queryLong(connection, "FETCH 1 c9")).isEqualTo(1000);
+
+      Queries.execute(connection, "DELETE FROM seat WHERE id < 2000");
+      assertThat(Queries.queryLong(connection, "FETCH ALL c10")).isEqualTo(2000);
       KnownIssue.expectFailure(
           () ->
               assertThatCode(() -> Queries.queryLong(connection, "FETCH 1 c11"))

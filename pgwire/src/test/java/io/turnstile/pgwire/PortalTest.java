@@ -71,9 +71,17 @@ final class PortalTest extends ServerTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"LIMIT 2 FOR UPDATE SKIP LOCKED", "LIMIT nextval('numbers') FOR UPDATE"})
-  void boundLockingQueryStillSkipsARowWhoseChangeWasRolledBack(String clause) throws IOException {
+  void boundLockingQueryWithALimitReturnsARowWhoseChangeWasRolledBack(String clause)
+      throws IOException {
     client.query("CREATE SEQUENCE numbers START 2");
-    String reply = fetchAcrossRolledBackUpdate(clause);
+    assertThat(fetchAcrossRolledBackUpdate(clause)).isEqualTo("D:2 s Z:T");
+    assertThat(executePortal(0)).isEqualTo("C:SELECT 0 Z:T");
+  }
+
+  @Test
+  void boundLockingQueryStillSkipsARowWhoseChangeWasRolledBack() throws IOException {
+    String reply =
+        fetchAcrossRolledBackUpdate("LIMIT set_config('app.count', '2', true)::int FOR UPDATE");
     KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("D:2 s Z:T"));
   }
 
@@ -324,13 +332,138 @@ final class PortalTest extends ServerTestBase {
         "(SELECT * FROM items ORDER BY id LIMIT 1 FOR UPDATE) locked WHERE total >= 0",
         "items WHERE nextval('numbers') > 0 ORDER BY id LIMIT 1 FOR UPDATE"
       })
-  void someLockingCursorsStillCountADeletedRow(String source) throws IOException {
+  void lockingCursorDoesNotCountADeletedRow(String source) throws IOException {
     client.query("CREATE SEQUENCE numbers; INSERT INTO items VALUES (2, 0)");
     client.query("DECLARE c CURSOR FOR SELECT id FROM " + source);
     client.query("DELETE FROM items WHERE id = 1");
-    String reply = client.query("FETCH 1 c");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:2 C:FETCH 1 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id FROM (SELECT id FROM items ORDER BY id LIMIT 2 FOR UPDATE) l LEFT JOIN items USING (id)",
+        "id FROM (SELECT id FROM items ORDER BY id FOR SHARE) l UNION ALL SELECT 0 WHERE false",
+        "(SELECT id FROM items WHERE id >= g ORDER BY id LIMIT 1 FOR UPDATE) FROM items i, generate_series(1, 2) g WHERE i.id = 1 FOR UPDATE OF i",
+        "id FROM generate_series(1, 2) g, LATERAL (SELECT id FROM items WHERE id >= g ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) l",
+        "(SELECT id FROM items WHERE id >= g ORDER BY id LIMIT 1 FOR UPDATE) FROM generate_series(1, 2) g"
+      })
+  void enclosingQuerySkipsARowThatWasDeletedBetweenFetches(String query) throws IOException {
+    assertThat(fetchAcrossDeletion(query)).isEqualTo("T D:3 C:FETCH 1 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id FROM items WHERE pg_try_advisory_xact_lock(id) ORDER BY id LIMIT 2 FOR UPDATE",
+        "id FROM (SELECT id FROM items ORDER BY id LIMIT 2 FOR UPDATE) l WHERE clock_timestamp() > '2020-01-01'",
+        "g FROM items i, generate_series(i.id, 3) g WHERE i.id = 1 AND EXISTS (SELECT FROM items WHERE id = g FOR UPDATE) FOR UPDATE OF i",
+        "id FROM (SELECT id, g FROM items, generate_series(id, 100000) g FOR SHARE OF items OFFSET 0) l WHERE g = 9 UNION ALL SELECT 0 WHERE false"
+      })
+  void someLockingCursorsStillCountADeletedRow(String query) throws IOException {
+    String reply = fetchAcrossDeletion(query);
     assertThat(reply).endsWith("Z:T");
-    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:2 C:FETCH 1 Z:T"));
+    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:3 C:FETCH 1 Z:T"));
+  }
+
+  @Test
+  void replacementStillFailsIfAVolatileConditionExcludesTheLastRow() throws IOException {
+    client.query("CREATE SEQUENCE numbers");
+    String reply =
+        fetchAcrossDeletion(
+            "id FROM items WHERE nextval('numbers') <> 4 ORDER BY id LIMIT 2 FOR UPDATE");
+    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:3 C:FETCH 1 Z:T"));
+  }
+
+  private String fetchAcrossDeletion(String query) throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    client.query("DECLARE c CURSOR FOR SELECT " + query);
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    client.query("DELETE FROM items WHERE id = 2");
+    return client.query("FETCH ALL c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORDER BY random() LIMIT 100 FOR UPDATE",
+        "ORDER BY gen_random_uuid() LIMIT 100 FOR UPDATE SKIP LOCKED",
+        "ORDER BY total, random() LIMIT 100 FOR SHARE"
+      })
+  void lockingCursorReplacesAllChangedRowsUnderAVolatileOrder(String clauses) throws IOException {
+    connect().query("INSERT INTO items SELECT g, 10 FROM generate_series(2, 200) g");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM items " + clauses);
+    client.query("DELETE FROM items WHERE id % 2 = 0");
+    String reply = client.query("FETCH ALL c");
+    assertThat(reply).endsWith("C:FETCH 100 Z:T").doesNotContainPattern("D:\\d*[02468] ");
+    assertThat(reply.split(" ", -1)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void skipLockedReplacementIsAFreeRowThatChangedAfterDeclare() throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    client.query("DECLARE c CURSOR FOR " + FREE_ITEMS + " LIMIT 1");
+    client.query("DELETE FROM items WHERE id = 1");
+    connect().query("UPDATE items SET total = 1 WHERE id = 2");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:2 C:FETCH 1 Z:T");
+  }
+
+  @Test
+  void replacementRowsFollowTheRandomKeysOfTheFetchedOnes() throws IOException {
+    connect().query("INSERT INTO items SELECT g, 10 FROM generate_series(2, 200) g");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT random(1000, 9999) r FROM items ORDER BY r LIMIT 100 FOR UPDATE");
+    client.query("DELETE FROM items WHERE id % 2 = 0");
+    assertThat(client.query("FETCH ALL c").split(" ", -1))
+        .filteredOn(message -> message.startsWith("D:"))
+        .hasSize(100)
+        .isSorted();
+  }
+
+  @Test
+  void singleFetchesShareOneSearchForReplacementsAndKeepItsLocks() throws IOException {
+    connect().query("INSERT INTO items SELECT g, 10 FROM generate_series(2, 200) g");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM items ORDER BY id LIMIT 100 FOR UPDATE");
+    client.query("DELETE FROM items WHERE id <= 100; SAVEPOINT a");
+    long initialReadCount = replica.getEntryReadCount();
+    for (int id = 101; id <= 200; id++) {
+      assertThat(client.query("FETCH 1 c; ROLLBACK TO a")).startsWith("T D:" + id + " ");
+    }
+    assertThat(replica.getEntryReadCount() - initialReadCount).isLessThan(400);
+    assertThat(replica.lockReleaseRequestCount).hasValue(0);
+    client.query("FETCH 1 c; ROLLBACK TO a");
+    assertThat(replica.lockReleaseRequestCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "LIMIT 2 FOR SHARE", "FOR UPDATE SKIP LOCKED"})
+  void lockingCursorSkipsARowAfterASecondWriteOfItsValue(String clause) throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM items ORDER BY id " + clause);
+    client.query("UPDATE items SET total = 0 WHERE id = 2");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:1 D:3 C:FETCH 2 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "LIMIT 20000 FOR UPDATE"})
+  void lockingCursorNeedsNoMoreMemoryThanItsLockedAndBufferedRows(String clause)
+      throws IOException {
+    connect().query("INSERT INTO items SELECT g, 10 FROM generate_series(2, 20000) g");
+    assertThat(client.query("DECLARE c CURSOR FOR SELECT id FROM items " + clause)).endsWith("Z:T");
+    assertThat(queryMemory.getUsedBytes()).isLessThan(20_000 * 144);
+  }
+
+  @Test
+  void failedCursorExistsUntilItIsClosedOrItsTransactionEnds() throws IOException {
+    String declaration =
+        "DECLARE c CURSOR WITH HOLD FOR SELECT 1 / (2 - g) FROM generate_series(1, 3) g";
+    assertThat(client.query(declaration + "; SAVEPOINT a; MOVE 3 c")).endsWith("E:22012 Z:E");
+    assertThat(client.query("ROLLBACK TO a; FETCH 1 c")).endsWith("E:55000 Z:E");
+    assertThat(client.query("ROLLBACK TO a; " + declaration)).endsWith("E:42P03 Z:E");
+    assertThat(client.query("ROLLBACK TO a; CLOSE c")).endsWith("C:CLOSE CURSOR Z:T");
+    assertThat(client.query(declaration + "; SAVEPOINT b; MOVE 3 c")).endsWith("E:22012 Z:E");
+    assertThat(client.query("ROLLBACK TO b; COMMIT")).endsWith("C:COMMIT Z:I");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("E:34000 Z:I");
   }
 
   @Test

@@ -27,6 +27,10 @@ final class DataStatement implements SqlStatement {
   private static final Set<Parser.Effect> SKIP_LOCKED_QUERY_EFFECTS =
       Set.of(Parser.Effect.LOCK, Parser.Effect.SKIP_LOCKED);
 
+  /** A second run with these effects only leaves a gap in a sequence. */
+  private static final Set<Parser.Effect> REPEATABLE_EFFECTS =
+      Set.of(Parser.Effect.LOCK, Parser.Effect.SKIP_LOCKED, Parser.Effect.SEQUENCE);
+
   private final String text;
   private final int tokenCount;
   private final List<Token> literals = new ArrayList<>();
@@ -156,24 +160,7 @@ final class DataStatement implements SqlStatement {
             context,
             isReadOnly(),
             () -> executeWithinBoundary(transaction, parameters, context, ticket));
-    WriteBoundary boundary = context.findWriteBoundary();
-    if (boundary == null
-        || !context.isFetchedInParts()
-        || !properties.effects().equals(Set.of(Parser.Effect.LOCK))
-        || !(result instanceof PlanResult buffered && buffered.hasSkippedChangedRow())) {
-      return addRecheck(result, transaction, parameters, context);
-    }
-    // ROLLBACK TO can undo the change of a skipped row before that row is due, so the rows are
-    // computed again as they are fetched.
-    buffered.close();
-    Frame frame =
-        createFrame(
-            buffered.getPlan(), transaction, parameters, context, DeferredActions.create(false));
-    frame.markRowsAlreadyLocked();
-    LockedRowTracker.trackRows(frame, buffered.getPlan().query().root(), true);
-    var unbuffered = new PlanResult(buffered.getPlan(), frame, properties);
-    unbuffered.hideWritesAfter(boundary);
-    return addRecheck(unbuffered, transaction, parameters, context);
+    return addRecheck(result, transaction, parameters, context);
   }
 
   /** Wraps {@code result} in a {@link RecheckedResult} if its locked rows are tracked. */
@@ -189,13 +176,15 @@ final class DataStatement implements SqlStatement {
     if (tracker == null) {
       return result;
     }
+    // The session's time zone can change before a second run.
+    var statement = literalZone != null ? this : new DataStatement(this, context.getTimeZone());
     return new RecheckedResult(
         rows,
         tracker,
         transaction,
         context,
         () ->
-            createFrame(
+            statement.createFrame(
                 rows.getPlan(), transaction, parameters, context, DeferredActions.create(false)));
   }
 
@@ -255,7 +244,7 @@ final class DataStatement implements SqlStatement {
     frame.setTicket(ticket);
     if (context.isFetchedInParts() && locksRows() && isQuery()) {
       LockedRowTracker.trackRows(
-          frame, plan.query().root(), SKIP_LOCKED_QUERY_EFFECTS.containsAll(properties.effects()));
+          frame, plan.query(), REPEATABLE_EFFECTS.containsAll(properties.effects()));
     }
     if (properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE)) {
       frame.getSequences().followOtherNodes();

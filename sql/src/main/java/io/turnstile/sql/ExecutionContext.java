@@ -3,6 +3,8 @@ package io.turnstile.sql;
 import io.turnstile.sql.function.FunctionContext;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement needs from its session. */
@@ -42,6 +44,16 @@ public interface ExecutionContext extends FunctionContext {
   /** Returns null unless the statement is a query that was bound before a write. */
   default @Nullable WriteBoundary findWriteBoundary() {
     return null;
+  }
+
+  /** Returns how many savepoints the session has created. */
+  default long getLastSavepointNumber() {
+    return 0;
+  }
+
+  /** Calls {@code step}, during which {@link #getRandom} may return {@code random}. */
+  default <T> T runWithRandom(RandomGenerator random, Supplier<T> step) {
+    return step.get();
   }
 
   /** Returns whether the statement runs under a cursor or a portal's row limit. */

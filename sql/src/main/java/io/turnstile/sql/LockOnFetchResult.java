@@ -53,17 +53,13 @@ final class LockOnFetchResult implements StatementResult {
   private final LockRows locks;
   private @Nullable Frame frame;
 
-  /** False once a row was returned, or {@code visibleEnd} was released. */
+  /** False once a row was returned, or the savepoint of {@code laterWrites} was released. */
   private boolean canRepeat = true;
 
   /** The candidates that were skipped because another transaction has changed them. */
   private final Set<ByteBuffer> changedKeys = new LinkedHashSet<>();
 
-  /** The end of the writes that a repetition sees. It is set at most once. */
-  private @Nullable WriteBoundary visibleEnd;
-
-  private boolean hasHiddenWrites;
-
+  private final LaterWrites laterWrites;
   private boolean isMaterialized;
   private boolean hasAllowance = true;
   private long parameterBytes;
@@ -81,6 +77,7 @@ final class LockOnFetchResult implements StatementResult {
     this.transaction = transaction;
     this.context = context;
     this.frameFactory = frameFactory;
+    laterWrites = new LaterWrites(transaction);
     columns = plan.description().columns();
   }
 
@@ -124,8 +121,7 @@ final class LockOnFetchResult implements StatementResult {
   }
 
   private byte[] computeDigest(byte[] key) {
-    return LockedRowTracker.computeDigest(
-        transaction.getUntracked(key), transaction.hasWritten(key));
+    return LockedRowTracker.computeDigest(transaction, key);
   }
 
   @Override
@@ -199,9 +195,7 @@ final class LockOnFetchResult implements StatementResult {
   private void repeatQuery() {
     context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
     StatementRepeater.runStep(
-        transaction,
-        context,
-        () -> visibleEnd == null ? readCandidates() : visibleEnd.runWithin(this::readCandidates));
+        transaction, context, () -> laterWrites.runHidden(this::readCandidates));
   }
 
   /** Locks candidates until {@code lockedRows} has {@code count} rows or none is left. */
@@ -218,6 +212,9 @@ final class LockOnFetchResult implements StatementResult {
         context.checkCancellation();
         Candidate candidate = candidates.remove();
         examined.add(candidate);
+        if (laterWrites.containsKey(candidate.key)) {
+          continue;
+        }
         // The lock detects only the changes after the present snapshot, which may be a newer one.
         if (Arrays.equals(computeDigest(candidate.key), candidate.digest)) {
           batch.add(candidate);
@@ -273,9 +270,8 @@ final class LockOnFetchResult implements StatementResult {
    */
   @Override
   public void hideLaterWrites() {
-    if (!hasHiddenWrites) {
-      hasHiddenWrites = true;
-      visibleEnd = new WriteBoundary(transaction, transaction.createSavepoint());
+    if (!laterWrites.hasStarted()) {
+      laterWrites.startAtNextWrite();
     }
     while (!isMaterialized && !lockedRows.isEmpty()) {
       candidates.addFirst(lockedRows.removeLast());
@@ -284,27 +280,18 @@ final class LockOnFetchResult implements StatementResult {
 
   /** Like {@link #hideLaterWrites}, for a new result and an earlier {@code boundary}. */
   void hideWritesAfter(WriteBoundary boundary) {
-    boundary.retain();
-    hasHiddenWrites = true;
-    visibleEnd = boundary;
+    laterWrites.startAtBoundary(boundary);
   }
 
   @Override
   public boolean releaseRetainedWrites() {
-    if (visibleEnd == null || !transaction.shouldReleaseSavepoint(visibleEnd.getSavepoint())) {
-      return false;
-    }
-    releaseBoundary();
-    return true;
-  }
-
-  private void releaseBoundary() {
-    canRepeat = false;
-    hasHiddenWrites = true;
-    if (visibleEnd != null) {
-      visibleEnd.release();
-      visibleEnd = null;
-    }
+    boolean isReleased =
+        laterWrites.shouldReleaseSavepoint()
+            && laterWrites.tryReleaseSavepoint(
+                () -> candidates.stream().map(Candidate::key),
+                Objects.requireNonNull(frame)::reserveMemory);
+    canRepeat &= !isReleased;
+    return isReleased;
   }
 
   @Override
@@ -323,7 +310,8 @@ final class LockOnFetchResult implements StatementResult {
 
   @Override
   public void close() {
-    releaseBoundary();
+    canRepeat = false;
+    laterWrites.close();
     discardRows();
   }
 

@@ -10,6 +10,7 @@ import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,13 @@ final class PlanResult implements StatementResult {
   /** What ended the rows early. It is thrown again after the buffered rows. */
   private @Nullable RuntimeException failure;
 
-  /** Set by {@link #hideLaterWrites} or {@link #hideWritesAfter}. */
+  /** Set by {@link #hideLaterWrites}. */
   private @Nullable WriteBoundary visibleEnd;
 
   private boolean isExhausted;
   private long rowCount;
+  private long replayedRowCount;
+  private long bufferedBytes;
 
   PlanResult(StatementPlan plan, Frame frame, Parser.Properties properties) {
     this.plan = plan;
@@ -75,20 +78,31 @@ final class PlanResult implements StatementResult {
   }
 
   private @Nullable Object @Nullable [] advanceCursor() {
-    if (cursor == null) {
-      cursor = plan.query().root().open(frame);
-    }
-    if (!cursor.advance()) {
+    LockedRowTracker tracker = findRowTracker();
+    if (!(tracker == null ? advanceRoot() : tracker.runPlanStep(this::advanceRoot))) {
       closeCursor();
       return null;
     }
     rowCount++;
-    @Nullable Object[] row = frame.evaluateAll(plan.query().outputs());
-    LockedRowTracker tracker = findRowTracker();
-    if (tracker != null) {
-      tracker.recordOutputRow(frame);
+    if (tracker == null) {
+      return frame.evaluateAll(plan.query().outputs());
     }
+    @Nullable Object[] row = tracker.evaluateOutputs(frame, plan.query());
+    tracker.recordOutputRow(frame);
     return row;
+  }
+
+  private boolean advanceRoot() {
+    if (cursor == null) {
+      cursor = plan.query().root().open(frame);
+    }
+    for (; replayedRowCount > 0; replayedRowCount--) {
+      if (!cursor.advance()) {
+        return false;
+      }
+      Objects.requireNonNull(findRowTracker()).replayOutputs(frame, plan.query());
+    }
+    return cursor.advance();
   }
 
   @Nullable LockedRowTracker findRowTracker() {
@@ -110,8 +124,7 @@ final class PlanResult implements StatementResult {
   /** Like {@link #materialize}, but a data error after the first row is raised at its fetch. */
   void materializeDeferringError() {
     detachFromTransaction();
-    // After a skipped row the caller computes the rows again, and requires all to be locked.
-    if (failure != null && (bufferedRows.isEmpty() || hasSkippedChangedRow())) {
+    if (failure != null && bufferedRows.isEmpty()) {
       throw failure;
     }
   }
@@ -124,7 +137,9 @@ final class PlanResult implements StatementResult {
           return;
         }
         if (properties.returnsRows()) {
-          frame.reserveMemory(MemoryPool.estimateSizeBytes(row));
+          long sizeBytes = MemoryPool.estimateSizeBytes(row);
+          frame.reserveMemory(sizeBytes);
+          bufferedBytes += sizeBytes;
           bufferedRows.add(row);
         }
       }
@@ -169,23 +184,25 @@ final class PlanResult implements StatementResult {
     }
   }
 
-  /** Like {@link #hideLaterWrites}, for a new result and an earlier {@code boundary}. */
-  void hideWritesAfter(WriteBoundary boundary) {
-    boundary.retain();
-    visibleEnd = boundary;
-  }
-
-  /** Returns another result of the same plan, which runs in {@code newFrame}. */
-  PlanResult createRun(Frame newFrame) {
-    return new PlanResult(plan, newFrame, properties);
+  /**
+   * Discards the buffered rows, and returns another result of the same plan, which runs in {@code
+   * newFrame} and omits its first {@code fetchedCount} rows.
+   */
+  PlanResult replaceRun(Frame newFrame, long fetchedCount) {
+    bufferedRows.clear();
+    frame.releaseMemory(bufferedBytes);
+    var run = new PlanResult(plan, newFrame, properties);
+    run.replayedRowCount = fetchedCount;
+    frame.returnUnusedMemory();
+    return run;
   }
 
   StatementPlan getPlan() {
     return plan;
   }
 
-  boolean hasSkippedChangedRow() {
-    return frame.hasSkippedChangedRow();
+  boolean usesSequences() {
+    return properties.effects().contains(Parser.Effect.SEQUENCE);
   }
 
   private RuntimeException recordFailure(RuntimeException exception) {

@@ -1,41 +1,31 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.executor.LockedRowTracker;
+import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.transaction.Transaction;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a locking query under a cursor or a portal's row limit, which were locked at its
  * start. As in PostgreSQL, a row that the transaction has changed before its fetch is skipped, and
- * counts for neither {@code LIMIT} nor {@code OFFSET}.
+ * counts for neither {@code LIMIT} nor {@code OFFSET}. See {@link LockedRowTracker}.
  */
 final class RecheckedResult implements StatementResult {
   /** Stays open after its last row, because it holds the memory reservations of the cursor. */
   private final PlanResult firstRun;
 
+  private final LockedRowTracker tracker;
   private final Transaction transaction;
   private final ExecutionContext context;
   private final Supplier<Frame> frameFactory;
-  private @Nullable PlanResult replacementRun;
-  private LockedRowTracker tracker;
-
-  /** The end of the writes that {@code replacementRun} sees. */
-  private @Nullable WriteBoundary visibleEnd;
-
-  /** Whether {@code visibleEnd} was released so that the later writes can be staged. */
-  private boolean isBoundaryLost;
-
-  /** The number of skipped rows that no run has replaced yet. */
-  private long missingCount;
-
-  /** The number of unchanged rows to skip instead of the changed rows of an {@code OFFSET}. */
-  private long offsetCount;
-
-  private long requestedCount = Long.MAX_VALUE;
+  private final LaterWrites laterWrites;
+  private @Nullable PlanResult resumedRun;
+  private boolean areSequencesChecked;
+  private boolean isExhausted;
   private long rowCount;
 
   RecheckedResult(
@@ -49,12 +39,11 @@ final class RecheckedResult implements StatementResult {
     this.transaction = transaction;
     this.context = context;
     this.frameFactory = frameFactory;
+    laterWrites = new LaterWrites(transaction);
+    tracker.setChangeTest(laterWrites::containsKey);
     WriteBoundary boundary = context.findWriteBoundary();
-    if (tracker.canReplaceRows()
-        && boundary != null
-        && boundary.getTransaction().equals(transaction)) {
-      boundary.retain();
-      visibleEnd = boundary;
+    if (boundary != null && boundary.getTransaction().equals(transaction)) {
+      laterWrites.startAtBoundary(boundary);
     }
   }
 
@@ -65,69 +54,53 @@ final class RecheckedResult implements StatementResult {
 
   @Override
   public void prepareFetch(long count) {
-    requestedCount = count;
+    areSequencesChecked = false;
   }
 
   @Override
   public @Nullable Object @Nullable [] nextRow() {
-    while (true) {
-      @Nullable Object[] row = (replacementRun == null ? firstRun : replacementRun).nextRow();
-      if (row == null) {
-        if (missingCount > 0 && isBoundaryLost) {
-          throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "a locking cursor with LIMIT cannot replace rowCount=%d changed rows, because its transaction has written too much since it was opened"
-                  .formatted(missingCount));
-        }
-        if (missingCount == 0 || visibleEnd == null) {
-          releaseBoundary();
-          return null;
-        }
-        readReplacements(visibleEnd);
-        continue;
-      }
-      offsetCount += tracker.removeOffsetRows(transaction);
-      if (!tracker.removeOutputRow(transaction)) {
-        if (offsetCount == 0) {
-          requestedCount--;
-          rowCount++;
-          return row;
-        }
-        offsetCount--;
-      }
-      missingCount++;
+    @Nullable Object[] row = isExhausted ? null : readRow();
+    isExhausted = row == null;
+    rowCount += isExhausted ? 0 : 1;
+    if (isExhausted || !tracker.dependsOnLaterWrites()) {
+      laterWrites.close();
     }
+    return row;
   }
 
-  /**
-   * Locks only the rows of this fetch, because a later {@code ROLLBACK TO} can release the locks.
-   */
-  private void readReplacements(WriteBoundary boundary) {
-    long count = Math.clamp(requestedCount, 1, missingCount);
-    if (replacementRun != null) {
-      replacementRun.close();
+  private @Nullable Object @Nullable [] readRow() {
+    while (resumedRun == null) {
+      switch (tracker.checkNextRow(laterWrites.hasStarted())) {
+        case RETURN -> {
+          return firstRun.nextRow();
+        }
+        case SKIP -> firstRun.nextRow();
+        case RESUME -> {
+          tracker.requireResumable();
+          Frame frame = frameFactory.get();
+          tracker.resumeQuery(frame, firstRun.getPlan().query());
+          resumedRun = firstRun.replaceRun(frame, rowCount);
+          resumedRun.endMemoryAllowance();
+        }
+      }
     }
-    context.await(transaction.confirmLocks().thenApply(_ -> true));
-    transaction.setLockTimeout(context.getLockTimeout());
-    PlanResult run =
-        StatementRepeater.runStep(
-            transaction, context, () -> boundary.runWithin(() -> continueQuery(count)));
-    replacementRun = run;
-    tracker = Objects.requireNonNull(run.findRowTracker());
-    missingCount = tracker.hasOutputRows() ? missingCount - count : 0;
+    return computeRow(resumedRun);
   }
 
-  private PlanResult continueQuery(long count) {
-    Frame frame = frameFactory.get();
-    tracker.prepareContinuation(frame, count);
-    PlanResult run = firstRun.createRun(frame);
+  private @Nullable Object @Nullable [] computeRow(PlanResult run) {
     try {
-      run.materialize();
-      run.endMemoryAllowance();
-      return run;
-    } catch (RuntimeException e) {
-      run.close();
-      throw e;
+      // A subquery that is not tracked can lock rows too.
+      transaction.setLockTimeout(context.getLockTimeout());
+      Optional<@Nullable Object[]> row =
+          laterWrites.runHidden(() -> Optional.ofNullable(run.nextRow()));
+      if (run.usesSequences() && !areSequencesChecked) {
+        areSequencesChecked = true;
+        StatementRepeater.checkCatalogIsCurrent(transaction, context);
+      }
+      return row.orElse(null);
+    } catch (StaleSnapshotException _) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
     }
   }
 
@@ -138,34 +111,46 @@ final class RecheckedResult implements StatementResult {
 
   @Override
   public void materialize() {
-    firstRun.materialize();
+    if (resumedRun == null) {
+      firstRun.materialize();
+    }
   }
 
+  /** The first run is buffered, and the second one can continue on a newer snapshot. */
   @Override
-  public void detachFromTransaction() {
-    firstRun.detachFromTransaction();
+  public void detachFromTransaction() {}
+
+  @Override
+  public long getLockSavepointNumber() {
+    return isExhausted ? 0 : tracker.getLockSavepointNumber();
   }
 
   @Override
   public void hideLaterWrites() {
-    if (visibleEnd == null
-        && !isBoundaryLost
-        && tracker.canReplaceRows()
-        && tracker.hasOutputRows()) {
-      visibleEnd = new WriteBoundary(transaction, transaction.createSavepoint());
+    if (!laterWrites.hasStarted() && tracker.dependsOnLaterWrites()) {
+      laterWrites.startAtNextWrite();
+    }
+    if (!tracker.mayResume()) {
+      tryReleaseSavepoint();
     }
   }
 
   @Override
   public boolean releaseRetainedWrites() {
-    boolean hasReleased = firstRun.releaseRetainedWrites();
-    if (visibleEnd == null || !transaction.shouldReleaseSavepoint(visibleEnd.getSavepoint())) {
-      return hasReleased;
+    return laterWrites.shouldReleaseSavepoint()
+        && laterWrites.runHidden(
+            () -> tracker.tryReadAhead(frameFactory, firstRun.getPlan().query()))
+        && tryReleaseSavepoint();
+  }
+
+  private boolean tryReleaseSavepoint() {
+    boolean isReleased =
+        laterWrites.tryReleaseSavepoint(
+            tracker::streamRemainingKeys, firstRun::reserveForParameters);
+    if (isReleased) {
+      tracker.endTableReads();
     }
-    visibleEnd.release();
-    visibleEnd = null;
-    isBoundaryLost = true;
-    return true;
+    return isReleased;
   }
 
   @Override
@@ -178,20 +163,13 @@ final class RecheckedResult implements StatementResult {
     firstRun.reserveForParameters(sizeBytes);
   }
 
-  private void releaseBoundary() {
-    missingCount = 0;
-    if (visibleEnd != null) {
-      visibleEnd.release();
-      visibleEnd = null;
-    }
-  }
-
   @Override
   public void close() {
-    releaseBoundary();
-    firstRun.close();
-    if (replacementRun != null) {
-      replacementRun.close();
+    isExhausted = true;
+    laterWrites.close();
+    if (resumedRun != null) {
+      resumedRun.close();
     }
+    firstRun.close();
   }
 }

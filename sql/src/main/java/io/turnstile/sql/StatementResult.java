@@ -43,6 +43,14 @@ public interface StatementResult extends AutoCloseable {
   /** Declares that {@code rowCount} calls of {@link #nextRow} follow, unless the rows end first. */
   default void prepareFetch(long rowCount) {}
 
+  /**
+   * Returns the session's last savepoint number when a fetch last locked rows that later fetches
+   * may return, or 0.
+   */
+  default long getLockSavepointNumber() {
+    return 0;
+  }
+
   /** Charges what the result retains to the node's query memory, or fails with {@code 53200}. */
   default void endMemoryAllowance() {}
 

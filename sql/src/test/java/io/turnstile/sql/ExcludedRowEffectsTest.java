@@ -205,7 +205,40 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
             """
             WITH u AS (UPDATE seat SET price = 6 WHERE id = 1 RETURNING id)
             SELECT seat.* FROM u JOIN seat USING (id) FOR UPDATE OF seat""");
-    KnownIssue.expectFailure(() -> assertThat(rows).isEmpty());
+    assertThat(rows).isEmpty();
+  }
+
+  @Test
+  void lockingQuerySkipsARowThatItsStatementUpdatesAfterTheLock() {
+    assertThat(upsertSuccessors("")).isEqualTo("2");
+  }
+
+  @Test
+  void lockingQueryWithALimitStillReturnsARowThatItsStatementUpdatesAfterTheLock() {
+    String rows = upsertSuccessors("LIMIT 2");
+    KnownIssue.expectFailure(() -> assertThat(rows).isEqualTo("2"));
+  }
+
+  private String upsertSuccessors(String limitClause) {
+    database.query("CREATE TABLE item (id int PRIMARY KEY, code int)");
+    database.query("INSERT INTO item VALUES (1, 1), (2, 2)");
+    return database.query(
+        """
+        INSERT INTO item SELECT id + 1, code FROM item %s FOR UPDATE
+        ON CONFLICT (id) DO UPDATE SET code = 0 RETURNING id"""
+            .formatted(limitClause));
+  }
+
+  @Test
+  void rowsThatItsOwnStatementUpdatedDoNotCountForTheLimitOfALockingQuery() {
+    database.query("CREATE TABLE item (id int PRIMARY KEY, code int)");
+    database.query("INSERT INTO item SELECT n, n FROM generate_series(1, 3000) n");
+    String rows =
+        database.query(
+            """
+            WITH u AS (UPDATE item SET code = 0 WHERE id <= 2000 RETURNING id)
+            SELECT (SELECT count(*) FROM u), (SELECT id FROM item ORDER BY code LIMIT 1 FOR SHARE)""");
+    assertThat(rows).isEqualTo("2000,2001");
   }
 
   private long countReadsPerOuterRow(String joinClause) {

@@ -272,6 +272,14 @@ public final class InMemoryTransactionManager implements TransactionManager {
               .anyMatch(write -> Arrays.equals(write.key, key));
     }
 
+    @Override
+    public WriteWatch watchWrites(Savepoint savepoint, List<byte[]> writtenKeys) {
+      return key ->
+          undoLog.stream()
+              .skip(((Mark) savepoint).writeCount)
+              .anyMatch(write -> Arrays.equals(write.key, key));
+    }
+
     private NavigableMap<byte[], Optional<byte[]>> getVisibleWrites() {
       if (visibleEnd == null) {
         return writes;

@@ -21,6 +21,15 @@ public interface Transaction extends AutoCloseable {
   /** A point in the transaction's reads and writes. */
   interface Savepoint {}
 
+  /** The result of {@link #watchWrites}. */
+  interface WriteWatch extends AutoCloseable {
+    /** Returns whether {@code key} has a write after the savepoint. No writes may be hidden. */
+    boolean hasLaterWrite(byte[] key);
+
+    @Override
+    default void close() {}
+  }
+
   /**
    * The result of {@link #lockAvailable}, as ascending indexes of candidates.
    *
@@ -114,8 +123,15 @@ public interface Transaction extends AutoCloseable {
    */
   @Nullable Savepoint hideWritesAfter(@Nullable Savepoint savepoint);
 
-  /** Returns whether {@link #hideWritesAfter} hides a change of {@code key}. */
+  /** Returns whether {@link #hideWritesAfter} hides a write of {@code key}, of any value. */
   boolean hasHiddenChange(byte[] key);
+
+  /**
+   * Detects the writes after {@code savepoint}, also once that has been released.
+   *
+   * @param writtenKeys those of the keys to be tested that have a write before {@code savepoint}
+   */
+  WriteWatch watchWrites(Savepoint savepoint, List<byte[]> writtenKeys);
 
   /** Returns whether a read of {@code key} sees a write or deletion of this transaction. */
   boolean hasWritten(byte[] key);

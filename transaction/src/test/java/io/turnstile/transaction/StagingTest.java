@@ -122,6 +122,35 @@ final class StagingTest {
   }
 
   @Test
+  void watchDetectsRewrittenValuesAcrossStagingAndRollback() {
+    Transaction load = cluster.beginStrict(1);
+    List<byte[]> keys = List.of(createKey(1, -1), createKey(1, -2), createKey(1, -3));
+    keys.forEach(key -> load.put(key, encodeValue(1)));
+    Transaction.Savepoint start = load.createSavepoint();
+    load.put(keys.get(0), encodeValue(1));
+    load.hideWritesAfter(start);
+    assertThat(keys).map(load::hasHiddenChange).containsExactly(true, false, false);
+    load.hideWritesAfter(null);
+    Transaction.Savepoint savepoint = load.createSavepoint();
+    load.put(keys.get(1), encodeValue(1));
+    try (Transaction.WriteWatch watch = load.watchWrites(start, keys)) {
+      load.releaseSavepoint(start);
+      assertThat(keys).map(watch::hasLaterWrite).containsExactly(true, true, false);
+      load.put(keys.get(2), encodeValue(1));
+      for (int i = 0; i < 4 * ROW_COUNT; i++) {
+        load.put(createKey(1, i), encodeValue(2));
+        simulation.await(load.stageWritesIfNeeded());
+      }
+      assertThat(keys).allMatch(watch::hasLaterWrite);
+      assertThat(watch.hasLaterWrite(createKey(1, 0))).isTrue();
+      load.rollbackTo(savepoint);
+      assertThat(keys).map(watch::hasLaterWrite).containsExactly(true, false, false);
+      assertThat(watch.hasLaterWrite(createKey(1, 0))).isFalse();
+    }
+    simulation.await(load.commit());
+  }
+
+  @Test
   void savepointsThatAreReleasedOldestFirstKeepNoWritesInMemory() {
     Transaction load = cluster.beginStrict(1);
     for (int i = 0; i < ROW_COUNT; i++) {

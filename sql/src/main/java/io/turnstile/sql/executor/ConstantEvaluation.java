@@ -21,11 +21,15 @@ public record ConstantEvaluation(PlanNode input, List<Expression> constants, int
 
   @Override
   public RowCursor open(Frame frame) {
+    evaluateConstants(frame);
+    return input.open(frame);
+  }
+
+  void evaluateConstants(Frame frame) {
     for (int i = 0; i < slots.length; i++) {
       frame.countRow();
       frame.getSlots()[slots[i]] = constants.get(i).evaluate(frame);
     }
-    return input.open(frame);
   }
 
   @Override

@@ -69,7 +69,7 @@ public record LockBound(
    *
    * @param visitedSlots the cache slots of the {@code WITH} queries that were already searched
    */
-  private static boolean collectIncrementalSlots(
+  static boolean collectIncrementalSlots(
       PlanNode node, List<Integer> slots, Set<Integer> visitedSlots) {
     return switch (node) {
       case LockRows locks -> {

@@ -10,13 +10,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * {@code FOR UPDATE}. Rows are locked in batches, because each request is a round trip.
  *
  * @param keySlots the slots of the row keys; exactly one under {@code SKIP LOCKED}
- * @param slots the slots that later operators read
+ * @param slots see {@link LockingNode#slots}
  * @param rowBoundSlot see {@link StreamingOperators.Limit}
  * @param outerBoundSlot see {@link LockBound}
  * @param skippedCountEstimate how many locked rows recent executions had to skip; it sizes the list
@@ -28,10 +29,11 @@ public record LockRows(
     int[] keySlots,
     int[] slots,
     int rowBoundSlot,
+    boolean hasStableOrder,
     int outerBoundSlot,
     AtomicInteger skippedCountEstimate,
     Optional<SharedScan> sharedScan)
-    implements PlanNode {
+    implements LockingNode {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
   private static final int MIN_BATCH_SIZE_UNDER_PRESSURE = 256;
@@ -60,15 +62,25 @@ public record LockRows(
     if (frame.areLocksDeferred(this)) {
       return input.open(frame);
     }
-    if (frame.areRowsAlreadyLocked()) {
-      return openInput(frame);
-    }
-    long rowBound =
-        Math.min(
-            StreamingOperators.Limit.getRowBound(frame, rowBoundSlot),
-            StreamingOperators.Limit.getRowBound(frame, outerBoundSlot));
-    if (frame.isIncremental(outerBoundSlot) && rowBound > 1) {
-      return new IncrementalCursor(frame, rowBound);
+    return ChangedRowFilter.openOperator(frame, this);
+  }
+
+  @Override
+  public long getRowBound(Frame frame) {
+    return Math.min(
+        StreamingOperators.Limit.getRowBound(frame, rowBoundSlot),
+        StreamingOperators.Limit.getRowBound(frame, outerBoundSlot));
+  }
+
+  @Override
+  public boolean isIncremental(Frame frame) {
+    return frame.isIncremental(outerBoundSlot);
+  }
+
+  @Override
+  public RowCursor lockCandidates(Frame frame, long rowBound, Supplier<RowCursor> candidates) {
+    if (isIncremental(frame) && rowBound > 1) {
+      return new IncrementalCursor(frame, rowBound, candidates.get());
     }
     var memory = new MemoryReservation(frame);
     List<@Nullable Object[]> lockedRows = new ArrayList<>();
@@ -85,7 +97,10 @@ public record LockRows(
             .getTicket()
             .filter(SkipLockedQueue.Ticket::tryShareScan)
             .flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
-    try (RowCursor cursor = sharedCursor.isPresent() ? sharedCursor.get() : openInput(frame)) {
+    try (RowCursor cursor =
+        sharedCursor.isPresent()
+            ? ChangedRowFilter.skipChangedRows(frame, this, sharedCursor.get())
+            : candidates.get()) {
       boolean hasMoreRows = true;
       while (hasMoreRows && lockedRows.size() < rowBound) {
         int neededCount = (int) Math.min(rowBound - lockedRows.size(), MAX_BATCH_SIZE);
@@ -135,7 +150,7 @@ public record LockRows(
       lockChangedRows(frame, changedKeys.stream().limit(rowBound - lockedRows.size()).toList());
       throw new StaleSnapshotException();
     }
-    return memory.openCursor(slots, lockedRows);
+    return memory.openDrainingCursor(slots, lockedRows, Integer.BYTES);
   }
 
   /**
@@ -146,10 +161,6 @@ public record LockRows(
     return waitPolicy == WaitPolicy.WAIT
         && batchRowCount >= Math.max(MIN_BATCH_SIZE_UNDER_PRESSURE, lockedCount)
         && frame.isMemoryUnderPressure();
-  }
-
-  private RowCursor openInput(Frame frame) {
-    return ChangedRowFilter.open(frame, input, keySlots, rowBoundSlot);
   }
 
   /** Locks rows as its consumer reads them, for a consumer that can stop at any row. */
@@ -166,11 +177,11 @@ public record LockRows(
     private boolean hasMoreRows = true;
     private int returnedCount;
 
-    IncrementalCursor(Frame frame, long rowBound) {
+    IncrementalCursor(Frame frame, long rowBound, RowCursor cursor) {
       this.frame = frame;
       this.rowBound = rowBound;
       memory = new MemoryReservation(frame);
-      cursor = openInput(frame);
+      this.cursor = cursor;
     }
 
     @Override

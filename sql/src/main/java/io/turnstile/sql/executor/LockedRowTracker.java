@@ -1,233 +1,432 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
+import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
-import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.transaction.Transaction;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the stored rows behind each buffered row of a locking query, so that a fetch can detect
- * the transaction's later changes, and another run can continue after the last row.
+ * Records which rows of its locking operators a buffered query has consumed for each output row. If
+ * the transaction changes one before that output row is fetched, the query is resumed: a second run
+ * replays the recorded rows up to there, and then computes each output row when it is fetched.
+ *
+ * <p>A plan is linear if only projections, conditions and limits lie above one locking operator.
+ * Operators inside another's input are not tracked.
  */
 public final class LockedRowTracker {
-  /** The key of one row in each locked table. */
-  private static final class RowKeys {
-    private final byte[][] keys;
-
-    RowKeys(Frame frame, int[] keySlots) {
-      keys = new byte[keySlots.length][];
-      Arrays.setAll(keys, i -> (byte[]) Objects.requireNonNull(frame.getSlots()[keySlots[i]]));
-    }
-
-    /** Returns the digest of the transaction's write of each key, or no bytes if it has none. */
-    byte[][] computeWriteDigests(Transaction transaction) {
-      return Arrays.stream(keys)
-          .map(
-              key ->
-                  transaction.hasWritten(key)
-                      ? computeDigest(transaction.get(key), true)
-                      : NO_WRITE)
-          .toArray(byte[][]::new);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof RowKeys row && Arrays.deepEquals(keys, row.keys);
-    }
-
-    @Override
-    public int hashCode() {
-      return Arrays.deepHashCode(keys);
-    }
+  /** What a fetch does with the next buffered row. */
+  public enum Action {
+    RETURN,
+    SKIP,
+    RESUME
   }
 
-  private record RowVersion(RowKeys row, byte[][] writeDigests) {
-    boolean hasChanged(Transaction transaction) {
-      return !Arrays.deepEquals(writeDigests, row.computeWriteDigests(transaction));
-    }
-  }
+  /** A plan that is not linear can consume far more rows than it keeps. */
+  private static final long MAX_NONLINEAR_BYTES = 16 << 20;
 
-  private static final byte[] NO_WRITE = {};
+  private static final int SCAN_BYTES = 384;
 
-  private final int[] keySlots;
+  private final ExecutionContext context;
+  private final MemoryReservation memory;
+  private final boolean canRepeat;
+  private final long randomSeed = ThreadLocalRandom.current().nextLong();
 
-  /**
-   * The {@code rowBoundSlot} of each {@link Limit} above the locks; empty if no row is replaced.
-   */
-  private final BitSet limitSlots;
+  /** The executions of each operator in the first run, by {@link LockingNode#getSkipCountSlot}. */
+  private final Map<Integer, Queue<LockedScan>> scansByOperator = new HashMap<>();
 
-  /** The {@code WITH} queries above the locks, which must not read ahead of the output row. */
-  private final BitSet cacheSlots;
+  /** The scan of each recorded row that no fetch has checked yet, in the order of consumption. */
+  private final Queue<LockedScan> uncheckedRows = new ArrayDeque<>();
 
-  private final Queue<RowVersion> outputRows = new ArrayDeque<>();
-  private final Queue<RowVersion> offsetRows = new ArrayDeque<>();
+  /** Has a clear bit for each recorded row, and a set bit for each output row, in their order. */
+  private final BitSet events = new BitSet();
 
-  /** A join can produce several rows with the same keys. */
-  private final Map<RowKeys, Integer> rowCountsByKeys = new HashMap<>();
+  private int eventCount;
+  private int checkedEventCount;
+  private int outputCount;
 
-  private @Nullable RowKeys lastRow;
-  private long replacementCount;
+  /** Null unless the plan is linear. */
+  private @Nullable LockingNode linearOperator;
 
-  private LockedRowTracker(int[] keySlots, BitSet limitSlots, BitSet cacheSlots) {
-    this.keySlots = keySlots;
-    this.limitSlots = limitSlots;
-    this.cacheSlots = cacheSlots;
-  }
+  private @Nullable LockedScan linearScan;
 
-  private void attachToFrame(Frame frame) {
-    cacheSlots.stream().forEach(frame::markIncremental);
-    frame.setRowTracker(this);
+  /** The {@code LIMIT} and {@code OFFSET} expressions at the top of the plan, and their values. */
+  private final IdentityHashMap<Expression, @Nullable Object> limitCounts =
+      new IdentityHashMap<>(2);
+
+  private boolean hasFilter;
+  private boolean hasSubquery;
+  private boolean hasLockingSubquery;
+  private boolean tracksOutputs;
+
+  /** Whether only the keys of the output rows are recorded, because no second run can follow. */
+  private boolean recordsOnlyKeys;
+
+  private boolean hasVolatileCall;
+  private boolean hasNestedVolatileCall;
+  private boolean hasOverflowed;
+  private int nestingDepth;
+  private RandomGenerator planRandom = new SplittableRandom(randomSeed);
+  private Predicate<byte[]> isKeyChanged;
+  private boolean isResumed;
+  private boolean hasDiverged;
+  private boolean canReadTables = true;
+  private long lockSavepointNumber;
+
+  private LockedRowTracker(Frame frame, boolean canRepeat) {
+    this.canRepeat = canRepeat;
+    context = frame.getContext();
+    memory = new MemoryReservation(frame);
+    isKeyChanged = frame.getTransaction()::hasHiddenChange;
   }
 
   /**
-   * Gives {@code frame} a tracker if each row of {@code root} is a row of one locking operator.
+   * Gives {@code frame} a tracker, unless a fetch could neither skip a row nor resume the query.
    *
-   * @param canRepeat whether row locks are the only effect of the query
+   * @param canRepeat whether the effects of {@code query} allow a second run
    */
-  public static void trackRows(Frame frame, PlanNode root, boolean canRepeat) {
-    var limitSlots = new BitSet();
-    var cacheSlots = new BitSet();
-    boolean hasFilter = false;
-    boolean canReplace = canRepeat;
-    for (PlanNode node = root; ; node = node.getInputs().getFirst()) {
+  public static void trackRows(Frame frame, QueryPlan query, boolean canRepeat) {
+    var tracker = new LockedRowTracker(frame, canRepeat);
+    tracker.attachToFrame(frame, query);
+    LockingNode operator = tracker.linearOperator;
+    if (operator == null && !canRepeat) {
+      frame.setRowTracker(null);
+    } else if (operator != null
+        && (!canRepeat
+            || (tracker.limitCounts.isEmpty() && frame.getContext().findWriteBoundary() == null))) {
+      tracker.recordsOnlyKeys = true;
+      tracker.addScan(operator, operator.keySlots());
+    }
+  }
+
+  private void attachToFrame(Frame frame, QueryPlan query) {
+    frame.setRowTracker(this);
+    // A WITH query above the locks must not read ahead of the output row.
+    List<Integer> cacheSlots = new ArrayList<>();
+    linearOperator = findLinearOperator(query, cacheSlots);
+    if (linearOperator == null) {
+      if (!canRepeat) {
+        return;
+      }
+      tracksOutputs = query.outputs().stream().anyMatch(Projection::containsVolatileSubquery);
+      var visitedSlots = new HashSet<Integer>();
+      cacheSlots.clear();
+      LockBound.collectIncrementalSlots(
+          query.root() instanceof ConstantEvaluation constants ? constants.input() : query.root(),
+          cacheSlots,
+          visitedSlots);
+      cacheSlots.retainAll(visitedSlots);
+    }
+    cacheSlots.forEach(frame::markIncremental);
+  }
+
+  private @Nullable LockingNode findLinearOperator(QueryPlan query, List<Integer> cacheSlots) {
+    inspectSubqueries(query.outputs());
+    for (PlanNode node = query.root(); ; node = node.getInputs().getFirst()) {
+      inspectSubqueries(node.getExpressions());
       switch (node) {
-        case LockRows locks -> {
-          new LockedRowTracker(locks.keySlots(), canReplace ? limitSlots : new BitSet(), cacheSlots)
-              .attachToFrame(frame);
-          return;
+        case LockingNode operator -> {
+          return hasLockingSubquery && canRepeat ? null : operator;
         }
-        case ChangedRowFilter filter -> {
-          new LockedRowTracker(
-                  filter.keySlots(), canReplace ? limitSlots : new BitSet(), cacheSlots)
-              .attachToFrame(frame);
-          return;
-        }
-        case Limit limit -> {
-          limitSlots.set(limit.rowBoundSlot());
-          // The rows that a later condition excludes count for the limit, but are not recorded.
-          canReplace &= !hasFilter;
-        }
+        case Limit limit ->
+            limit.getExpressions().forEach(count -> limitCounts.putIfAbsent(count, null));
         case Filter _ -> hasFilter = true;
-        case Projection _, CacheReset _, ConstantEvaluation _, LockBound _, OneTimeFilter _ -> {}
+        case OneTimeFilter filter -> inspectSubqueries(filter.guards().conditions());
+        case Projection _, CacheReset _, ConstantEvaluation _, LockBound _ -> {}
         case CommonTableScan scan
             when scan.isOnlyScan().getAsBoolean()
                 && !scan.isStreamed().getAsBoolean()
-                && scan.cache().dependencySlots().length == 0 ->
-            cacheSlots.set(scan.cache().slot());
+                && scan.cache().dependencySlots().length == 0 -> {
+          cacheSlots.add(scan.cache().slot());
+          inspectSubqueries(scan.query().outputs());
+        }
         default -> {
-          return;
+          return null;
         }
       }
     }
   }
 
-  /** Returns a SHA-256 of a stored {@code value}, which is null if the row does not exist. */
-  public static byte[] computeDigest(byte @Nullable [] value, boolean isUncommitted) {
+  private void inspectSubqueries(List<Expression> expressions) {
+    for (Expression expression : expressions) {
+      if (expression instanceof SubqueryExpressions.Subplan subplan) {
+        hasSubquery = true;
+        hasLockingSubquery |=
+            LockBound.collectIncrementalSlots(
+                subplan.query().root(), new ArrayList<>(), new HashSet<>());
+      }
+      inspectSubqueries(expression.operands());
+    }
+  }
+
+  /** Returns a SHA-256 of the value of {@code key}, and of whether it is uncommitted. */
+  public static byte[] computeDigest(Transaction transaction, byte[] key) {
+    byte[] value = transaction.getUntracked(key);
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update((byte) ((isUncommitted ? 1 : 0) + (value == null ? 2 : 0)));
+      digest.update((byte) ((transaction.hasWritten(key) ? 1 : 0) + (value == null ? 2 : 0)));
       return value == null ? digest.digest() : digest.digest(value);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK provides SHA-256", e);
     }
   }
 
+  /** Runs a {@code step} of the root operator, with the same random numbers in both runs. */
+  public boolean runPlanStep(Supplier<Boolean> step) {
+    return context.runWithRandom(planRandom, step);
+  }
+
+  /** Gives a volatile {@code LIMIT} or {@code OFFSET} the same value in both runs. */
+  @Nullable Object evaluateCount(Frame frame, Expression count) {
+    return limitCounts.containsKey(count)
+        ? limitCounts.computeIfAbsent(count, frame::evaluate)
+        : count.evaluate(frame);
+  }
+
+  public @Nullable Object[] evaluateOutputs(Frame frame, QueryPlan query) {
+    Supplier<@Nullable Object[]> step = () -> frame.evaluateAll(query.outputs());
+    return tracksOutputs
+        ? context.runWithRandom(planRandom, step)
+        : runNestedStep(ThreadLocalRandom.current(), step);
+  }
+
+  /** Replays the locking subqueries in the select list of a row that was already fetched. */
+  public void replayOutputs(Frame frame, QueryPlan query) {
+    if (tracksOutputs) {
+      frame.evaluateAll(query.outputs());
+    }
+  }
+
+  /** Runs a {@code step} that a replay omits: the select list, or a locking operator's input. */
+  <T> T runNestedStep(RandomGenerator random, Supplier<T> step) {
+    nestingDepth++;
+    try {
+      return context.runWithRandom(random, step);
+    } finally {
+      nestingDepth--;
+    }
+  }
+
+  /** {@code isSeeded}: the call is {@code random()}, whose results a replay reproduces. */
+  public void recordVolatileCall(boolean isSeeded) {
+    hasVolatileCall |= nestingDepth == 0 && !isSeeded;
+    hasNestedVolatileCall |= nestingDepth > 0;
+  }
+
+  boolean hasNestedVolatileCall() {
+    return hasNestedVolatileCall;
+  }
+
+  boolean shouldTrack(LockingNode node) {
+    return nestingDepth == 0
+        && !recordsOnlyKeys
+        && !hasOverflowed
+        && (linearOperator == null || linearOperator.getSkipCountSlot() == node.getSkipCountSlot());
+  }
+
+  RowCursor openScan(Frame frame, LockingNode node) {
+    if (!isResumed) {
+      return addScan(node, node.slots()).openFirstRun(frame);
+    }
+    // After a difference from the first run, the operator may be correlated with another row.
+    Queue<LockedScan> scans = hasDiverged ? null : scansByOperator.get(node.getSkipCountSlot());
+    LockedScan recordedScan = linearScan != null || scans == null ? linearScan : scans.poll();
+    if (recordedScan != null) {
+      return recordedScan.openResumedRun(frame);
+    }
+    var scanMemory = new MemoryReservation(frame);
+    RowCursor cursor = new LockedScan(this, node, node.slots(), scanMemory).openResumedRun(frame);
+    return scanMemory.wrapCursor(cursor, cursor::advance);
+  }
+
+  private LockedScan addScan(LockingNode node, int[] slots) {
+    memory.add(null, SCAN_BYTES);
+    var scan = new LockedScan(this, node, slots, memory);
+    scansByOperator.computeIfAbsent(node.getSkipCountSlot(), _ -> new ArrayDeque<>()).add(scan);
+    if (linearOperator != null) {
+      linearScan = scan;
+    }
+    checkRecordingSize();
+    return scan;
+  }
+
+  /** Follows the addition of {@code rowCount} rows to {@code scan} in the first run. */
+  void recordRows(LockedScan scan, int rowCount) {
+    memory.add(null, (long) Integer.BYTES * rowCount);
+    for (int i = 0; i < rowCount; i++) {
+      uncheckedRows.add(scan);
+    }
+    eventCount += rowCount;
+    checkRecordingSize();
+  }
+
+  private void checkRecordingSize() {
+    if (linearOperator == null && memory.getSizeBytes() > MAX_NONLINEAR_BYTES) {
+      hasOverflowed = true;
+      scansByOperator.values().forEach(scans -> scans.forEach(LockedScan::discardRows));
+      scansByOperator.clear();
+      uncheckedRows.clear();
+      memory.close();
+    }
+  }
+
+  boolean hasOverflowed() {
+    return hasOverflowed;
+  }
+
   public void recordOutputRow(Frame frame) {
-    outputRows.add(recordRow(frame));
-  }
-
-  void recordOffsetRow(Frame frame) {
-    offsetRows.add(recordRow(frame));
-  }
-
-  private RowVersion recordRow(Frame frame) {
-    var row = new RowKeys(frame, keySlots);
-    byte[][] digests = row.computeWriteDigests(frame.getTransaction());
-    frame.reserveMemory(
-        MemoryPool.estimateSizeBytes(row.keys)
-            + MemoryPool.estimateSizeBytes(digests)
-            + MemoryReservation.HASH_ENTRY_BYTES);
-    if (canReplaceRows()) {
-      rowCountsByKeys.merge(row, 1, Integer::sum);
-      lastRow = row;
+    if (isResumed || hasOverflowed) {
+      return;
     }
-    return new RowVersion(row, digests);
+    if (recordsOnlyKeys && linearScan != null) {
+      linearScan.addCurrentRow(frame);
+      recordRows(linearScan, 1);
+    }
+    events.set(eventCount++);
+    outputCount++;
   }
 
-  public boolean hasOutputRows() {
-    return !outputRows.isEmpty();
+  /** Replaces the test of the first run, {@link Transaction#hasHiddenChange}. */
+  public void setChangeTest(Predicate<byte[]> newTest) {
+    isKeyChanged = newTest;
   }
 
-  /** Removes the oldest output row, and returns whether {@code transaction} has changed it. */
-  public boolean removeOutputRow(Transaction transaction) {
-    return outputRows.remove().hasChanged(transaction);
+  boolean isKeyChanged(byte[] key) {
+    return isKeyChanged.test(key);
+  }
+
+  /** Returns whether a later write can affect the remaining output rows. */
+  public boolean dependsOnLaterWrites() {
+    return isResumed || !uncheckedRows.isEmpty() || (hasOverflowed && checkedEventCount == 0);
   }
 
   /**
-   * Removes the rows of an {@code OFFSET}, and returns how many {@code transaction} has changed.
+   * Checks the rows behind the next buffered row, or those after the last one.
+   *
+   * @param hasLaterWrites false if the transaction has not written since the query started
    */
-  public long removeOffsetRows(Transaction transaction) {
-    long changedCount = 0;
-    while (!offsetRows.isEmpty()) {
-      changedCount += offsetRows.remove().hasChanged(transaction) ? 1 : 0;
+  public Action checkNextRow(boolean hasLaterWrites) {
+    boolean isFirstRow = checkedEventCount == 0;
+    if (hasOverflowed) {
+      checkedEventCount = 1;
+      return isFirstRow && hasLaterWrites ? Action.RESUME : Action.RETURN;
     }
-    return changedCount;
+    boolean hasDifference = false;
+    boolean isLastRowChanged = false;
+    for (; checkedEventCount < eventCount && !events.get(checkedEventCount); checkedEventCount++) {
+      isLastRowChanged = uncheckedRows.remove().checkNextRow();
+      hasDifference |= isLastRowChanged;
+    }
+    boolean hasOutputRow = checkedEventCount < eventCount;
+    if (hasOutputRow) {
+      checkedEventCount++;
+    }
+    if (!hasDifference) {
+      return Action.RETURN;
+    }
+    boolean canReplay = !hasVolatileCall || (linearOperator != null && !hasFilter);
+    if (mayResume() && (canReplay || isFirstRow)) {
+      hasDiverged = !canReplay;
+      return Action.RESUME;
+    }
+    return linearOperator != null && hasOutputRow && isLastRowChanged ? Action.SKIP : Action.RETURN;
   }
 
-  /** Returns whether a {@code LIMIT} may have excluded rows that another run can return. */
-  public boolean canReplaceRows() {
-    return !limitSlots.isEmpty();
+  /** Returns false if skipping the output row of a changed row is all that a fetch can need. */
+  public boolean mayResume() {
+    return !recordsOnlyKeys && (linearScan == null || !linearScan.hasReturnedInput(outputCount));
   }
 
-  long getReplacementCount() {
-    return replacementCount;
+  /** Makes the run in {@code frame} the second one. */
+  public void resumeQuery(Frame frame, QueryPlan query) {
+    isResumed = true;
+    planRandom = new SplittableRandom(randomSeed);
+    uncheckedRows.clear();
+    attachToFrame(frame, query);
+  }
+
+  boolean isResumed() {
+    return isResumed;
+  }
+
+  void recordDivergence() {
+    hasDiverged = true;
+  }
+
+  /** Precedes a lock request of the second run. */
+  void prepareLockRequest(Transaction transaction) {
+    context.await(transaction.confirmLocks().thenApply(_ -> true));
+    transaction.setLockTimeout(context.getLockTimeout());
+    lockSavepointNumber = context.getLastSavepointNumber();
+  }
+
+  /** Returns the session's last savepoint number at the last lock request of a fetch, or 0. */
+  public long getLockSavepointNumber() {
+    return lockSavepointNumber;
   }
 
   /**
-   * Makes the run in {@code frame} yield {@code rowCount} unchanged rows after the recorded ones.
+   * Reads what the query may need after {@link #endTableReads}. Returns false if it must keep
+   * reading the tables.
    */
-  public void prepareContinuation(Frame frame, long rowCount) {
-    var copy = new LockedRowTracker(keySlots, limitSlots, cacheSlots);
-    copy.rowCountsByKeys.putAll(rowCountsByKeys);
-    copy.lastRow = lastRow;
-    copy.replacementCount = rowCount;
-    copy.attachToFrame(frame);
-  }
-
-  boolean tracksLimit(Limit limit) {
-    return limitSlots.get(limit.rowBoundSlot());
-  }
-
-  /**
-   * Returns a test, to be called once for each input row, of whether that row follows the recorded
-   * ones. Returns null in the first run, or if {@code operatorKeySlots} are another operator's.
-   */
-  @Nullable BooleanSupplier createReplacementFilter(Frame frame, int[] operatorKeySlots) {
-    if (replacementCount == 0 || !Arrays.equals(keySlots, operatorKeySlots)) {
-      return null;
+  public boolean tryReadAhead(Supplier<Frame> frameFactory, QueryPlan query) {
+    if (linearScan == null || hasSubquery) {
+      return !isResumed && !hasOverflowed;
     }
-    Map<RowKeys, Integer> remainingCounts = new HashMap<>(rowCountsByKeys);
-    RowKeys endRow = Objects.requireNonNull(lastRow);
-    return () -> {
-      var row = new RowKeys(frame, keySlots);
-      Integer remainingCount = remainingCounts.remove(row);
-      if (remainingCount != null && remainingCount > 1) {
-        remainingCounts.put(row, remainingCount - 1);
+    if (mayResume()) {
+      try (Frame frame = frameFactory.get()) {
+        if (frame.isMemoryUnderPressure()) {
+          return false;
+        }
+        if (query.root() instanceof ConstantEvaluation constants) {
+          constants.evaluateConstants(frame);
+        }
+        linearScan.readSpareRows(frame);
       }
-      return remainingCount == null && !remainingCounts.containsKey(endRow);
-    };
+    }
+    return true;
+  }
+
+  /** Declares that reads would see the later writes from now on. */
+  public void endTableReads() {
+    canReadTables = false;
+  }
+
+  boolean canReadTables() {
+    return canReadTables;
+  }
+
+  /** Fails with {@code 54000} if a second run would read a table after {@link #endTableReads}. */
+  public void requireResumable() {
+    if (!canReadTables && (linearScan == null || hasSubquery)) {
+      throw LockedScan.createReplacementError();
+    }
+  }
+
+  /** Returns the keys of all rows that a later fetch may check. */
+  public Stream<byte[]> streamRemainingKeys() {
+    return scansByOperator.values().stream()
+        .flatMap(Queue::stream)
+        .flatMap(LockedScan::streamRemainingKeys);
   }
 }

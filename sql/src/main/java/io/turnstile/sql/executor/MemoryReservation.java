@@ -2,6 +2,9 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,28 @@ final class MemoryReservation implements AutoCloseable {
   RowCursor openCursor(int[] slots, Iterable<@Nullable Object[]> rows) {
     RowCursor cursor = RowCursor.ofRows(frame, slots, rows);
     return wrapCursor(cursor, cursor::advance);
+  }
+
+  /**
+   * Like {@link #openCursor}, and releases each row, which was added with {@code overheadBytes}, as
+   * it is read.
+   */
+  RowCursor openDrainingCursor(int[] slots, List<@Nullable Object[]> rows, long overheadBytes) {
+    Queue<@Nullable Object[]> remainingRows = new ArrayDeque<>(rows);
+    return RowCursor.create(
+        () -> {
+          @Nullable Object[] row = remainingRows.poll();
+          if (row == null) {
+            return false;
+          }
+          frame.countRow();
+          frame.restoreSlots(slots, row);
+          long byteCount = MemoryPool.estimateSizeBytes(row) + overheadBytes;
+          sizeBytes -= byteCount;
+          frame.releaseMemory(byteCount);
+          return true;
+        },
+        this::close);
   }
 
   /** Like {@link RowCursor#wrap}, and also releases this memory when the cursor is closed. */

@@ -6,6 +6,7 @@ import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -53,15 +54,20 @@ public record Sort(PlanNode input, List<Key> keys, int[] slots, int rowBoundSlot
 
   @Override
   public RowCursor open(Frame frame) {
-    return MemoryReservation.openOperator(frame, this::open);
+    return sortRows(frame, () -> input.open(frame));
   }
 
-  private RowCursor open(Frame frame, MemoryReservation memory) {
+  /** Like {@link #open}, for a {@code source} that has some of the rows of {@code input}. */
+  RowCursor sortRows(Frame frame, Supplier<RowCursor> source) {
+    return MemoryReservation.openOperator(frame, (_, memory) -> sortRows(frame, source, memory));
+  }
+
+  private RowCursor sortRows(Frame frame, Supplier<RowCursor> source, MemoryReservation memory) {
     long rowBound = StreamingOperators.Limit.getRowBound(frame, rowBoundSlot);
     Comparator<@Nullable Object[]> comparator = createComparator(frame, keys, slots.length);
     List<@Nullable Object[]> rows = new ArrayList<>();
     @Nullable Object[] lastKeptRow = null;
-    try (RowCursor cursor = input.open(frame)) {
+    try (RowCursor cursor = source.get()) {
       while (cursor.advance()) {
         @Nullable Object[] row = new Object[slots.length + keys.size()];
         for (int i = 0; i < row.length; i++) {

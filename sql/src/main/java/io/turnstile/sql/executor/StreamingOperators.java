@@ -473,10 +473,17 @@ public final class StreamingOperators {
       return slot >= 0 && frame.getSlots()[slot] instanceof Long bound ? bound : Long.MAX_VALUE;
     }
 
+    private static @Nullable Object evaluateCount(Frame frame, Expression expression) {
+      LockedRowTracker tracker = frame.findRowTracker();
+      return tracker == null
+          ? expression.evaluate(frame)
+          : tracker.evaluateCount(frame, expression);
+    }
+
     @Override
     public RowCursor open(Frame frame) {
-      long skippedCount = offset.evaluate(frame) instanceof Long value ? value : 0;
-      long maxCount = count.evaluate(frame) instanceof Long value ? value : Long.MAX_VALUE;
+      long skippedCount = evaluateCount(frame, offset) instanceof Long value ? value : 0;
+      long maxCount = evaluateCount(frame, count) instanceof Long value ? value : Long.MAX_VALUE;
       if (skippedCount < 0) {
         throw new SqlException(
             SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative");
@@ -488,17 +495,6 @@ public final class StreamingOperators {
       if (maxCount == 0) {
         return () -> false;
       }
-      LockedRowTracker tracker = frame.findRowTracker();
-      if (tracker == null || !tracker.tracksLimit(this)) {
-        return openRange(frame, skippedCount, maxCount, null);
-      }
-      return tracker.getReplacementCount() > 0
-          ? openRange(frame, 0, tracker.getReplacementCount(), null)
-          : openRange(frame, skippedCount, maxCount, tracker);
-    }
-
-    private RowCursor openRange(
-        Frame frame, long skippedCount, long maxCount, @Nullable LockedRowTracker tracker) {
       long rowBound = skippedCount + Math.min(maxCount, Long.MAX_VALUE - skippedCount);
       frame.getSlots()[rowBoundSlot] = rowBound;
       RowCursor cursor = input.open(frame);
@@ -509,9 +505,6 @@ public final class StreamingOperators {
             while (readCount[0] < rowBound && cursor.advance()) {
               if (++readCount[0] > skippedCount) {
                 return true;
-              }
-              if (tracker != null) {
-                tracker.recordOffsetRow(frame);
               }
             }
             return false;

@@ -55,8 +55,6 @@ public final class Frame implements AutoCloseable {
   private @Nullable BitSet incrementalSlots;
   private @Nullable LockRows deferredLocks;
   private @Nullable LockedRowTracker rowTracker;
-  private boolean areRowsAlreadyLocked;
-  private boolean hasSkippedChangedRow;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
   /**
@@ -141,7 +139,7 @@ public final class Frame implements AutoCloseable {
     return deferredLocks != null && deferredLocks.outerBoundSlot() == locks.outerBoundSlot();
   }
 
-  public void setRowTracker(LockedRowTracker tracker) {
+  public void setRowTracker(@Nullable LockedRowTracker tracker) {
     rowTracker = tracker;
   }
 
@@ -149,22 +147,11 @@ public final class Frame implements AutoCloseable {
     return rowTracker;
   }
 
-  /** Declares that an earlier run of the statement has taken its row locks. */
-  public void markRowsAlreadyLocked() {
-    areRowsAlreadyLocked = true;
-  }
-
-  public boolean areRowsAlreadyLocked() {
-    return areRowsAlreadyLocked;
-  }
-
-  /** Records that a row was skipped because the transaction changed it after the query's Bind. */
-  public void recordSkippedChangedRow() {
-    hasSkippedChangedRow = true;
-  }
-
-  public boolean hasSkippedChangedRow() {
-    return hasSkippedChangedRow;
+  /** See {@link LockedRowTracker#recordVolatileCall}. */
+  void recordVolatileCall(boolean isSeeded) {
+    if (rowTracker != null) {
+      rowTracker.recordVolatileCall(isSeeded);
+    }
   }
 
   public WriteBuffer getWrites() {
@@ -309,6 +296,11 @@ public final class Frame implements AutoCloseable {
   /** Makes memory available to this statement again; the pool gets it back at {@link #close}. */
   public void releaseMemory(long byteCount) {
     memory.release(byteCount);
+  }
+
+  /** Returns to the pool what {@link #releaseMemory} has made available. */
+  public void returnUnusedMemory() {
+    memory.returnUnusedBytes();
   }
 
   /** Registers the closing of a cursor that outlives the operator which opened it. */

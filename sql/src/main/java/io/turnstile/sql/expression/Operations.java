@@ -27,6 +27,9 @@ public final class Operations {
       for (Object argument : arguments) {
         Limits.reserveForCopy(0, argument);
       }
+      if (function.volatility() == Volatility.VOLATILE) {
+        frame.recordVolatileCall(function.name().equals("random"));
+      }
       return frame.reserveForResult(this, function.invoke(frame.getFunctionContext(), arguments));
     }
 
@@ -58,6 +61,7 @@ public final class Operations {
         }
         arguments[i] = argument;
       }
+      frame.recordVolatileCall(false);
       return body.apply(frame.getSequences(), arguments);
     }
 

@@ -61,6 +61,11 @@ public final class WriteBuffer {
     return value == null ? transaction.containsKey(key) : value.isPresent();
   }
 
+  /** Returns whether writes are held back until the statement ends. */
+  public boolean isDeferred() {
+    return isDeferred;
+  }
+
   /** Returns whether {@code key} has a write that is held back. */
   public boolean isPending(byte[] key) {
     return pending.containsKey(key);

@@ -25,9 +25,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** Functions that read the session, the clock or a random generator. */
 public final class SystemFunctions {
@@ -88,15 +88,16 @@ public final class SystemFunctions {
         (_, _) -> DateTimes.fromInstant(Instant.now()));
     registry.add("gen_random_uuid", List.of(), SqlType.UUID, VOLATILE, (_, _) -> generateUuid());
     registry.add(
-        "random", List.of(), FLOAT8, VOLATILE, (_, _) -> ThreadLocalRandom.current().nextDouble());
+        "random", List.of(), FLOAT8, VOLATILE, (context, _) -> context.getRandom().nextDouble());
     for (SqlType type : List.of(INT4, INT8)) {
       registry.add(
           "random",
           List.of(type, type),
           type,
           VOLATILE,
-          (_, arguments) ->
+          (context, arguments) ->
               generateInteger(
+                  context.getRandom(),
                   FunctionRegistry.<Long>getArgument(arguments, 0),
                   FunctionRegistry.<Long>getArgument(arguments, 1)));
     }
@@ -149,13 +150,12 @@ public final class SystemFunctions {
         });
   }
 
-  private static long generateInteger(long minimum, long maximum) {
+  private static long generateInteger(RandomGenerator random, long minimum, long maximum) {
     if (minimum > maximum) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "lower bound must be less than or equal to upper bound");
     }
-    ThreadLocalRandom random = ThreadLocalRandom.current();
     if (maximum < Long.MAX_VALUE) {
       return random.nextLong(minimum, maximum + 1);
     }

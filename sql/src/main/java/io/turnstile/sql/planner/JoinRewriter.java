@@ -259,7 +259,14 @@ final class JoinRewriter {
           filterBelowEffects(locks.input(), conditions).map(input -> replaceInput(locks, input));
       case ChangedRowFilter filter ->
           filterBelowEffects(filter.input(), conditions)
-              .map(input -> new ChangedRowFilter(input, filter.keySlots(), filter.rowBoundSlot()));
+              .map(
+                  input ->
+                      new ChangedRowFilter(
+                          input,
+                          filter.keySlots(),
+                          filter.slots(),
+                          filter.rowBoundSlot(),
+                          filter.hasStableOrder()));
       case Sort sort ->
           filterBelowEffects(sort.input(), conditions)
               .map(input -> new Sort(input, sort.keys(), sort.slots(), sort.rowBoundSlot()));
@@ -304,6 +311,7 @@ final class JoinRewriter {
         locks.keySlots(),
         locks.slots(),
         locks.rowBoundSlot(),
+        locks.hasStableOrder(),
         locks.outerBoundSlot(),
         locks.skippedCountEstimate(),
         // A shared condition may read no columns but those of the scan.

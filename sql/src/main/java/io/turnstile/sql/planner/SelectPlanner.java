@@ -365,6 +365,8 @@ final class SelectPlanner {
       node = projectVolatileKeys(node, windows.listKeys());
       node = windows.buildOperators(node, collectSlots(listFinalExpressions().stream()));
     }
+    boolean hasStableOrder =
+        !sortKeys.isEmpty() && sortKeys.stream().noneMatch(key -> key.expression().isVolatile());
     boolean isDistinctOn = !select.distinctOn().isEmpty();
     // As in PostgreSQL, ORDER BY postpones the set-returning functions that no key uses.
     boolean areSetFunctionsLast =
@@ -409,9 +411,15 @@ final class SelectPlanner {
       node = expandSetFunctions(node, outputs.expressions());
     }
     boolean isShared = query.locking() != null && query.locking().isShared();
+    if (lockedKeySlots.length > 0) {
+      // See LockingNode.getSkipCountSlot.
+      laterSlots.set(state.allocateSlots(1));
+    }
     if (lockedKeySlots.length > 0 && isShared) {
       // The commit validates every read, which keeps the promise of FOR SHARE without a lock.
-      node = new ChangedRowFilter(node, lockedKeySlots, rowBoundSlot);
+      node =
+          new ChangedRowFilter(
+              node, lockedKeySlots, laterSlots.stream().toArray(), rowBoundSlot, hasStableOrder);
     } else if (lockedKeySlots.length > 0) {
       node =
           new LockRows(
@@ -420,6 +428,7 @@ final class SelectPlanner {
               lockedKeySlots,
               laterSlots.stream().toArray(),
               rowBoundSlot,
+              hasStableOrder,
               state.allocateSlots(1),
               new AtomicInteger(),
               SharedScan.tryCreate(node, Immutability::isImmutable));

@@ -1,5 +1,6 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.sql.FixedResult;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -29,11 +30,23 @@ final class Cursors {
 
   private final Map<String, Cursor> cursorsByName = new HashMap<>();
 
+  /** The result of each cursor whose fetch has failed. It can only be closed. */
+  private final StatementResult failedResult = new FixedResult("");
+
   /** The result of the cursor whose {@code FETCH} has begun and not ended. */
   private @Nullable StatementResult fetchedResult;
 
   boolean hasCommittedCursor() {
     return cursorsByName.values().stream().anyMatch(cursor -> cursor.savepointNumber == COMMITTED);
+  }
+
+  /** Returns whether a cursor from before {@code savepointNumber} has locked rows after it. */
+  boolean hasLockedSince(long savepointNumber) {
+    return cursorsByName.values().stream()
+        .anyMatch(
+            cursor ->
+                cursor.savepointNumber < savepointNumber
+                    && cursor.result.getLockSavepointNumber() >= savepointNumber);
   }
 
   void declare(
@@ -65,6 +78,10 @@ final class Cursors {
    */
   StatementResult fetchRows(String name, long maxRowCount, String commandName, MemoryPool pool) {
     Cursor cursor = getCursor(name);
+    if (cursor.result.equals(failedResult)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" cannot be run");
+    }
     fetchedResult = cursor.result;
     if (cursor.lastFetch != null) {
       cursor.lastFetch.finishReading();
@@ -82,9 +99,17 @@ final class Cursors {
     cursorsByName.remove(name);
   }
 
-  /** After an error, closes the cursor that would continue without the rows of its failed fetch. */
-  void closeInterruptedCursor() {
-    closeMatching(cursor -> cursor.result.equals(fetchedResult));
+  /** After an error, disables the cursor that would continue without the rows of its fetch. */
+  void failInterruptedCursor() {
+    cursorsByName.replaceAll(
+        (_, cursor) -> {
+          if (!cursor.result.equals(fetchedResult)) {
+            return cursor;
+          }
+          cursor.result.close();
+          return new Cursor(
+              failedResult, cursor.savepointNumber == COMMITTED, cursor.savepointNumber, null);
+        });
     fetchedResult = null;
   }
 

@@ -85,7 +85,8 @@ public final class Portal implements AutoCloseable {
 
   /** Returns whether it has locked rows since that savepoint, and survives a rollback to it. */
   boolean hasLockedSince(long savepointNumber) {
-    return lockSavepointNumber >= savepointNumber && bindSavepointNumber < savepointNumber;
+    return Math.max(lockSavepointNumber, result.getLockSavepointNumber()) >= savepointNumber
+        && bindSavepointNumber < savepointNumber;
   }
 
   void hideLaterWrites() {

@@ -23,10 +23,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, deadline and cancellation of the running statement. Any thread may cancel. */
@@ -56,6 +58,8 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private boolean canComputeRows = true;
   private @Nullable WriteBoundary writeBoundary;
   private boolean isFetchedInParts;
+  private long lastSavepointNumber;
+  private @Nullable RandomGenerator random;
 
   private volatile boolean isCancelRequested;
   private volatile boolean isTerminated;
@@ -172,6 +176,31 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   @Override
   public boolean isFetchedInParts() {
     return isFetchedInParts;
+  }
+
+  long allocateSavepointNumber() {
+    return ++lastSavepointNumber;
+  }
+
+  @Override
+  public long getLastSavepointNumber() {
+    return lastSavepointNumber;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random != null ? random : ThreadLocalRandom.current();
+  }
+
+  @Override
+  public <T> T runWithRandom(RandomGenerator newRandom, Supplier<T> step) {
+    RandomGenerator previous = random;
+    random = newRandom;
+    try {
+      return step.get();
+    } finally {
+      random = previous;
+    }
   }
 
   void requestCancellation(boolean isPermanent) {

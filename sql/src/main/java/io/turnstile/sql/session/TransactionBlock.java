@@ -43,7 +43,6 @@ final class TransactionBlock {
   private TransactionStatus status = TransactionStatus.IDLE;
   private Settings.State initialSettings;
   private Runnable restoreSessionState = () -> {};
-  private long lastSavepointNumber;
   private boolean hasExecutedStatement;
   private @Nullable Runnable chainedBegin;
 
@@ -262,7 +261,7 @@ final class TransactionBlock {
 
   void fail() {
     storage.cancelLockWait();
-    cursors.closeInterruptedCursor();
+    cursors.failInterruptedCursor();
     if (status == TransactionStatus.IDLE || status == TransactionStatus.IMPLICIT) {
       rollback();
       return;
@@ -288,9 +287,13 @@ final class TransactionBlock {
     savepoints.getLast().restoreLocksAndConstraints.run();
   }
 
-  /** A portal locks all its rows when it starts, and one that survives will return more of them. */
+  /**
+   * A portal locks all its rows when it starts, and one that survives will return more of them. So
+   * will a cursor that has locked replacements for changed rows.
+   */
   private boolean hasPortalLockedSince(long savepointNumber) {
-    return openPortals.stream().anyMatch(portal -> portal.hasLockedSince(savepointNumber));
+    return openPortals.stream().anyMatch(portal -> portal.hasLockedSince(savepointNumber))
+        || cursors.hasLockedSince(savepointNumber);
   }
 
   void createSavepoint(String name) {
@@ -310,7 +313,7 @@ final class TransactionBlock {
     savepoints.add(
         new Savepoint(
             name,
-            ++lastSavepointNumber,
+            context.allocateSavepointNumber(),
             storage.createSavepoint(),
             isStateShared ? savepoints.getLast().settings : state,
             () -> {
@@ -329,7 +332,7 @@ final class TransactionBlock {
   }
 
   long getLastSavepointNumber() {
-    return lastSavepointNumber;
+    return context.getLastSavepointNumber();
   }
 
   /** {@code closePortalsSince} receives the savepoint's number. */

@@ -193,6 +193,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public WriteWatch watchWrites(Savepoint savepoint, List<byte[]> writtenKeys) {
+    return writes.watchWrites((WriteSet.Mark) savepoint, writtenKeys);
+  }
+
+  @Override
   public boolean shouldReleaseSavepoint(Savepoint savepoint) {
     return writes.shouldReleaseMark((WriteSet.Mark) savepoint, memory);
   }

@@ -112,6 +112,16 @@ public final class VersionedWrites {
     return findMutation(key, newestWrites.get(key), beforeVersion);
   }
 
+  /** Returns whether a write in {@code [fromVersion, beforeVersion)} affects {@code key}. */
+  boolean hasWriteBetween(byte[] key, int fromVersion, int beforeVersion) {
+    Write write = newestWrites.get(key);
+    while (write != null && write.version() >= beforeVersion) {
+      write = write.previous();
+    }
+    return (write != null && write.version() >= fromVersion)
+        || isRangeDeleted(key, fromVersion - 1, beforeVersion);
+  }
+
   /** Returns {@code lower} with the writes so far applied to it. Later writes stay invisible. */
   public KeyValueIterator overlay(KeyValueIterator lower, KeyRange range, boolean isReverse) {
     return overlay(lower, range, isReverse, history.size());

@@ -15,7 +15,9 @@ import io.turnstile.transaction.staging.StageWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,6 +35,7 @@ final class WriteSet implements AutoCloseable {
   static final class Mark implements Transaction.Savepoint {
     private final int layerIndex;
     private final int writeVersion;
+    private final long writeCount;
     private final int readCount;
     private final int keyLockCount;
     private final long bufferedBytes;
@@ -42,6 +45,7 @@ final class WriteSet implements AutoCloseable {
     private Mark(
         int layerIndex,
         int writeVersion,
+        long writeCount,
         int readCount,
         int keyLockCount,
         long bufferedBytes,
@@ -49,6 +53,7 @@ final class WriteSet implements AutoCloseable {
       this.keyLockCount = keyLockCount;
       this.layerIndex = layerIndex;
       this.writeVersion = writeVersion;
+      this.writeCount = writeCount;
       this.readCount = readCount;
       this.bufferedBytes = bufferedBytes;
       this.previous = previous;
@@ -60,6 +65,40 @@ final class WriteSet implements AutoCloseable {
 
     int getReadCount() {
       return readCount;
+    }
+  }
+
+  /** See {@link Transaction#watchWrites}. */
+  private final class Watch implements Transaction.WriteWatch {
+    private static final Long NO_WRITE = Long.MAX_VALUE;
+
+    /** For each key with an earlier write, {@code totalWriteCount} at its first later write. */
+    private final Map<byte[], Long> writeNumbers = new TreeMap<>(Arrays::compareUnsigned);
+
+    private long maxWriteNumber = -1;
+
+    void recordWrite(byte[] key, long writeNumber) {
+      if (writeNumbers.replace(key, NO_WRITE, writeNumber)) {
+        maxWriteNumber = Math.max(maxWriteNumber, writeNumber);
+      }
+    }
+
+    void discardWritesFrom(long writeNumber) {
+      if (maxWriteNumber >= writeNumber) {
+        writeNumbers.replaceAll((_, number) -> number >= writeNumber ? NO_WRITE : number);
+        maxWriteNumber = writeNumber - 1;
+      }
+    }
+
+    @Override
+    public boolean hasLaterWrite(byte[] key) {
+      Long writeNumber = writeNumbers.get(key);
+      return writeNumber == null ? findMutation(key) != null : !writeNumber.equals(NO_WRITE);
+    }
+
+    @Override
+    public void close() {
+      watches.remove(this);
     }
   }
 
@@ -86,10 +125,15 @@ final class WriteSet implements AutoCloseable {
 
   private Set<Long> stageIds = Set.of();
   private Set<Long> lockedRelationIds = Set.of();
-  private Mark statementStart = new Mark(0, 0, 0, 0, 0, null);
+  private Mark statementStart = new Mark(0, 0, 0, 0, 0, 0, null);
   private @Nullable Mark visibleEnd;
   private long bufferedBytes;
   private long bufferedWriteCount;
+
+  /** The number of buffered and staged writes that were not rolled back. */
+  private long totalWriteCount;
+
+  private final List<Watch> watches = new ArrayList<>(0);
   private int lastStagedReadIndex;
 
   /** The heap of the reads and writes that {@link #lastFlush} holds until it ends. */
@@ -153,6 +197,10 @@ final class WriteSet implements AutoCloseable {
     getTopBuffer().add(mutation);
     bufferedBytes += sizeBytes;
     bufferedWriteCount++;
+    for (int i = 0; i < watches.size(); i++) {
+      watches.get(i).recordWrite(mutation.key(), totalWriteCount);
+    }
+    totalWriteCount++;
   }
 
   Mark createMark(int keyLockCount) {
@@ -160,6 +208,7 @@ final class WriteSet implements AutoCloseable {
         new Mark(
             layers.size() - 1,
             getTopBuffer().getVersion(),
+            totalWriteCount,
             reads.getReadCount(),
             keyLockCount,
             bufferedBytes,
@@ -197,6 +246,8 @@ final class WriteSet implements AutoCloseable {
     getTopBuffer().rollbackTo(mark.writeVersion);
     updateBufferedBytes();
     statementStart = mark;
+    totalWriteCount = mark.writeCount;
+    watches.forEach(watch -> watch.discardWritesFrom(mark.writeCount));
   }
 
   /** Returns the first {@code count} keys that the top buffer received. */
@@ -212,19 +263,54 @@ final class WriteSet implements AutoCloseable {
   }
 
   boolean hasHiddenChange(byte[] key) {
-    if (visibleEnd == null) {
-      return false;
+    return visibleEnd != null && hasWriteBetween(key, visibleEnd, null);
+  }
+
+  /** A null {@code end} stands for the last write. */
+  private boolean hasWriteBetween(byte[] key, Mark start, @Nullable Mark end) {
+    int lastIndex = end == null ? layers.size() - 1 : end.layerIndex;
+    for (int i = lastIndex; i >= start.layerIndex; i--) {
+      Layer layer = layers.get(i);
+      int fromVersion = i == start.layerIndex ? start.writeVersion : 0;
+      int endVersion =
+          end != null && i == lastIndex ? end.writeVersion : layer.buffer().getVersion();
+      if (layer.buffer().hasWriteBetween(key, fromVersion, endVersion)
+          || (i > start.layerIndex
+              && layer.staged() != null
+              && layer.staged().findMutation(key) != null)) {
+        return true;
+      }
     }
-    Mutation visible = findMutation(key);
-    Mark mark = hideWritesAfter(null);
-    try {
-      Mutation last = findMutation(key);
-      return last != null
-          && (visible == null
-              || !Arrays.equals(Keys.getResultingValue(visible), Keys.getResultingValue(last)));
-    } finally {
-      visibleEnd = mark;
+    return false;
+  }
+
+  Transaction.WriteWatch watchWrites(Mark start, List<byte[]> writtenKeys) {
+    var watch = new Watch();
+    if (writtenKeys.isEmpty()) {
+      return watch;
     }
+    List<Mark> laterMarks = new ArrayList<>();
+    for (Mark mark = statementStart;
+        mark != null && mark.writeCount > start.writeCount;
+        mark = mark.previous) {
+      if (!mark.isReleased) {
+        laterMarks.add(mark);
+      }
+    }
+    for (byte[] key : writtenKeys) {
+      watch.writeNumbers.put(key, Watch.NO_WRITE);
+      if (hasWriteBetween(key, start, null)) {
+        // A rollback ends at a mark, so the last mark before the write can stand for its number.
+        Mark precedingMark =
+            laterMarks.stream()
+                .filter(mark -> !hasWriteBetween(key, start, mark))
+                .findFirst()
+                .orElse(start);
+        watch.recordWrite(key, precedingMark.writeCount);
+      }
+    }
+    watches.add(watch);
+    return watch;
   }
 
   private int getVisibleLayerCount() {
