@@ -247,7 +247,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 
 - [A node that caught up filled its disk with log](bug-backlog-fills-disk.md)
 - [A backlog of compressible rows ended a restarted node or a joiner](bug-compressible-backlog.md)
-- [A damaged backlog stalls a returning replica (open)](bug-damaged-backlog-stalls-replica.md)
+- [A damaged backlog stalled a returning replica](bug-damaged-backlog-stalls-replica.md)
 - [Damage that the page cache hid blocked every join](bug-damage-below-page-cache.md)
 - [Joiners took the last descriptors of the voters](bug-joiners-exhaust-descriptors.md)
 - [A source with little free space refused joins without a reason](bug-low-source-refuses-joins.md)

@@ -14,7 +14,7 @@ for each archive:
 - One of them still has the log from the node's own position to that end. An archive can move back, so a later position alone is no proof.
 
 **Cost.** One more RPC method. A peer that does not answer delays the choice by 5 s. If a condition fails, as with a lagging archive or peers of 0.3.0,
-the node replays, and a [damaged backlog still stalls it](bug-damaged-backlog-stalls-replica.md). The choice is made once for each start.
+the node replays, and a [damaged backlog delays it](bug-damaged-backlog-stalls-replica.md). The choice is made once for each start.
 
 **Test.** `RejoinSimulationTest.replicaCopiesOnlyIfTheArchiveHasReadItsLogSinceItStopped`, and in `ArchiveRegistryTest`,
 `logIsArchivedOnlyIfEveryPeerPositionFollowsItsEnd` and the three tests after it.

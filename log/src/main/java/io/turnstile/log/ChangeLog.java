@@ -48,8 +48,10 @@ public interface ChangeLog {
    * A peer's answer to a {@link RepairRequest}.
    *
    * @param sharedCursors those of the request's {@code laterCursors} that the peer's log has
+   * @param isObsolete whether the request's cursor precedes the peer's {@link #getOfferedBounds}
    */
-  record RepairResponse(ReadResult result, List<Cursor> sharedCursors) {}
+  record RepairResponse(
+      ReadResult result, List<Cursor> sharedCursors, boolean isObsolete, long recoveryCount) {}
 
   /** Prevents purging of the batches after a position. */
   interface Pin extends Registration {
@@ -121,7 +123,19 @@ public interface ChangeLog {
    */
   void repair(List<Batch> batches, List<Cursor> sharedCursors);
 
-  /** Purges through the damaged segment, regardless of pins, when no peer retains it. Blocks. */
+  /** Reports that no peer has repaired the batch after {@code damage}. Does not block. */
+  void markUnrepairable(Cursor damage);
+
+  /**
+   * Like {@link #getBounds}, but starts after unrepairable damage once no irrevocable pin keeps it.
+   * As after a purge, this node's shards then durably have every commit before the start.
+   */
+  Optional<Bounds> getOfferedBounds();
+
+  /**
+   * Purges through the damaged segment, when no peer retains it. Pins prevent that, unless an
+   * irrevocable one needs the damaged batches, and would wait without end. Blocks.
+   */
   void discardDamage();
 
   /**

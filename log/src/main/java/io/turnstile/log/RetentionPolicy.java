@@ -79,11 +79,20 @@ final class RetentionPolicy {
     purgeStartNanos = OptionalLong.of(clock.getMonotonicNanos());
   }
 
+  /** Returns whether any pin, revocable or not, keeps a batch at or before {@code position}. */
+  boolean hasPinBefore(LogPosition position) {
+    return pins.stream().anyMatch(pin -> pin.position.isBefore(position));
+  }
+
+  /** Returns false after a start, while the absence of a pin proves nothing. */
+  synchronized boolean arePinsCreated() {
+    return purgeStartNanos.isPresent()
+        && clock.getMonotonicNanos() - purgeStartNanos.getAsLong() >= 0;
+  }
+
   synchronized boolean canPurgeOldest(
       List<Segment> segments, LogPosition durablePosition, DiskUsage usage) {
-    if (segments.size() < 2
-        || purgeStartNanos.isEmpty()
-        || clock.getMonotonicNanos() - purgeStartNanos.getAsLong() < 0) {
+    if (segments.size() < 2 || !arePinsCreated()) {
       return false;
     }
     Segment oldest = segments.getFirst();

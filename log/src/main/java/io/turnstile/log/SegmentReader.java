@@ -191,8 +191,9 @@ final class SegmentReader {
   /**
    * Overwrites the entries from {@code location}, then checks the entry that follows them. The
    * caller has shown that {@code batches} belong to this log through {@code sharedPosition}.
+   * Returns whether it wrote a batch.
    */
-  void repair(
+  boolean repair(
       Segment segment,
       Location location,
       LogPosition limit,
@@ -215,7 +216,7 @@ final class SegmentReader {
         replacements.subList(
             0, countConsistentBatches(segment, location, replacements, sharedPosition));
     if (replacements.isEmpty()) {
-      return;
+      return false;
     }
     end = replacements.getLast().getEndCursor();
     try (DiskFile file = disk.openForWriting(SegmentFile.getPath(directory, segment.start()))) {
@@ -231,6 +232,7 @@ final class SegmentReader {
     if (end.position().isBefore(segment.end().position())) {
       var _ = read(segment, end, limit, 1);
     }
+    return true;
   }
 
   /**

@@ -44,6 +44,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   /** On a low disk, the pinned log takes at most this share of the space that it could take. */
   private static final double MAX_PINNED_SPACE_SHARE = 0.75;
 
+  /** Damage that ends at or before {@code end}, in the log of {@code resetSequence}. */
+  private record UnrepairableDamage(Cursor end, int resetSequence) {}
+
   private final Disk disk;
   private final Path directory;
   private final long maxUnwrittenBytes;
@@ -77,6 +80,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private final AtomicInteger resetSequence = new AtomicInteger();
 
   private volatile @Nullable Bounds boundsBeforeReset;
+  private volatile @Nullable UnrepairableDamage unrepairableDamage;
 
   // Guarded by maintenanceLock.
   private long lastMarkNanos;
@@ -466,8 +470,13 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
               ? request.laterCursors().stream().filter(this::hasCursor).toList()
               : List.of();
       if (sequence == resetSequence.get()) {
+        boolean isObsolete =
+            getOfferedBounds()
+                .filter(bounds -> bounds.start().position().isAfter(request.cursor().position()))
+                .isPresent();
         // During a reset, the two results can come from different logs.
-        return new RepairResponse(result, sequence % 2 == 0 ? sharedCursors : List.of());
+        return new RepairResponse(
+            result, sequence % 2 == 0 ? sharedCursors : List.of(), isObsolete, getRecoveryCount());
       }
     }
   }
@@ -495,18 +504,61 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
                 .map(Cursor::position)
                 .max(Comparator.naturalOrder())
                 .orElse(LogPosition.ZERO);
-        writer
-            .findSegment(damage.cursor().position())
-            .ifPresent(segment -> reader.repair(segment, damage, limit, batches, sharedPosition));
+        Segment segment = writer.findSegment(damage.cursor().position()).orElse(null);
+        if (segment != null && reader.repair(segment, damage, limit, batches, sharedPosition)) {
+          unrepairableDamage = null;
+        }
       }
     }
+  }
+
+  @Override
+  public void markUnrepairable(Cursor damage) {
+    int sequence = resetSequence.get();
+    if (findDamage().equals(Optional.of(damage))
+        && findUnrepairableEnd()
+            .filter(end -> end.position().isAfter(damage.position()))
+            .isEmpty()) {
+      listCursorsAfter(damage.position()).stream()
+          .findFirst()
+          .ifPresent(end -> unrepairableDamage = new UnrepairableDamage(end, sequence));
+    }
+  }
+
+  private Optional<Cursor> findUnrepairableEnd() {
+    return Optional.ofNullable(unrepairableDamage)
+        .filter(damage -> damage.resetSequence == resetSequence.get())
+        .map(UnrepairableDamage::end);
+  }
+
+  @Override
+  public Optional<Bounds> getOfferedBounds() {
+    return getBounds()
+        .map(
+            bounds ->
+                findUnrepairableEnd()
+                    .filter(
+                        start ->
+                            start.position().isAfter(bounds.start().position())
+                                && !start.position().isAfter(durablePosition)
+                                && retention.arePinsCreated()
+                                && !start.position().isAfter(retention.getPinnedPosition()))
+                    .map(start -> new Bounds(start, bounds.end()))
+                    .orElse(bounds));
   }
 
   @Override
   public void discardDamage() {
     synchronized (maintenanceLock) {
       Optional<LogPosition> damaged = findDamage().map(Cursor::position);
-      if (damaged.flatMap(writer::findSegment).isEmpty()) {
+      Segment segment = damaged.flatMap(writer::findSegment).orElse(null);
+      if (segment == null) {
+        return;
+      }
+      LogPosition damageEnd = listCursorsAfter(damaged.get()).getFirst().position();
+      if (!retention.getPinnedPosition().isBefore(damageEnd)
+          && retention.hasPinBefore(segment.end().position())) {
+        // The intact entries can be the only durable copy of their commits.
         return;
       }
       writer.startSegment(cache.getReadablePosition());

@@ -222,6 +222,53 @@ class SegmentedChangeLogTest {
     assertReadable(20);
   }
 
+  @Test
+  void discardKeepsPinnedEntriesUnlessAnIrrevocablePinNeedsTheDamagedOne() {
+    for (boolean isRevocable : List.of(false, true)) {
+      createLogWithDamageInSecondEntry(20);
+      LogPosition position = chain.get(2).getPreviousCursor().position();
+      ChangeLog.Pin pin = isRevocable ? log.createRevocablePin(position) : log.createPin(position);
+
+      log.discardDamage();
+      assertReadable(2);
+
+      pin.moveTo(isRevocable ? LogPosition.MAX : LogPosition.ZERO);
+      log.discardDamage();
+      assertThat(log.read(INITIAL, 1)).isInstanceOf(ReadResult.Purged.class);
+    }
+  }
+
+  @Test
+  void offersTheLogAfterUnrepairableDamageOnlyWhileNoShardNeedsIt() {
+    createLogWithDamageInSecondEntry(20);
+    Cursor damage = chain.getFirst().getEndCursor();
+    Cursor successor = chain.get(1).getEndCursor();
+    log.markUnrepairable(damage);
+    assertThat(log.getOfferedBounds()).as("before the shards open").contains(getBounds());
+
+    ChangeLog.Pin pin = log.createPin(damage.position());
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(log.getOfferedBounds()).contains(getBounds());
+
+    pin.moveTo(successor.position());
+    assertThat(log.getOfferedBounds()).contains(new ChangeLog.Bounds(successor, getBounds().end()));
+    assertReadable(0);
+
+    log.repair(chain.subList(1, 2), List.of());
+    assertThat(log.getOfferedBounds()).contains(getBounds());
+  }
+
+  @Test
+  void resetForgetsUnrepairableDamage() {
+    createLogWithDamageInSecondEntry(20);
+    log.markUnrepairable(chain.getFirst().getEndCursor());
+
+    log.reset(INITIAL);
+    appendAll(chain);
+
+    assertThat(log.getOfferedBounds()).contains(getBounds());
+  }
+
   private void assertReadable(int index) {
     assertThat(log.read(chain.get(index).getPreviousCursor(), 1))
         .isInstanceOfSatisfying(

@@ -9,8 +9,10 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces damaged entries of the change log with a peer's. It asks the members in turn; if none
  * has the entry and a serving one has purged it, the damaged part of the log is purged here too.
+ * Damage that stays is marked unrepairable, so that peers copy the shards instead of waiting.
  * Confined to the tail's event loop.
  */
 final class LogRepairer {
@@ -28,6 +31,15 @@ final class LogRepairer {
   /** With unreachable members, damage is discarded only after this many rounds without a repair. */
   private static final int MAX_PARTIAL_ROUND_COUNT = 10;
 
+  /** After this many rounds without a repair, the damage is marked unrepairable. */
+  private static final int UNREPAIRABLE_ROUND_COUNT = 10;
+
+  /**
+   * Covers twice the shards' flush interval. A pin that keeps unrepairable damage for this many
+   * rounds waits for the damaged batch.
+   */
+  private static final int MAX_PINNED_ROUND_COUNT = 60;
+
   /** Reads start at this size and double with each success, so a slow link completes them too. */
   private static final int MIN_READ_BYTES = 16 << 10;
 
@@ -35,6 +47,10 @@ final class LogRepairer {
   private int readBytes = MIN_READ_BYTES;
   private boolean isRepairing;
   private int failedRoundCount;
+  private int pinnedRoundCount;
+
+  /** By cursor, because the log reports only the damage that was read last. */
+  private final Map<Cursor, Integer> roundCountsByDamage = new HashMap<>();
 
   LogRepairer(TailContext context) {
     this.context = context;
@@ -49,6 +65,9 @@ final class LogRepairer {
               context.membershipView().getMembership().map(Membership::members).orElse(List.of()));
       Collections.shuffle(members, context.environment().getRandom());
       askNext(damage.get(), members.iterator(), false, true);
+    } else if (!isRepairing) {
+      roundCountsByDamage.clear();
+      pinnedRoundCount = 0;
     }
   }
 
@@ -57,9 +76,9 @@ final class LogRepairer {
     if (!members.hasNext()) {
       if (isPurgedOnPeer && (haveAllAnswered || ++failedRoundCount >= MAX_PARTIAL_ROUND_COUNT)) {
         failedRoundCount = 0;
-        modifyLog(cursor, context.changeLog()::discardDamage, () -> finishAfter(RETRY_DELAY));
+        modifyLog(cursor, context.changeLog()::discardDamage, () -> finishFailedRound(cursor));
       } else {
-        finishAfter(RETRY_DELAY);
+        finishFailedRound(cursor);
       }
       return;
     }
@@ -84,10 +103,16 @@ final class LogRepairer {
                     () -> context.changeLog().repair(batches, response.sharedCursors()),
                     () -> askNext(cursor, members, isPurgedOnPeer, false));
               } else {
+                // Shards from before this log's forced recovery cannot replace this node's.
+                boolean hasCurrentHistory =
+                    response.recoveryCount() >= context.changeLog().getRecoveryCount();
+                boolean isPurged =
+                    result instanceof ReadResult.Purged
+                        || (response.isObsolete() && pinnedRoundCount >= MAX_PINNED_ROUND_COUNT);
                 askNext(
                     cursor,
                     members,
-                    isPurgedOnPeer || (member.isServing() && result instanceof ReadResult.Purged),
+                    isPurgedOnPeer || (member.isServing() && isPurged && hasCurrentHistory),
                     haveAllAnswered);
               }
             },
@@ -117,6 +142,26 @@ final class LogRepairer {
                 finishAfter(RETRY_DELAY);
               }
             });
+  }
+
+  private void finishFailedRound(Cursor cursor) {
+    int roundCount = roundCountsByDamage.merge(cursor, 1, Integer::sum);
+    if (roundCount == UNREPAIRABLE_ROUND_COUNT) {
+      logger.warn(
+          "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards",
+          cursor.position());
+    }
+    if (roundCount >= UNREPAIRABLE_ROUND_COUNT) {
+      context.changeLog().markUnrepairable(cursor);
+      boolean isPinned =
+          context
+              .changeLog()
+              .getOfferedBounds()
+              .filter(bounds -> !bounds.start().position().isAfter(cursor.position()))
+              .isPresent();
+      pinnedRoundCount = isPinned ? pinnedRoundCount + 1 : 0;
+    }
+    finishAfter(RETRY_DELAY);
   }
 
   private void startNextRepair() {

@@ -115,7 +115,7 @@ final class TailServer {
    */
   private synchronized TailProtocol.Status getStatus() {
     return new TailProtocol.Status(
-        changeLog.getBounds().filter(_ -> readWaitTickCount < HUNG_READ_TICK_COUNT),
+        changeLog.getOfferedBounds().filter(_ -> readWaitTickCount < HUNG_READ_TICK_COUNT),
         subscribers.size(),
         changeLog.getRecoveryCount());
   }

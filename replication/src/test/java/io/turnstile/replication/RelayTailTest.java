@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogRecord;
 import io.turnstile.log.Membership;
+import io.turnstile.log.Terms;
 import io.turnstile.replication.TestCluster.Node;
 import io.turnstile.runtime.Disk;
 import java.io.IOException;
@@ -255,6 +257,29 @@ class RelayTailTest {
   private static boolean canReadAll(ChangeLog log, Cursor start) {
     return log.read(start, 1 << 20) instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
         && (batches.isEmpty() || canReadAll(log, batches.getLast().getEndCursor()));
+  }
+
+  @Test
+  void keepsDamageThatOnlyAPeerFromBeforeTheRecoveryHasPurged() {
+    cluster.start(2, 0, 0);
+    cluster.commitBatches(1_000, 1_000);
+    cluster.getNode(1).tail.stop().join();
+    cluster.getNode(1).log.reset(cluster.end);
+    Node node = cluster.getNode(2);
+    Batch recovered =
+        Batch.create(Terms.RECOVERY_GAP, cluster.end, List.of(new LogRecord.Barrier(2, false)));
+    assertThat(node.log.append(recovered)).isEqualTo(ChangeLog.AppendResult.APPENDED);
+    node.log.sync();
+    Disk disk = node.environment.getDisk();
+    disk.deleteRecursively(disk.listDirectory(node.getLogDirectory()).getFirst());
+    Cursor start = Cursor.createInitial(TestCluster.CLUSTER_ID);
+    assertThat(node.log.read(start, 1)).isInstanceOf(ChangeLog.ReadResult.Damaged.class);
+
+    waitUntil(
+        "the damage is not offered",
+        () -> !node.log.getOfferedBounds().orElseThrow().start().equals(start));
+
+    assertThat(node.log.getLastBounds().start()).isEqualTo(start);
   }
 
   @Test

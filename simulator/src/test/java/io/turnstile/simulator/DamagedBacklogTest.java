@@ -1,14 +1,14 @@
 package io.turnstile.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.join.JoinStatus;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A replica returns while its only voter has a damaged entry in the log that it has missed. */
+/** A node returns while every peer has a damaged entry in the log that it has missed. */
 final class DamagedBacklogTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int SEGMENT_BYTES = 4 << 10;
@@ -41,13 +41,71 @@ final class DamagedBacklogTest {
     SimulatedNode replica = restartReplica(/* corruptsBacklog= */ true);
     SimulatedNode voter = cluster.getNodes().getFirst();
 
-    boolean isServing = simulation.pollUntil(replica::isServing, TIMEOUT);
-
-    KnownIssue.expectFailure(() -> assertThat(isServing).isTrue());
+    assertThat(simulation.pollUntil(replica::isServing, TIMEOUT)).isTrue();
     assertThat(voter.isServing()).isTrue();
-    assertThat(voter.getCore().getChangeLog().findDamage()).isPresent();
-    assertThat(replica.getStatus().orElseThrow().phase()).isEqualTo(JoinStatus.Phase.CATCHING_UP);
-    assertThat(replica.getStatus().orElseThrow().copyRestartCount()).isZero();
+    assertThat(replica.getStatus().orElseThrow().copyRestartCount()).isPositive();
+  }
+
+  @Test
+  void replicaServesIfAnUnflushedEntryIsDamagedInItsOwnLogAndOnEveryPeer() {
+    SimulatedNode replica = restartReplica(/* corruptsBacklog= */ false);
+    simulation.runUntil(replica::isServing, TIMEOUT);
+    ChangeLog log = replica.getCore().getChangeLog();
+    Cursor cursor = log.getLastBounds().end();
+    simulation.runUntil(() -> log.getDurablePosition().isAfter(cursor.position()), TIMEOUT);
+    replica.killProcess();
+    simulation.runFor(Duration.ofSeconds(45));
+    cluster.getNodes().forEach(node -> corruptEntryAfter(node, cursor));
+
+    replica.startProcess();
+
+    assertThat(simulation.pollUntil(replica::isServing, TIMEOUT)).isTrue();
+    assertThat(replica.getStatus().orElseThrow().copyRestartCount()).isPositive();
+  }
+
+  @Test
+  void voterServesIfItsBacklogIsDamagedOnBothOtherVoters() {
+    cluster.addNodes(3, 3);
+    waitUntilAllServeAndVote();
+    SimulatedNode returning = cluster.getNodes().getLast();
+    cluster.getNodes().forEach(SimulatedNode::markFaulted);
+    returning.killProcess();
+    simulation.runFor(Duration.ofSeconds(5));
+    Cursor cursor = cluster.getNodes().getFirst().getCore().getChangeLog().getLastBounds().end();
+    simulation.runFor(Duration.ofSeconds(45));
+    cluster.getNodes().forEach(node -> corruptEntryAfter(node, cursor));
+
+    returning.startProcess();
+
+    assertThat(simulation.pollUntil(returning::isServing, TIMEOUT)).isTrue();
+    assertThat(returning.getStatus().orElseThrow().copyRestartCount()).isPositive();
+  }
+
+  @Test
+  void voterSkipsADamagedBacklogIfTheLeaderCannotCommitWithoutIt() {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(1, 2);
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    cluster.addNodes(2, 0);
+    waitUntilAllServeAndVote();
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(SimulatedNode::markFaulted);
+    nodes.get(1).saveImage();
+    nodes.get(2).killProcess();
+    simulation.runFor(Duration.ofSeconds(5));
+    Cursor cursor = nodes.getFirst().getCore().getChangeLog().getLastBounds().end();
+    simulation.runFor(Duration.ofSeconds(45));
+    corruptEntryAfter(nodes.getFirst(), cursor);
+    nodes.get(1).killProcess();
+    nodes.get(1).restoreImage(/* isWholeMachine= */ true);
+
+    nodes.subList(1, 3).forEach(SimulatedNode::startProcess);
+
+    assertThat(
+            simulation.pollUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing), TIMEOUT))
+        .isTrue();
+    nodes.forEach(SimulatedNode::checkContents);
+    assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
   @Test
@@ -80,6 +138,24 @@ final class DamagedBacklogTest {
     }
     replica.startProcess();
     return replica;
+  }
+
+  private void waitUntilAllServeAndVote() {
+    operator.waitForAll(
+        node ->
+            node.isServing()
+                && node.getCore().getChangeLog().getState().committedVoters().size() == 3,
+        "serve and vote");
+  }
+
+  private static void corruptEntryAfter(SimulatedNode node, Cursor cursor) {
+    String header = new String(Cursor.CODEC.encode(cursor), ISO_8859_1);
+    for (Path segment : listSegments(node)) {
+      int offset = new String(node.getDisk().readAllBytes(segment), ISO_8859_1).indexOf(header);
+      if (offset >= 0) {
+        node.getDisk().corruptByte(segment, offset, 1);
+      }
+    }
   }
 
   private static List<Path> listSegments(SimulatedNode node) {

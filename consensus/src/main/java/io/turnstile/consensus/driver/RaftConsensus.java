@@ -566,7 +566,7 @@ public final class RaftConsensus implements Consensus {
   }
 
   private boolean isPurged(LogPosition position) {
-    return log.getBounds()
+    return log.getOfferedBounds()
         .filter(bounds -> position.isBefore(bounds.start().position()))
         .isPresent();
   }
