@@ -450,6 +450,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A stored nested array was refused after the upgrade](bug-stored-nested-array-refused.md)
 - [A large load failed under a unique `lower(email)` from 0.2.0](bug-upgraded-index-fails-large-load.md)
 - [A unique `lower(email)` from 0.2.0 admitted `É` and `é`](bug-upsert-after-upgrade.md)
+- [Valid upserts got `42P10` after a dump, or with a `timestamptz` literal](bug-upsert-after-dump.md)
 - [An upsert used an unfinished index](bug-upsert-on-unfinished-index.md)
 - [A column change missed a concurrent view](bug-view-created-during-column-change.md)
 - [Volatile calls ran more or less often than in PostgreSQL](bug-volatile-call-counts.md)

@@ -13,6 +13,7 @@ import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +69,7 @@ final class DataStatement implements SqlStatement {
 
   @Override
   public SqlStatement withLiteralZone(ZoneId zone) {
-    return new DataStatement(this, zone);
+    return literalZone != null ? this : new DataStatement(this, zone);
   }
 
   @Override
@@ -125,7 +126,8 @@ final class DataStatement implements SqlStatement {
 
   @Override
   public StatementDescription describe(Transaction transaction) {
-    return entry.getPlan(text, literals, transaction, services.memoryPool()).description();
+    ZoneId zone = literalZone != null ? literalZone : ZoneOffset.UTC;
+    return entry.getPlan(text, literals, zone, transaction, services.memoryPool()).description();
   }
 
   @Override
@@ -212,7 +214,8 @@ final class DataStatement implements SqlStatement {
       @Nullable Object[] parameters,
       ExecutionContext context,
       Optional<SkipLockedQueue.Ticket> ticket) {
-    StatementPlan plan = entry.getPlan(text, literals, transaction, services.memoryPool());
+    StatementPlan plan =
+        entry.getPlan(text, literals, getLiteralZone(context), transaction, services.memoryPool());
     LockRows locks =
         context.isFetchedInParts() && properties.effects().equals(SKIP_LOCKED_QUERY_EFFECTS)
             ? LockRows.findDeferrable(plan.query().root())
@@ -280,7 +283,12 @@ final class DataStatement implements SqlStatement {
   /** Runs a statement of a referential action, and returns whether it is a query with a row. */
   boolean executeNested(Frame parent, @Nullable Object[] parameters) {
     StatementPlan plan =
-        entry.getPlan(text, literals, parent.getTransaction(), services.memoryPool());
+        entry.getPlan(
+            text,
+            literals,
+            getLiteralZone(parent.getContext()),
+            parent.getTransaction(),
+            services.memoryPool());
     Frame frame =
         createFrame(
             plan,
@@ -294,6 +302,10 @@ final class DataStatement implements SqlStatement {
       }
       return result.nextRow() != null;
     }
+  }
+
+  private ZoneId getLiteralZone(ExecutionContext context) {
+    return literalZone != null ? literalZone : context.getTimeZone();
   }
 
   private Frame createFrame(
@@ -317,7 +329,7 @@ final class DataStatement implements SqlStatement {
     @Nullable Object[] slots = frame.getSlots();
     System.arraycopy(parameters, 0, slots, 0, parameters.length);
     try {
-      plan.bindLiterals(literals, literalZone != null ? literalZone : context.getTimeZone(), frame);
+      plan.bindLiterals(literals, getLiteralZone(context), frame);
       frame.reserveMemory(
           Math.max(
               tokenCount * Lexer.RETAINED_BYTES_PER_TOKEN,

@@ -42,6 +42,7 @@ public interface SqlStatement {
 
   /**
    * Returns the statement with its date and time literals read in {@code zone} at every execution.
+   * A statement that already has such a zone keeps it.
    */
   default SqlStatement withLiteralZone(ZoneId zone) {
     return this;

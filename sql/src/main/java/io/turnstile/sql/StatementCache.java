@@ -8,6 +8,7 @@ import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,10 +71,14 @@ final class StatementCache {
 
     /** Returns a plan for the schema that {@code transaction} sees. */
     StatementPlan getPlan(
-        String text, List<Token> literals, Transaction transaction, MemoryPool memoryPool) {
+        String text,
+        List<Token> literals,
+        ZoneId literalZone,
+        Transaction transaction,
+        MemoryPool memoryPool) {
       List<StatementPlan> candidates = plans;
       for (StatementPlan plan : candidates) {
-        if (plan.acceptsLiterals(literals) && plan.isCurrent(transaction)) {
+        if (plan.acceptsLiterals(literals, literalZone) && plan.isCurrent(transaction)) {
           return plan;
         }
       }
@@ -84,6 +89,7 @@ final class StatementCache {
                       text,
                       Lexer.tokenize(text, memoryAccount),
                       parameterTypes,
+                      literalZone,
                       transaction,
                       memoryAccount));
       if (text.length() <= MAX_KEY_LENGTH && plan.heapBytes() <= MAX_PLAN_BYTES) {

@@ -11,6 +11,7 @@ import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.transaction.Transaction;
 import java.lang.management.ManagementFactory;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -145,7 +146,7 @@ final class MemoryAccountingTest {
     List<Token> literals =
         Lexer.tokenize(text, _ -> {}).stream().filter(token -> token.literalIndex() >= 0).toList();
     try (Transaction transaction = database.begin()) {
-      return entry.getPlan(text, literals, transaction, database.getMemoryPool());
+      return entry.getPlan(text, literals, ZoneOffset.UTC, transaction, database.getMemoryPool());
     }
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -167,6 +168,115 @@ class PostgresDifferentialTest {
     compareOutcomes("INSERT INTO users VALUES ('a') ON CONFLICT (lower(email || '')) DO NOTHING");
     compareOutcomes("INSERT INTO users VALUES ('É'), ('é') ON CONFLICT (" + key + ") DO NOTHING");
     assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(k) WHERE v IN ('held', 'sold')",
+        "(k) WHERE t NOT IN ('a', 'b')",
+        "(k) WHERE t NOT IN ('a')",
+        "(k) WHERE lower(v) IN ('a')",
+        "(k) WHERE n IN (-1, 2)",
+        "(k) WHERE n IN (1, NULL)",
+        "(k) WHERE n IN (k, 1, 2)",
+        "(k) WHERE g IN (1, 2)",
+        "(k) WHERE m IN (1, -2.5)",
+        "(k) WHERE f IN (0.1, -2)",
+        "(k) WHERE c IN ('a', 'b')",
+        "(k) WHERE e IN ('held', 'sold')",
+        "(k) WHERE (k, n) IN ((1, 2), (3, 4))",
+        "(k) WHERE n NOT BETWEEN -1 AND 3",
+        "(k) WHERE n > -1",
+        "(k) WHERE g > -3000000000",
+        "(k) WHERE m > -1.5",
+        "(k) WHERE f > -1",
+        "(k) WHERE z > '2020-01-01 00:00+00'",
+        "(k) WHERE z > '2020-01-01'",
+        "(k) WHERE z IN ('2020-01-01', 'infinity')",
+        "(k) WHERE v NOT LIKE 'a%'",
+        "(k) WHERE v IS DISTINCT FROM NULL",
+        "(k) WHERE n IS NOT DISTINCT FROM -1",
+        "(k) WHERE b = 't'",
+        "(k) WHERE b IS NOT TRUE",
+        "(k) WHERE n > ALL (ARRAY[-1, 2])",
+        "(k) WHERE b OR v NOT IN ('a', 'b')",
+        "(coalesce(n, -1))",
+        "(coalesce(g, -1))",
+        "(coalesce(m, -1))",
+        "(k, coalesce(z, 'infinity'))",
+        "(k, coalesce(z, '1970-01-01'))",
+        "(nullif(n + 1, -1))",
+        "((CASE WHEN v IN ('a', 'b') THEN k ELSE -1 END))"
+      })
+  void conflictTargetMatchesItsIndexAlsoAfterADump(String target) {
+    createConflictIndex(target);
+    String upsert = "INSERT INTO booking (k) VALUES (1) ON CONFLICT " + target + " DO NOTHING";
+    assertThat(compareOutcomes(upsert).sqlState()).isEmpty();
+    // The dump of a restored index can differ from the first dump.
+    for (int i = 0; i < 2; i++) {
+      Outcome definition = postgres.execute("SELECT pg_get_indexdef('booking_key'::regclass)");
+      compareOutcomes("DROP INDEX booking_key");
+      compareOutcomes(definition.rows().getFirst().getFirst());
+      assertThat(compareOutcomes(upsert).sqlState()).as("%s", definition).isEmpty();
+    }
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "b | b = true",
+        "lower(v) IN ('a') | upper(v) IN ('a')",
+        "nullif(abs(n + 1), 0) > 0 | nullif(abs(k + 1), 0) > 0",
+        "b = false | NOT b",
+        "b | b = false",
+        "b | b <> true",
+        "NOT b | b IS NOT TRUE",
+        "n IN (1, 2) | n IN (2, 1)",
+        "n IN (1, 2) | n = 1",
+        "n IN (1, 2) | n = ANY ('{1,2}')",
+        "n IN (1, 2) | n IN (1, 3)",
+        "n IN (1, 2) | n IN (1, 2, 3)",
+        "n IN (1, 2) | k IN (1, 2)",
+        "n IN (1, 2) | n NOT IN (1, 2)",
+        "n NOT IN (1, 2) | n <> 1",
+        "n NOT IN (1, 2) | n = 3",
+        "n NOT IN (1, NULL) | n = 3",
+        "n NOT IN (1, 2) | n <> ANY (ARRAY[1, 2])",
+        "n IS NOT NULL | n IN (1, 2)",
+        "n IS NOT NULL | n <> ALL ('{}')",
+        "n > 1 | n > -1",
+        "n > -1 | n > -2",
+        "-1 < n | n >= 0",
+        "n < k | k > n",
+        "n < k | n <= k",
+        "f = 0.1 | f = 0.1::real",
+        "t IN ('ab', 'cd') | t = ANY (ARRAY['ab', 'cd']::varchar(1)[])",
+        "b AND n = 1 | b OR n = 1",
+        "b OR n = 1 | n = 1",
+        "z > '2020-01-01 00:00+00' | z > '2020-01-01'"
+      })
+  void conflictTargetMatchesOnlyAnImpliedPredicate(String predicate, String condition) {
+    createConflictIndex("(k) WHERE " + predicate);
+    // The first statement leaves a cached plan, which other literals and zones must not reuse.
+    String upsert = "INSERT INTO booking (k) VALUES (1) ON CONFLICT (k) WHERE %s DO NOTHING";
+    compareOutcomes(upsert.formatted(predicate));
+    for (String zone : List.of("UTC", "Asia/Tokyo", "America/New_York")) {
+      compareOutcomes("SET TIME ZONE '" + zone + "'");
+      compareOutcomes(upsert.formatted(condition));
+    }
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  private void createConflictIndex(String target) {
+    compareOutcomes("SET TIME ZONE 'Asia/Tokyo'");
+    compareOutcomes("CREATE TYPE state AS ENUM ('held', 'sold')");
+    compareOutcomes(
+        "CREATE TABLE booking (k int, v varchar(9), t text, n int, g bigint, e state, b bool, z timestamptz, m numeric, f real, c char(2))");
+    compareOutcomes("CREATE UNIQUE INDEX booking_key ON booking " + target);
   }
 
   static LongStream getSeeds() {

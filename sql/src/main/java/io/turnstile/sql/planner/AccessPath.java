@@ -85,15 +85,7 @@ final class AccessPath implements ScanPath {
 
   static boolean isPredicateImplied(
       PlanningState state, TableSource source, IndexDefinition index, List<Expression> conjuncts) {
-    return index.predicate().isEmpty()
-        || Predicates.Junction.splitConjuncts(
-                source.bindStoredCondition(index.predicate().get(), "index predicates"))
-            .stream()
-            .allMatch(
-                required ->
-                    conjuncts.stream()
-                        .anyMatch(
-                            conjunct -> new Implication(state).isImplied(required, conjunct)));
+    return Implication.createForScan(state).isPredicateImplied(source, index, conjuncts);
   }
 
   private AccessPath(

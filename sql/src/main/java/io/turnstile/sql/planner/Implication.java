@@ -1,50 +1,110 @@
 package io.turnstile.sql.planner;
 
-import io.turnstile.sql.encoding.KeyCodec;
+import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.expression.Predicates.Comparison;
 import io.turnstile.sql.expression.Predicates.ComparisonOperator;
+import io.turnstile.sql.expression.Predicates.Junction;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Proves that one condition implies another, so that a partial index holds every row needed. */
 final class Implication {
   private final PlanningState state;
+  private final IndexExpressionMatcher matcher;
 
-  Implication(PlanningState state) {
+  /**
+   * Whether to try the proofs that pin further literals. The literals of a conflict target rarely
+   * vary, but a query would be planned again for each value.
+   */
+  private final boolean isConflictTarget;
+
+  private Implication(PlanningState state, boolean isConflictTarget) {
     this.state = state;
+    this.matcher = new IndexExpressionMatcher(state, isConflictTarget);
+    this.isConflictTarget = isConflictTarget;
+  }
+
+  static Implication createForScan(PlanningState state) {
+    return new Implication(state, false);
+  }
+
+  static Implication createForConflictTarget(PlanningState state) {
+    return new Implication(state, true);
+  }
+
+  /** Returns true only if {@code index} has every row that satisfies {@code conjuncts}. */
+  boolean isPredicateImplied(
+      TableSource source, IndexDefinition index, List<Expression> conjuncts) {
+    if (index.predicate().isEmpty()) {
+      return true;
+    }
+    Expression predicate = source.bindStoredCondition(index.predicate().get(), "index predicates");
+    return isConflictTarget
+        ? isImpliedByCases(
+            matcher.normalizeRoot(predicate), matcher.normalizeRoot(Junction.of(true, conjuncts)))
+        : Junction.splitConjuncts(predicate).stream()
+            .allMatch(required -> conjuncts.stream().anyMatch(given -> isImplied(required, given)));
+  }
+
+  /** Like {@link #isImplied}, and splits the junctions of both conditions, which are normalized. */
+  private boolean isImpliedByCases(Expression required, Expression given) {
+    if (isImplied(required, given)) {
+      return true;
+    } else if (required instanceof Junction junction && junction.isAnd()) {
+      return junction.operands().stream().allMatch(operand -> isImpliedByCases(operand, given));
+    } else if (given instanceof Junction junction && !junction.isAnd()) {
+      return junction.operands().stream().allMatch(operand -> isImpliedByCases(required, operand));
+    }
+    return (given instanceof Junction
+            && given.operands().stream().anyMatch(operand -> isImpliedByCases(required, operand)))
+        || (required instanceof Junction
+            && required.operands().stream().anyMatch(operand -> isImpliedByCases(operand, given)));
   }
 
   /** Returns true only if {@code required} is true whenever {@code given} is. */
-  boolean isImplied(Expression required, Expression given) {
-    if (state.isEquivalent(required, given)) {
+  private boolean isImplied(Expression required, Expression given) {
+    if (matcher.isEquivalent(required, given)) {
       return true;
     }
     if (!(given instanceof Comparison comparison) || comparison.left().size() > 1) {
       return false;
     }
-    return isImpliedByComparison(required, comparison)
-        || isImpliedByComparison(required, comparison.commute());
+    return isImpliedInEitherOrder(required, comparison)
+        || (isConflictTarget
+            && required instanceof Comparison other
+            && isImpliedInEitherOrder(other.commute(), comparison));
+  }
+
+  private boolean isImpliedInEitherOrder(Expression required, Comparison given) {
+    return isImpliedByComparison(required, given)
+        || isImpliedByComparison(required, given.commute());
+  }
+
+  private @Nullable Object findLimit(Comparison comparison) {
+    Expression limit = comparison.right().getFirst().stripRelabeling();
+    return isConflictTarget ? matcher.findConstantValue(limit) : state.findConstantValue(limit);
   }
 
   private boolean isImpliedByComparison(Expression required, Comparison given) {
     Expression subject = given.left().getFirst().stripRelabeling();
     if (required instanceof Predicates.Negation(Predicates.ValueTest test)
         && test.expected() == null) {
-      return state.isEquivalent(test.operand().stripRelabeling(), subject);
+      return matcher.hasSameValue(test.operand(), subject);
     }
     if (!(required instanceof Comparison comparison)
         || comparison.left().size() > 1
-        || !KeyCodec.isCompatible(
-            comparison.left().getFirst().type(), given.left().getFirst().type())
-        || !state.isEquivalent(comparison.left().getFirst().stripRelabeling(), subject)) {
+        || !matcher.hasSameValue(comparison.left().getFirst(), subject)) {
       return false;
     }
-    Object requiredLimit = state.findConstantValue(comparison.right().getFirst().stripRelabeling());
-    Object givenLimit =
-        requiredLimit == null
-            ? null
-            : state.findConstantValue(given.right().getFirst().stripRelabeling());
+    if (isConflictTarget
+        && matcher.hasSameValue(comparison.right().getFirst(), given.right().getFirst())) {
+      return isRangeContained(given.operator(), 0, comparison.operator());
+    }
+    Object requiredLimit = findLimit(comparison);
+    Object givenLimit = requiredLimit == null ? null : findLimit(given);
     return requiredLimit != null
         && givenLimit != null
         && isRangeContained(

@@ -43,11 +43,13 @@ final class ModificationPlanner {
   private final PlanningState state;
   private final Coercions coercions;
   private final TablePlanner tables;
+  private final IndexExpressionMatcher keyMatcher;
 
   ModificationPlanner(PlanningState state) {
     this.state = state;
     this.coercions = new Coercions(state);
     this.tables = new TablePlanner(state);
+    this.keyMatcher = new IndexExpressionMatcher(state, true);
   }
 
   Planned planInsert(Insert insert, Scope scope) {
@@ -183,6 +185,7 @@ final class ModificationPlanner {
     List<Expression> keys =
         binder.bindAll(onConflict.indexKeys().stream().map(ConflictKey::expression).toList());
     List<Expression> conjuncts = binder.bindConjuncts(onConflict.indexPredicate());
+    Implication implication = Implication.createForConflictTarget(state);
     boolean hasTarget = constraintName != null || !keys.isEmpty();
     List<TableWriter.BoundIndex> arbiters = new ArrayList<>();
     for (TableWriter.BoundIndex candidate : writer.getIndexes()) {
@@ -197,9 +200,8 @@ final class ModificationPlanner {
                       indexKeys ->
                           hasSameKeys(keys, indexKeys)
                               && hasOperatorClasses(onConflict, keys, index, indexKeys))
-              && (AccessPath.isPredicateImplied(state, target, index, conjuncts)
-                  || AccessPath.isPredicateImplied(
-                      state,
+              && (implication.isPredicateImplied(target, index, conjuncts)
+                  || implication.isPredicateImplied(
                       target,
                       index.withPredicate(index.predicate().map(UpgradeCollation::removeClauses)),
                       conjuncts));
@@ -252,7 +254,7 @@ final class ModificationPlanner {
           && IntStream.range(0, indexKeys.size())
               .noneMatch(
                   position ->
-                      state.isEquivalent(key, indexKeys.get(position))
+                      keyMatcher.isEquivalent(key, indexKeys.get(position))
                           && index.getColumnOptions(position).hasOperatorClass(operatorClass))) {
         return false;
       }
@@ -262,9 +264,9 @@ final class ModificationPlanner {
 
   private boolean hasSameKeys(List<Expression> left, List<Expression> right) {
     return left.stream()
-            .allMatch(key -> right.stream().anyMatch(other -> state.isEquivalent(key, other)))
+            .allMatch(key -> right.stream().anyMatch(other -> keyMatcher.isEquivalent(key, other)))
         && right.stream()
-            .allMatch(key -> left.stream().anyMatch(other -> state.isEquivalent(key, other)));
+            .allMatch(key -> left.stream().anyMatch(other -> keyMatcher.isEquivalent(key, other)));
   }
 
   /** Returns the new value of every column of {@code target}. */

@@ -22,6 +22,7 @@ import io.turnstile.sql.systemcatalog.SystemCatalog;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlType;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +107,8 @@ final class PlanningState {
   private @Nullable ViewAnalyzer viewAnalyzer;
   private @Nullable TypeAnnotator typeAnnotator;
   private boolean hasTypedLists;
+  private ZoneId literalZone = ZoneOffset.UTC;
+  private boolean isLiteralZonePinned;
   private int viewDepth;
   private int systemCatalogSlot = -1;
   private int slotCount;
@@ -496,6 +499,23 @@ final class PlanningState {
     if (literalIndex >= 0) {
       pinnedLiteralIndexes.set(literalIndex);
     }
+  }
+
+  /** Sets the zone of the {@code timestamptz} literals without an offset. */
+  void setLiteralZone(ZoneId zone) {
+    literalZone = zone;
+  }
+
+  /** Returns the value of {@code literal}, and records that the plan is valid only for it. */
+  Object pinLiteralValue(Leaves.BoundLiteral literal) {
+    pinLiteral(literal.literalIndex());
+    isLiteralZonePinned |= Coercions.dependsOnTimeZone(literal.type());
+    return literal.type().parseText(literal.text(), literalZone);
+  }
+
+  /** Returns null if the plan is valid in every time zone. */
+  @Nullable ZoneId findPinnedZone() {
+    return isLiteralZonePinned ? literalZone : null;
   }
 
   /** Returns the literals that executions can vary. The parser or planner consumed the others. */

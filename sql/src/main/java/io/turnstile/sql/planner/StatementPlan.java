@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param literals the literals that each execution supplies
  * @param pinnedLiterals the literals whose values the plan depends on
+ * @param pinnedZone the time zone of {@code pinnedLiterals}, or null if the plan suits every zone
  * @param dependencies the catalog entries that the plan was made from
  * @param heapBytes an estimate of the heap that the plan retains
  */
@@ -42,6 +43,7 @@ public record StatementPlan(
     StatementDescription description,
     List<PlannedLiteral> literals,
     List<Token> pinnedLiterals,
+    @Nullable ZoneId pinnedZone,
     List<Catalog.Dependency> dependencies,
     int slotCount,
     boolean shouldDeferWrites,
@@ -69,11 +71,13 @@ public record StatementPlan(
       String text,
       List<Token> tokens,
       List<SqlType> parameterTypes,
+      ZoneId literalZone,
       Transaction transaction,
       LongConsumer memoryAccount) {
     Statement statement = Parser.parseStatement(text, tokens).statement();
     var state = new PlanningState(new Catalog(transaction), parameterTypes, tokens.size());
     state.setMemoryAccount(memoryAccount, tokens.size() * Lexer.RETAINED_BYTES_PER_TOKEN);
+    state.setLiteralZone(literalZone);
     Statement planned =
         statement instanceof Statement.Explain explain ? explain.statement() : statement;
     QueryPlan query =
@@ -105,6 +109,7 @@ public record StatementPlan(
                     statement instanceof Statement.Explain
                         || !variableIndexes.get(token.literalIndex()))
             .toList(),
+        state.findPinnedZone(),
         state.getCatalog().getDependencies(),
         state.getSlotCount(),
         state.shouldDeferWrites(),
@@ -129,13 +134,13 @@ public record StatementPlan(
   }
 
   /** Returns whether the plan can serve a statement with these literals. */
-  public boolean acceptsLiterals(List<Token> literalTokens) {
+  public boolean acceptsLiterals(List<Token> literalTokens, ZoneId literalZone) {
     for (Token pinned : pinnedLiterals) {
       if (!pinned.text().equals(literalTokens.get(pinned.literalIndex()).text())) {
         return false;
       }
     }
-    return true;
+    return pinnedZone == null || pinnedZone.equals(literalZone);
   }
 
   /** Stores the values of {@code literalTokens} in their slots, parsing only those that changed. */

@@ -66,7 +66,10 @@ final class CommandExecutor {
   StatementDescription describe(Command command, List<SqlType> declaredTypes) {
     if (command instanceof Command.Engine(SqlStatement statement) && !statement.isSchemaChange()) {
       Transaction transaction = getTransaction(statement, false);
-      return StatementRepeater.runStep(transaction, context, () -> statement.describe(transaction));
+      return StatementRepeater.runStep(
+          transaction,
+          context,
+          () -> statement.withLiteralZone(context.getTimeZone()).describe(transaction));
     }
     List<SqlType> parameterTypes = new ArrayList<>(declaredTypes);
     if (command instanceof Command.DeclareCursor declare) {
