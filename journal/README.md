@@ -410,6 +410,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`RENAME` failed beside a pending deferred check](bug-rename-with-pending-check.md)
 - [A deferred violation blocked changes to the other table](bug-alter-beside-pending-check.md)
 - [Cascades and checks ran in another order than PostgreSQL's](bug-cascade-and-check-order.md)
+- [A new foreign key inherited the `SET CONSTRAINTS` mode of another](bug-constraint-mode-shared-by-name.md)
+- [`min` and `max` of equal `bpchar` values, and the type of `nullif(time, interval)`](bug-bpchar-extremum-and-nullif-type.md)
 - [A renamed foreign key lost its `SET CONSTRAINTS` mode](bug-renamed-constraint-loses-mode.md)
 - [A repeated subquery did not match itself](bug-repeated-subquery-refused.md)
 - [`nextval` repeated a value after a concurrent `ALTER SEQUENCE`](bug-replaced-counter-repeats-values.md)

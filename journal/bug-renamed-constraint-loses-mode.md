@@ -4,8 +4,8 @@ Found by an independent tester (a model). After `SET CONSTRAINTS k DEFERRED` and
 
 **Cause.** A transaction keeps the modes by name.
 
-**Fix.** The rename copies the mode to the new name.
+**Fix.** The rename moves the mode to the new name.
 
-**Cost.** A constraint of another table that already has the new name gets the mode too. All are still checked by the commit.
+**Cost.** None, since the modes are [kept by table and name](bug-constraint-mode-shared-by-name.md).
 
 **Test.** The script `migrations.sql` of `PostgresDifferentialTest`.

@@ -71,3 +71,5 @@ SELECT created IN ('2021-01-01 00:00+05', now(), created + interval '1 day') FRO
 SELECT (SELECT rate IN (0.1, other)), (SELECT rate IN (0.1, other, n) FROM generate_series(1, 1) n) FROM mixed_lists ORDER BY rate
 SELECT rate IN (0.1, 0.2, max(other)), rate IN (0.1, max(other)), rate IN (0.1, max(max(other)) OVER ()) FROM mixed_lists GROUP BY rate ORDER BY rate
 SELECT rate FROM mixed_lists WHERE (rate IN (0.1, 0.2, other)) = true ORDER BY rate
+SELECT max(a), min(a) FROM (VALUES ('a  '::bpchar), ('a')) v(a)
+SELECT nullif('12:30'::time, '15 min'::interval), nullif('12:30'::time, '12:00'), nullif('2020-01-01'::date, '2020-01-02'::timestamp)

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ public final class DeferredConstraints {
   public record Violation(
       String tableName, ForeignKey foreignKey, List<Object> values, String writtenTableName) {}
 
+  /** Identifies a foreign key, whose name is unique only within its table. */
+  public record ConstraintName(String tableName, String name) {}
+
   /** An immutable list, so that a savepoint needs no copy. */
   private record Node(Violation violation, @Nullable Node previous) {}
 
@@ -36,42 +40,66 @@ public final class DeferredConstraints {
   private final PoolAccount memory;
   private @Nullable Node lastViolation;
   private @Nullable Boolean areAllDeferred;
-  private Map<String, Boolean> isDeferredByName = Map.of();
+  private Map<ConstraintName, Boolean> isDeferredByName = Map.of();
   private boolean areModesCharged;
 
   public DeferredConstraints(MemoryPool pool) {
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
   }
 
-  public boolean isDeferred(ForeignKey foreignKey) {
+  public boolean isDeferred(String tableName, ForeignKey foreignKey) {
     return foreignKey.deferral() != Deferral.NOT_DEFERRABLE
         && isDeferredByName.getOrDefault(
-            foreignKey.name(),
+            new ConstraintName(tableName, foreignKey.name()),
             Objects.requireNonNullElse(
                 areAllDeferred, foreignKey.deferral() == Deferral.INITIALLY_DEFERRED));
   }
 
-  /** Sets the mode of the constraints {@code names}, or of all if there are none. */
-  public void setMode(List<String> names, boolean isDeferred) {
-    Map<String, Boolean> modes =
-        names.isEmpty() ? new HashMap<>() : new HashMap<>(isDeferredByName);
-    names.forEach(name -> modes.put(name, isDeferred));
-    isDeferredByName = modes;
-    areModesCharged = false;
-    areAllDeferred = names.isEmpty() ? Boolean.valueOf(isDeferred) : areAllDeferred;
+  /** Sets the mode of all constraints, including those that are created later. */
+  public void setModeOfAll(boolean isDeferred) {
+    isDeferredByName = Map.of();
+    areAllDeferred = isDeferred;
   }
 
-  /** Gives a renamed constraint its mode. {@code oldName} stays, because names are not unique. */
-  public void copyMode(String oldName, String newName) {
-    Boolean isDeferred = isDeferredByName.get(oldName);
-    if (isDeferred != null) {
-      setMode(List.of(newName), isDeferred);
+  public void setMode(List<ConstraintName> names, boolean isDeferred) {
+    Map<ConstraintName, Boolean> modes = new HashMap<>(isDeferredByName);
+    names.forEach(name -> modes.put(name, isDeferred));
+    replaceModes(modes);
+  }
+
+  /** Keeps a new constraint from inheriting the mode of a dropped one with the same name. */
+  public void resetMode(String tableName, String name) {
+    Map<ConstraintName, Boolean> modes = new HashMap<>(isDeferredByName);
+    modes.remove(new ConstraintName(tableName, name));
+    replaceModes(modes);
+  }
+
+  /** Applies {@code rename}, and discards the modes of dropped constraints with a new name. */
+  private void renameModes(
+      Predicate<ConstraintName> isNewName, UnaryOperator<ConstraintName> rename) {
+    Map<ConstraintName, Boolean> modes = new HashMap<>();
+    isDeferredByName.forEach(
+        (name, isDeferred) -> {
+          if (!isNewName.test(name)) {
+            modes.put(rename.apply(name), isDeferred);
+          }
+        });
+    replaceModes(modes);
+  }
+
+  private void replaceModes(Map<ConstraintName, Boolean> modes) {
+    if (!modes.equals(isDeferredByName)) {
+      isDeferredByName = modes;
+      areModesCharged = false;
     }
   }
 
-  /** Makes the violations follow a renamed table. */
+  /** Makes the modes and violations follow a renamed table. */
   public void renameTable(String oldName, String newName) {
     UnaryOperator<String> rename = name -> name.equals(oldName) ? newName : name;
+    renameModes(
+        key -> key.tableName.equals(newName),
+        key -> new ConstraintName(rename.apply(key.tableName), key.name));
     replaceViolations(
         violation ->
             new Violation(
@@ -83,8 +111,11 @@ public final class DeferredConstraints {
                 rename.apply(violation.writtenTableName)));
   }
 
-  /** Makes the violations follow a renamed foreign key of {@code tableName}. */
+  /** Makes the modes and violations follow a renamed foreign key of {@code tableName}. */
   public void renameForeignKey(String tableName, String oldName, String newName) {
+    var oldKey = new ConstraintName(tableName, oldName);
+    var newKey = new ConstraintName(tableName, newName);
+    renameModes(newKey::equals, key -> key.equals(oldKey) ? newKey : key);
     replaceViolations(
         violation ->
             violation.tableName.equals(tableName) && violation.foreignKey.name().equals(oldName)
@@ -141,9 +172,11 @@ public final class DeferredConstraints {
     List<Violation> violations = listViolations();
     lastViolation = null;
     violations.stream()
-        .filter(violation -> isDeferred(violation.foreignKey))
+        .filter(violation -> isDeferred(violation.tableName, violation.foreignKey))
         .forEach(violation -> lastViolation = new Node(violation, lastViolation));
-    return violations.stream().filter(violation -> !isDeferred(violation.foreignKey)).toList();
+    return violations.stream()
+        .filter(violation -> !isDeferred(violation.tableName, violation.foreignKey))
+        .toList();
   }
 
   private List<Violation> listViolations() {
@@ -162,7 +195,7 @@ public final class DeferredConstraints {
     }
     Node savedViolation = lastViolation;
     Boolean savedMode = areAllDeferred;
-    Map<String, Boolean> savedModes = isDeferredByName;
+    Map<ConstraintName, Boolean> savedModes = isDeferredByName;
     return () -> {
       lastViolation = savedViolation;
       areAllDeferred = savedMode;

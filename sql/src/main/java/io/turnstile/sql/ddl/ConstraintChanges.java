@@ -196,6 +196,7 @@ final class ConstraintChanges {
             add.onUpdate(),
             add.deferral());
     requireCompatibleTypes(table, foreignKey);
+    editor.resetConstraintMode(table.name(), name);
     editor.modifyTable(
         referencedTable.name(), builder -> builder.referencingTableNames().add(table.name()));
     Optional<Boolean> usesPrimaryKey =

@@ -152,7 +152,6 @@ final class Renaming {
       return;
     }
     ConstraintChanges.requireFreeName(table, newName);
-    editor.copyConstraintMode(name, newName);
     editor.renameConstraintOfPendingChecks(table.name(), name, newName);
     editor.modifyTable(
         table.name(),

@@ -90,8 +90,8 @@ public final class SchemaEditor {
     return new ExpressionResolver(catalog, getLiteralContext());
   }
 
-  void copyConstraintMode(String oldName, String newName) {
-    context.getDeferredConstraints().copyMode(oldName, newName);
+  void resetConstraintMode(String tableName, String name) {
+    context.getDeferredConstraints().resetMode(tableName, name);
   }
 
   void renameTableOfPendingChecks(String oldName, String newName) {

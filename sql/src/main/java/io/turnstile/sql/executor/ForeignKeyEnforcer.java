@@ -167,7 +167,7 @@ public final class ForeignKeyEnforcer {
       Frame frame, Reference reference, List<Integer> columnIndexes, @Nullable Object[] row) {
     DeferredConstraints constraints = frame.getContext().getDeferredConstraints();
     if (!frame.getDeferredActions().canDeferToCommit()
-        || !constraints.isDeferred(reference.foreignKey)) {
+        || !constraints.isDeferred(reference.referencingTable.name(), reference.foreignKey)) {
       return false;
     }
     List<Object> values = columnIndexes.stream().map(i -> Objects.requireNonNull(row[i])).toList();

@@ -134,13 +134,16 @@ public final class Aggregates {
 
   private static AggregateFunction createExtremum(String name, SqlType type) {
     int sign = name.equals("max") ? 1 : -1;
+    // Of two equal values, PostgreSQL returns the first bpchar, but the second of other types.
+    int minOrder = type == SqlType.CHAR ? 0 : 1;
     return new AggregateFunction(
         name,
         List.of(type),
         type,
         _ ->
             new Reduction(
-                (a, b) -> Integer.signum(type.compare(a, b)) == sign ? a : b, (state, _) -> state));
+                (a, b) -> Integer.signum(type.compare(a, b)) * sign >= minOrder ? a : b,
+                (state, _) -> state));
   }
 
   private static Object averageNumeric(BigDecimal sum, long count) {

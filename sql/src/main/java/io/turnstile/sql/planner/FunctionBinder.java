@@ -167,7 +167,8 @@ final class FunctionBinder {
     // PostgreSQL has operators that compare mixed integer or date types without a cast.
     boolean isMixed =
         (first.type().isInteger() && types.getFirst().isInteger())
-            || first.type().getCategory() == SqlType.Category.DATETIME;
+            || (first.type().getCategory() == SqlType.Category.DATETIME
+                && types.getFirst().getCategory() == SqlType.Category.DATETIME);
     Expression operand =
         isMixed ? first : coercions.coerce(first, types.getFirst(), CastContext.IMPLICIT);
     return binder.shareValue(

@@ -1,5 +1,6 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.sql.DeferredConstraints.ConstraintName;
 import io.turnstile.sql.FixedResult;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.RowInserter;
@@ -542,6 +543,7 @@ final class CommandExecutor {
                                     && set.names().stream().anyMatch(table::hasConstraint))
                         .map(entry -> catalog.getTable(entry.name()))
                         .toList());
+    List<ConstraintName> foreignKeys = new ArrayList<>();
     for (String name : set.names()) {
       if (tables.stream().noneMatch(table -> table.hasConstraint(name))) {
         throw new SqlException(
@@ -554,8 +556,15 @@ final class CommandExecutor {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
       }
+      tables.stream()
+          .filter(table -> table.findForeignKey(name).isPresent())
+          .forEach(table -> foreignKeys.add(new ConstraintName(table.name(), name)));
     }
-    context.getDeferredConstraints().setMode(set.names(), set.isDeferred());
+    if (set.names().isEmpty()) {
+      context.getDeferredConstraints().setModeOfAll(set.isDeferred());
+    } else {
+      context.getDeferredConstraints().setMode(foreignKeys, set.isDeferred());
+    }
     block.checkDueConstraints();
   }
 

@@ -225,7 +225,7 @@ final class TransactionBlock {
     closePortals();
     cursors.prepareCommit(engine.getMemoryPool());
     if (context.getDeferredConstraints().hasPendingChecks()) {
-      context.getDeferredConstraints().setMode(List.of(), false);
+      context.getDeferredConstraints().setModeOfAll(false);
       checkDueConstraints();
     }
     SessionLocks advisoryLocks = context.getAdvisoryLocks();
