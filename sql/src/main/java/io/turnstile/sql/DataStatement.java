@@ -262,7 +262,7 @@ final class DataStatement implements SqlStatement {
           result.materialize();
         }
         for (CommonTableScan modification : plan.modifications().reversed()) {
-          modification.open(frame).close();
+          modification.readAllRows(frame);
         }
         frame.closeSharedCursors();
         frame.getWrites().flush();
