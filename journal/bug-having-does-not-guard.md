@@ -10,7 +10,14 @@ Found by an independent tester (a model), also in 0.3.0. `SELECT g, sum(4 / g) F
 
 **Second fix.** `NOT (a OR b)` in `HAVING` counts as two conjuncts, and a correlated `SELECT` without `FROM` suppresses an error if another condition is false, as a scan does.
 
-**Open.** A guard outside a subquery with `GROUP BY` or `DISTINCT` does not move below it, and one in `HAVING` does not guard `WHERE`. Both would change the plans of plain queries.
+**Third fix.** A condition on the plain key columns of a subquery, view or `WITH` query is repeated directly below its `GROUP BY` or `DISTINCT`, which
+changes no scan or join. One that could distinguish equal keys, such as 1.0 and 1.00, is not. A `HAVING` conjunct on outer rows or parameters suppresses the
+data errors of `WHERE`.
+
+**Open.** A guard on a computed key, or a comparison with an outer row, stays above the grouping. The latter would invalidate the subquery's cached rows.
+
+**Not guards.** In 36,000 random queries, 77 got `22012` where PostgreSQL returned rows. None of the 42 shortest tested its divisor against zero before
+dividing: PostgreSQL had reordered or folded unrelated conditions, or chosen another join order.
 
 **Cost.** One evaluation of the conjunct for each input row.
 

@@ -106,3 +106,18 @@ SELECT g, sum(4 / g) FROM generate_series(0, 2) g GROUP BY g HAVING NOT (g = 0 O
 SELECT g, sum(4 / g) FROM generate_series(0, 2) g GROUP BY g HAVING NOT (g = 0 AND count(*) > 0) ORDER BY g
 SELECT (SELECT 1 WHERE 4 / g > 0 AND g <> 0) FROM generate_series(0, 2) g ORDER BY g
 SELECT (SELECT 1 WHERE 4 / g > 0 AND g <> 1) FROM generate_series(0, 2) g ORDER BY g
+CREATE TABLE share (id int PRIMARY KEY, g int, m numeric); INSERT INTO share VALUES (1, 0, 0), (2, 2, 1.0), (3, 2, 1.00), (4, 4, 2), (5, NULL, NULL)
+SELECT * FROM (SELECT g, sum(4 / g) FROM share GROUP BY g) q WHERE g <> 0
+SELECT * FROM (SELECT g, sum(4 / g) s FROM share GROUP BY g HAVING count(*) > 0 ORDER BY 2) q WHERE (g IN (2, 4) OR g IS NULL) AND s IS DISTINCT FROM 1
+SELECT s FROM (SELECT m, sum(4 / m)::int s FROM share GROUP BY m) q WHERE m > 0
+SELECT * FROM (SELECT DISTINCT g, 4 / g FROM share) q WHERE g <> 0
+SELECT * FROM share s LEFT JOIN (SELECT g, sum(4 / g) FROM share GROUP BY g) q ON q.g = s.g AND q.g <> 0
+SELECT * FROM share s LEFT JOIN (SELECT g, count(*) FROM share GROUP BY g) q ON q.g = s.g WHERE q.g IS NULL
+SELECT * FROM (SELECT DISTINCT ON (g) g, id FROM share ORDER BY g, id) q WHERE id <> 2
+SELECT * FROM (SELECT DISTINCT ON (count(*)) g, count(*) FROM share GROUP BY g ORDER BY count(*), g) q WHERE g <> 0
+SELECT * FROM (SELECT g, count(*) FROM share GROUP BY g ORDER BY g LIMIT 2) q WHERE g <> 0
+SELECT * FROM (SELECT g, rank() OVER (ORDER BY g) FROM share GROUP BY g) q WHERE g <> 0
+SELECT (SELECT count(*) FROM share WHERE id = 4 / s.g HAVING s.g <> 0) FROM share s
+SELECT (SELECT count(*) FROM share WHERE id = 4 / s.g HAVING s.g <> 2) FROM share s
+WITH q AS (SELECT g, sum(4 / g) FROM share GROUP BY g) SELECT * FROM q WHERE g <> 0
+WITH q AS (SELECT g, count(*) FROM share GROUP BY g) SELECT * FROM q a, q b WHERE a.g <> 0

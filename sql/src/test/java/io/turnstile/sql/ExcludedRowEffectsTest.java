@@ -189,9 +189,8 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "* FROM (SELECT id, sum(4 / (id - 1)) FROM seat GROUP BY id) q WHERE id <> 1",
-        "id FROM (SELECT DISTINCT id, 4 / (id - 1) FROM seat) q WHERE id <> 1",
-        "(SELECT count(*) FROM seat WHERE id = 4 / (o.id - 1) HAVING o.id <> 1) FROM seat o"
+        "* FROM (SELECT id - 1 AS g, sum(4 / (id - 1)) FROM seat GROUP BY 1) q WHERE g <> 0",
+        "(SELECT s FROM (SELECT id, sum(4 / (id - 1)) s FROM seat GROUP BY id) q WHERE id = o.id) FROM seat o WHERE id = 2"
       })
   void someGuardsStillFollowTheDataError(String selection) {
     String sqlState = database.tryExecute("SELECT " + selection).sqlState();

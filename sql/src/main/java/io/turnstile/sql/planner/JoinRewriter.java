@@ -1,7 +1,9 @@
 package io.turnstile.sql.planner;
 
+import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.ChangedRowFilter;
+import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
@@ -10,6 +12,7 @@ import io.turnstile.sql.executor.RowSource;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Distinct;
+import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
@@ -112,13 +115,18 @@ final class JoinRewriter {
    * constants.
    */
   private Relation pushConditions(Relation relation, List<Expression> conjuncts) {
+    if (relation instanceof Relation.Derived table
+        && table.node() instanceof CommonTableScan scan
+        && scan.streamingScan() instanceof Projection outputs) {
+      return replaceNode(table, scan.withStreamingScan(guardGroups(table, outputs, conjuncts)));
+    }
     if (!(relation instanceof Relation.Derived derived)
         || !(derived.node() instanceof Projection projection)) {
       return relation;
     }
     JoinTree inner = state.findJoinTree(projection.input()).orElse(null);
     if (inner == null) {
-      return relation;
+      return replaceNode(derived, guardGroups(derived, projection, conjuncts));
     }
     List<Expression> pushedConditions =
         conjuncts.stream()
@@ -137,6 +145,85 @@ final class JoinRewriter {
             derived.columns(),
             derived.requiredSlots(),
             derived.isVolatile());
+  }
+
+  /**
+   * Repeats the {@code conjuncts} on the keys of a grouping or {@code DISTINCT} below it, so that
+   * an excluded row raises no data error there. The subquery keeps its scans and joins.
+   */
+  private Projection guardGroups(
+      Relation.Derived derived, Projection projection, List<Expression> conjuncts) {
+    BitSet slots = derived.getSlots();
+    List<Expression> conditions =
+        conjuncts.stream()
+            .filter(conjunct -> !conjunct.isVolatile() && !SelectPlanner.containsSubquery(conjunct))
+            .filter(conjunct -> conjunct.getSlots().stream().allMatch(slots::get))
+            .filter(
+                conjunct ->
+                    translateComparison(conjunct, projection).isPresent()
+                        || !canDistinguishEqualValues(conjunct))
+            .map(conjunct -> PushedCondition.of(conjunct, projection))
+            .filter(
+                condition ->
+                    !condition.getSlots().isEmpty()
+                        && condition.outputs().expressions().stream()
+                            .allMatch(Leaves.Column.class::isInstance))
+            .map(Expression.class::cast)
+            .toList();
+    return new Projection(
+        filterBelowGroups(projection.input(), conditions),
+        projection.expressions(),
+        projection.slots());
+  }
+
+  private static Relation replaceNode(Relation.Derived derived, PlanNode node) {
+    return new Relation.Derived(
+        node, derived.columns(), derived.requiredSlots(), derived.isVolatile());
+  }
+
+  /** Returns whether {@code expression} reads a column with equal values such as 1.0 and 1.00. */
+  private static boolean canDistinguishEqualValues(Expression expression) {
+    if (!(expression instanceof Leaves.Column)) {
+      return expression.operands().stream().anyMatch(JoinRewriter::canDistinguishEqualValues);
+    }
+    return switch (expression.type().getKind()) {
+      case BOOL, INT2, INT4, INT8, TEXT, VARCHAR, UUID, ENUM, DATE, TIMESTAMP, TIMESTAMPTZ -> false;
+      default -> true;
+    };
+  }
+
+  private static PlanNode filterBelowGroups(PlanNode node, List<Expression> conditions) {
+    if (conditions.isEmpty()) {
+      return node;
+    }
+    return switch (node) {
+      case Sort sort ->
+          new Sort(
+              filterBelowGroups(sort.input(), conditions),
+              sort.keys(),
+              sort.slots(),
+              sort.rowBoundSlot());
+      case Filter(Aggregation aggregation, List<Expression> having) ->
+          new Filter(filterBelowGroups(aggregation, conditions), having);
+      case Distinct(PlanNode input, List<Expression> keys) -> {
+        List<Expression> keyConditions = selectKeyConditions(conditions, keys);
+        yield new Distinct(Filter.of(filterBelowGroups(input, keyConditions), keyConditions), keys);
+      }
+      case Aggregation groups ->
+          new Aggregation(
+              Filter.of(groups.input(), selectKeyConditions(conditions, groups.keys())),
+              groups.keys(),
+              groups.carriedSlots(),
+              groups.aggregates());
+      default -> node;
+    };
+  }
+
+  private static List<Expression> selectKeyConditions(
+      List<Expression> conditions, List<Expression> keys) {
+    return conditions.stream()
+        .filter(condition -> areKeySlots(condition.getSlots(), keys.stream()))
+        .toList();
   }
 
   static boolean containsVolatileQuery(Relation relation) {

@@ -5,6 +5,7 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.ChangedRowFilter;
 import io.turnstile.sql.executor.FunctionScan;
+import io.turnstile.sql.executor.GuardedScan;
 import io.turnstile.sql.executor.Guards;
 import io.turnstile.sql.executor.HashLookup;
 import io.turnstile.sql.executor.LockBound;
@@ -619,13 +620,16 @@ final class SelectPlanner {
         : Stream.of(condition);
   }
 
-  private static boolean containsSubquery(Expression expression) {
+  static boolean containsSubquery(Expression expression) {
     return expression instanceof SubqueryExpressions.Subplan
         || expression.operands().stream().anyMatch(SelectPlanner::containsSubquery);
   }
 
   private Aggregation buildAggregation(List<Expression> keyConditions) {
     PlanNode input = Filter.of(planAggregationInput(), keyConditions);
+    if (!hasEffects(tree)) {
+      input = GuardedScan.of(input, keyConditions, tree.getSlots());
+    }
     for (PlanningState.VolatileKey key : sharedGroupKeys) {
       input = new Projection(input, List.of(key.expression()), new int[] {key.column().slot()});
     }
