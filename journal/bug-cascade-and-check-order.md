@@ -16,6 +16,7 @@ statement, as PostgreSQL does. Other statements keep their order, in which an in
 **Still open.** PostgreSQL checks even an unchanged reference of a row that its transaction has written, in physical row order. After
 `INSERT INTO node VALUES (3, 4), (4, NULL)`, `UPDATE node SET id = id + 10` gets `23503` there, but succeeds if the two rows were inserted in the other order.
 Here both inserts leave the same state, and the cascade applies. Adding the check would fail the second case too, so a fix needs each row's write order.
+The same check makes PostgreSQL refuse an update of a row that its transaction wrote before adding a `NOT VALID` key that the row violates.
 
 **Cost.** As in PostgreSQL, an insert that reads such a `WITH` query gets `23505` for a key that the query deletes only later. A queued check of a table with several foreign keys hashes all of the row's references.
 
