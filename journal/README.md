@@ -386,7 +386,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A join stalled although the sequencer was a healthy source](bug-probes-skipped-only-healthy-source.md)
 - [`verify` reported a difference while an endpoint was starting](bug-verify-rejected-starting-endpoint.md)
 - [`log prune` could not remove the damage that stopped the archiver](bug-prune-failed-on-obsolete-damage.md)
-- [`log dump --table` omits commits before a truncation and a rename](bug-dump-misses-truncated-renamed-table.md)
+- [`log dump --table` omitted commits before a truncation and a rename](bug-dump-misses-truncated-renamed-table.md)
+- [`log dump` counted the staged rows of 0.1.0 and 0.2.0 twice](bug-dump-counted-staged-rows-twice.md)
 - [Three rare forms got the wrong error, or none](bug-rare-syntax-gets-wrong-error.md)
 - [Valid conflict targets and dates got syntax errors](bug-valid-forms-get-syntax-errors.md)
 - [`INSERT ... SELECT` evaluated its list in the wrong order](bug-insert-select-evaluation-order.md)

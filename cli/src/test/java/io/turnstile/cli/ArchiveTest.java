@@ -9,7 +9,6 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -208,8 +207,17 @@ final class ArchiveTest {
     archiveOnce("archive").assertSuccess();
 
     assertThat(dumpTable("archive", "payments", 0)).contains("deleted=3");
-    String output = dumpTable("archive", "receipts", 0);
-    KnownIssue.expectFailure(() -> assertThat(output).contains("deleted=3"));
+    assertThat(dumpTable("archive", "receipts", 0)).contains("deleted=3");
+
+    executeSql(node, "INSERT INTO receipts VALUES (1), (2), (3), (4), (5)");
+    executeSql(node, "TRUNCATE receipts; ALTER TABLE receipts RENAME TO invoices");
+    executeSql(node, "DROP TABLE invoices; CREATE TABLE invoices (id int)");
+    executeSql(node, "ALTER TABLE invoices RENAME TO unrelated");
+    archiveOnce("archive").assertSuccess();
+
+    assertThat(dumpTable("archive", "payments", 0)).doesNotContain("written=5");
+    assertThat(dumpTable("archive", "invoices", 0)).contains("deleted=3", "written=5");
+    assertThat(dumpTable("archive", "unrelated", 0)).doesNotContain("deleted=3", "written=5");
   }
 
   private String dumpTable(String archiveName, String tableName, long fromPosition) {

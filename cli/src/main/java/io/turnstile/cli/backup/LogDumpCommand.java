@@ -156,8 +156,9 @@ public final class LogDumpCommand implements Callable<Integer> {
     for (LogRecord record : batch.decodeRecords()) {
       Map<String, RowCounter.Counts> tables =
           record instanceof LogRecord.Commit commit
-              ? counter.countRows(
-                  commit, position + 1, batch.getEpochMicros() != 0 && commit.userName().isEmpty())
+              ? (batch.getEpochMicros() == 0
+                  ? counter.countVersion1Rows(commit, position + 1)
+                  : counter.countRows(commit, position + 1, commit.userName().isEmpty()))
               : Map.of();
       if (++position >= fromPosition
           && position <= toPosition

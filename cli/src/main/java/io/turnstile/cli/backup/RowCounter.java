@@ -1,5 +1,6 @@
 package io.turnstile.cli.backup;
 
+import io.turnstile.log.Hashes;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
 import io.turnstile.sql.catalog.Catalog;
@@ -45,13 +46,79 @@ final class RowCounter {
     }
   }
 
+  /** The hashes of a stage's entry keys. */
+  private static final class StagedKeys {
+    private long[] hashes = new long[16];
+    private int hashCount;
+    private boolean isSorted;
+    private final Set<Long> deletedHashes = new HashSet<>();
+
+    void addKey(byte[] entryKey) {
+      if (hashCount == hashes.length) {
+        hashes = Arrays.copyOf(hashes, 2 * hashCount);
+      }
+      hashes[hashCount++] = Hashes.hashBytes(entryKey, 0);
+      isSorted = false;
+    }
+
+    void deleteKey(byte[] entryKey) {
+      deletedHashes.add(Hashes.hashBytes(entryKey, 0));
+    }
+
+    boolean containsKey(byte[] entryKey) {
+      if (!isSorted) {
+        Arrays.sort(hashes, 0, hashCount);
+        isSorted = true;
+      }
+      long hash = Hashes.hashBytes(entryKey, 0);
+      return Arrays.binarySearch(hashes, 0, hashCount, hash) >= 0 && !deletedHashes.contains(hash);
+    }
+  }
+
   private final TableNames tableNames;
 
   /** A large statement's rows precede its commit, in the records of a {@link Stage}. */
   private final Map<Long, Counts> countsByStageId = new HashMap<>();
 
+  // Only for the log of releases before 0.3.0.
+  private final Map<Long, StagedKeys> keysByStageId = new HashMap<>();
+  private StageDirectory version1Directory = StageDirectory.EMPTY;
+
   RowCounter(TableNames tableNames) {
     this.tableNames = tableNames;
+  }
+
+  /**
+   * Like {@link #countRows}, for a batch of version 1, which has no user names. A commit only moves
+   * rows if a published stage has all its keys: a user's write of such a key also deletes the
+   * entry.
+   */
+  Map<String, Counts> countVersion1Rows(LogRecord.Commit commit, long position) {
+    boolean isInternal = commit.mutations().stream().allMatch(this::isInPublishedStage);
+    for (Mutation mutation : commit.mutations()) {
+      long relationId = Keys.getRelationId(mutation.key());
+      if (Arrays.equals(mutation.key(), StageDirectory.KEY)) {
+        version1Directory = StageDirectory.decode(Keys.getResultingValue(mutation));
+      } else if (relationId < 0 && relationId % 2 == 0) {
+        StagedKeys keys = keysByStageId.computeIfAbsent(relationId, _ -> new StagedKeys());
+        switch (mutation.kind()) {
+          case PUT -> keys.addKey(mutation.key());
+          case DELETE -> keys.deleteKey(mutation.key());
+          case DELETE_RANGE -> keysByStageId.remove(relationId);
+        }
+      }
+    }
+    return countRows(commit, position, isInternal);
+  }
+
+  private boolean isInPublishedStage(Mutation mutation) {
+    for (Stage stage : version1Directory.findPublishedStages(Keys.getRelationId(mutation.key()))) {
+      StagedKeys keys = keysByStageId.get(stage.stageId());
+      if (keys != null && keys.containsKey(stage.getEntryKey(mutation.key()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

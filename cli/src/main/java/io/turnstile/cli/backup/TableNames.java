@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,11 +35,14 @@ final class TableNames {
    * A relation's last known name.
    *
    * @param catalogPosition where the catalog had this name, or 0 if the name comes from the log
+   * @param tableId the table whose rows the relation holds, or 0 for an index or if unknown
+   * @param firstPosition the earliest position at which the relation is known to have held them
    */
-  record Entry(long relationId, String name, long catalogPosition) {}
+  record Entry(
+      long relationId, String name, long catalogPosition, long tableId, long firstPosition) {}
 
   /**
-   * Names that relations had before {@code endPosition}.
+   * Names that relations had before {@code endPosition}, or that their table received later.
    *
    * @param isCertain false for the names in a commit that may have renamed one of the relations
    */
@@ -62,6 +66,12 @@ final class TableNames {
   private final Set<FormerNames> formerNames = new LinkedHashSet<>();
   private final Map<Long, List<FormerNames>> formerNamesByRelationId = new HashMap<>();
 
+  /** {@code TRUNCATE} and a rewrite give a table a new relation. */
+  private final Map<Long, Set<Long>> relationIdsByTableId = new HashMap<>();
+
+  /** The name that each table's earlier relations have last received. */
+  private final Map<Long, String> propagatedNamesByTableId = new HashMap<>();
+
   /** The names in the commits that a dump has read, which take precedence over the last ones. */
   private final Map<Long, String> dumpedNames = new HashMap<>();
 
@@ -77,7 +87,7 @@ final class TableNames {
       file.readAnyVersion(Function.identity(), Map.of(1, TableNames::readVersion1))
           .ifPresent(
               stored -> {
-                stored.entries().forEach(entry -> entries.put(entry.relationId(), entry));
+                stored.entries().forEach(this::putEntry);
                 stored.formerNames().forEach(this::addFormerNames);
                 discardedEndPosition = stored.discardedEndPosition();
               });
@@ -149,7 +159,8 @@ final class TableNames {
 
   /** Makes {@link #getName} follow the commits of a dump. Changes no stored name. */
   void addDumpedCommit(LogRecord.Commit commit) {
-    dumpedNames.putAll(decodeNames(streamCatalogWrites(commit)));
+    decodeEntries(streamCatalogWrites(commit), 0, 0)
+        .forEach(entry -> dumpedNames.put(entry.relationId(), entry.name()));
   }
 
   /**
@@ -157,10 +168,16 @@ final class TableNames {
    */
   void addCatalog(List<byte[]> values, LogPosition position) {
     lastCatalogPosition = position.value();
-    decodeNames(values.stream())
-        .forEach(
-            (relationId, name) ->
-                entries.putIfAbsent(relationId, new Entry(relationId, name, position.value())));
+    for (Entry entry : decodeEntries(values.stream(), position.value(), position.value())) {
+      Entry known = entries.get(entry.relationId());
+      if (known == null) {
+        putEntry(entry);
+      } else if (known.tableId() == 0 && !known.name().isEmpty()) {
+        putEntry(
+            new Entry(
+                known.relationId(), known.name(), known.catalogPosition(), entry.tableId(), 0));
+      }
+    }
     hasChanged = true;
   }
 
@@ -177,10 +194,12 @@ final class TableNames {
 
   private void addCommit(LogRecord.Commit commit, long position) {
     List<Long> uncertainRelationIds = new ArrayList<>();
-    for (Map.Entry<Long, String> write : decodeNames(streamCatalogWrites(commit)).entrySet()) {
-      long relationId = write.getKey();
-      String name = write.getValue();
-      Entry previous = entries.put(relationId, new Entry(relationId, name, 0));
+    for (Entry entry : decodeEntries(streamCatalogWrites(commit), 0, position)) {
+      long relationId = entry.relationId();
+      String name = entry.name();
+      Entry previous = entries.get(relationId);
+      putEntry(entry);
+      propagateName(entry, position);
       hasChanged = true;
       if (position <= (previous == null ? lastCatalogPosition : previous.catalogPosition())) {
         if (!name.isEmpty()) {
@@ -200,6 +219,43 @@ final class TableNames {
       List<String> names = List.copyOf(listChangedNames(commit));
       if (names.size() > 1) {
         addFormerNames(new FormerNames(uncertainRelationIds, names, position, false));
+      }
+    }
+  }
+
+  private void putEntry(Entry entry) {
+    Entry previous = entries.get(entry.relationId());
+    long firstPosition =
+        previous != null && previous.tableId() == entry.tableId()
+            ? Math.min(previous.firstPosition(), entry.firstPosition())
+            : entry.firstPosition();
+    entries.put(
+        entry.relationId(),
+        new Entry(
+            entry.relationId(),
+            entry.name(),
+            entry.catalogPosition(),
+            entry.tableId(),
+            firstPosition));
+    if (entry.tableId() != 0) {
+      relationIdsByTableId
+          .computeIfAbsent(entry.tableId(), _ -> new TreeSet<>())
+          .add(entry.relationId());
+    }
+  }
+
+  /** Gives the name of {@code current} to the relations of its table before {@code position}. */
+  private void propagateName(Entry current, long position) {
+    String name = current.name();
+    if (name.equals(propagatedNamesByTableId.put(current.tableId(), name))) {
+      return;
+    }
+    for (long relationId : relationIdsByTableId.getOrDefault(current.tableId(), Set.of())) {
+      Entry earlier = Objects.requireNonNull(entries.get(relationId));
+      if (earlier.tableId() == current.tableId()
+          && earlier.firstPosition() < position
+          && !earlier.name().equals(name)) {
+        addFormerNames(new FormerNames(List.of(relationId), List.of(name), Long.MAX_VALUE, true));
       }
     }
   }
@@ -244,22 +300,32 @@ final class TableNames {
         .map(Mutation::value);
   }
 
-  private static Map<Long, String> decodeNames(Stream<byte[]> catalogValues) {
-    Map<Long, String> names = new TreeMap<>();
+  private static List<Entry> decodeEntries(
+      Stream<byte[]> catalogValues, long catalogPosition, long position) {
+    Map<Long, Entry> decoded = new TreeMap<>();
     catalogValues.forEach(
         value -> {
           if (Catalog.decodeEntry(value) instanceof TableDefinition table) {
-            table.indexes().forEach(index -> names.put(index.relationId(), ""));
-            names.put(table.indexes().getFirst().relationId(), table.name());
+            table
+                .indexes()
+                .forEach(
+                    index ->
+                        decoded.put(
+                            index.relationId(),
+                            new Entry(index.relationId(), "", catalogPosition, 0, position)));
+            long relationId = table.indexes().getFirst().relationId();
+            decoded.put(
+                relationId,
+                new Entry(relationId, table.name(), catalogPosition, table.id(), position));
           }
         });
-    return names;
+    return List.copyOf(decoded.values());
   }
 
   private static StoredNames readVersion1(BinaryReader reader) {
     return new StoredNames(
         Codec.derive(Version1.class).read(reader).entries().stream()
-            .map(entry -> new Entry(entry.relationId(), entry.name(), 0))
+            .map(entry -> new Entry(entry.relationId(), entry.name(), 0, 0, 0))
             .toList(),
         List.of(),
         0);
