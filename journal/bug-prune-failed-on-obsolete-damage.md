@@ -7,6 +7,7 @@ which failed on the same bytes, although its backup was from after the recovery.
 
 **Fix.** If that read fails, the part is deleted only if the backup's last batch has a higher recovery count than the part's manifest. Otherwise pruning still fails, and keeps it.
 
-**Still open.** A part that has lost all its segments fails every command on the archive. No fix was tried.
+**A part without segments** failed every command, because listing the parts threw. An earlier part now keeps the range of its manifest, and only a read in that range fails.
+So `restore` works from a later backup, and pruning deletes the part by the same rule. Until then the archiver exits, as for any lost segment.
 
-**Tests.** The `pruning...` tests of `LogArchiveTest`.
+**Tests.** The `pruning...` tests of `LogArchiveTest`, and `aPartWithoutSegmentsFailsRestoreAndPruningWithABackupThatNeedsIt`.

@@ -21,13 +21,18 @@ public record LogInspector(Disk disk, Path directory) {
    */
   public List<LogPosition> listSegmentStarts() {
     List<Path> files = SegmentFile.listFiles(disk, directory);
-    if (files.isEmpty()
-        && findManifest().stream()
-            .flatMap(manifest -> manifest.segments().stream())
-            .anyMatch(segment -> segment.sizeBytes() > 0)) {
+    if (files.isEmpty() && hasLostAllSegments()) {
       throw new MalformedDataException("the segments in directory=" + directory + " are missing");
     }
     return files.stream().map(SegmentFile::getStart).toList();
+  }
+
+  /** Returns whether no segment file exists, although the manifest lists entries. */
+  public boolean hasLostAllSegments() {
+    return findManifest().stream()
+            .flatMap(manifest -> manifest.segments().stream())
+            .anyMatch(segment -> segment.sizeBytes() > 0)
+        && SegmentFile.listFiles(disk, directory).isEmpty();
   }
 
   /** Returns the start of the manifest's first segment, whose file may be pruned or missing. */

@@ -112,7 +112,7 @@ record LogArchive(Disk disk, Path directory) {
   /** Returns the position after which each segment of any part begins, in ascending order. */
   List<LogPosition> listSegmentStarts() {
     return listParts().stream()
-        .flatMap(part -> part.listSegmentStarts().stream())
+        .flatMap(part -> listStarts(part).stream())
         .distinct()
         .sorted()
         .toList();
@@ -287,7 +287,7 @@ record LogArchive(Disk disk, Path directory) {
 
   /** Renames first, so that an interruption leaves no part that looks damaged. */
   private int deletePart(LogInspector part) {
-    int segmentCount = part.listSegmentStarts().size();
+    int segmentCount = part.hasLostAllSegments() ? 0 : part.listSegmentStarts().size();
     part.tryMarkPruned();
     disk.rename(part.directory(), directory.resolve(PRUNED_PART_NAME));
     disk.syncDirectory(directory);
@@ -342,8 +342,8 @@ record LogArchive(Disk disk, Path directory) {
   }
 
   /**
-   * Returns the parts that have a segment. One part's own directory stands for the archive as it
-   * was before the next part began.
+   * Returns the parts that have or had a segment. One part's own directory stands for the archive
+   * as it was before the next part began.
    */
   private List<LogInspector> listParts() {
     Stream<Path> earlierPaths =
@@ -352,13 +352,28 @@ record LogArchive(Disk disk, Path directory) {
                 .filter(path -> path.compareTo(directory.toAbsolutePath()) < 0)
                 .filter(_ -> !new LogInspector(disk, directory).listSegmentStarts().isEmpty())
             : listPartDirectories().stream();
-    return Stream.concat(earlierPaths, Stream.of(directory))
-        .map(path -> new LogInspector(disk, path))
-        .filter(part -> !part.listSegmentStarts().isEmpty())
-        .toList();
+    List<LogInspector> parts =
+        Stream.concat(earlierPaths, Stream.of(directory))
+            .map(path -> new LogInspector(disk, path))
+            .filter(part -> !listStarts(part).isEmpty())
+            .toList();
+    if (!parts.isEmpty()) {
+      // Throws if the last part has lost its segments, because no later part replaces it.
+      var _ = parts.getLast().listSegmentStarts();
+    }
+    return parts;
+  }
+
+  /** A part that has lost all segments keeps its range, so only a read in that range fails. */
+  private static List<LogPosition> listStarts(LogInspector part) {
+    try {
+      return part.listSegmentStarts();
+    } catch (MalformedDataException e) {
+      return List.of(part.findManifestStart().orElseThrow(() -> e).position());
+    }
   }
 
   private static LogPosition getStart(LogInspector part) {
-    return part.listSegmentStarts().getFirst();
+    return listStarts(part).getFirst();
   }
 }

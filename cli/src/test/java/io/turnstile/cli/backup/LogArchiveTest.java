@@ -2,7 +2,6 @@ package io.turnstile.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.cli.CommandException;
 import io.turnstile.log.Batch;
@@ -16,7 +15,6 @@ import io.turnstile.log.LogRecord;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.log.Terms;
 import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -256,9 +254,27 @@ final class LogArchiveTest {
     List<Batch> recovered = writePart(archive, batches.get(19).getEndCursor(), RECOVERED_TERM);
     oldSegments.forEach(disk::deleteRecursively);
 
-    Throwable failure = catchThrowable(() -> archive.deleteBefore(recovered.get(9).getEndCursor()));
+    Cursor backup = recovered.get(9).getEndCursor();
+    List<Cursor> expectedEnds = listEnds(recovered.subList(10, BATCH_COUNT));
+    assertThat(listBatchesAfter(DIRECTORY, backup)).isEqualTo(expectedEnds);
 
-    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+    assertThat(archive.deleteBefore(backup)).isNotNegative();
+
+    assertThat(archive.listPartDirectories()).containsExactly(DIRECTORY.resolve("log-000002"));
+    assertThat(listBatchesAfter(DIRECTORY, backup)).isEqualTo(expectedEnds);
+  }
+
+  @Test
+  void aPartWithoutSegmentsFailsRestoreAndPruningWithABackupThatNeedsIt() {
+    List<Batch> recovered = writePart(archive, batches.get(19).getEndCursor(), RECOVERED_TERM);
+    writePart(archive, recovered.get(19).getEndCursor(), 2 * RECOVERED_TERM);
+    disk.listDirectory(DIRECTORY.resolve("log-000002"), ".*\\.log")
+        .forEach(disk::deleteRecursively);
+
+    assertRestoreFails();
+    assertThatThrownBy(() -> archive.deleteBefore(recovered.get(9).getEndCursor()))
+        .isInstanceOf(MalformedDataException.class);
+    assertThat(archive.listPartDirectories()).hasSize(3);
   }
 
   @Test
