@@ -1,6 +1,6 @@
 # A log repair wrote batches of another history
 
-Found by reading, and shown by a unit test only. After `recover`, two members can continue one cursor with different batches.
+Found by reading, and reproduced on real processes. After `recover`, two members can continue one cursor with different batches.
 A repair of an entry shortly before that point overwrote the following intact entries with the other member's.
 
 **Cause.** `SegmentReader.repair` checked only that the batches continue the cursor before the damage, and wrote all of them.
