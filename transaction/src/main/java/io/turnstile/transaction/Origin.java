@@ -301,7 +301,14 @@ public final class Origin implements TransactionManager {
     var commits =
         new SystemCommits(
             snapshots, context.workers(), () -> createRemoteTransaction(snapshots, ""));
-    var stages = new StageService(context, snapshots, commits, environment.getRandom(), owner);
+    var stages =
+        new StageService(
+            context,
+            snapshots,
+            commits,
+            environment.getRandom(),
+            owner,
+            client::getConnectedDuration);
     services = new OriginServices(context, snapshots, client, commits, stages, contendedStatements);
     stages.start();
   }

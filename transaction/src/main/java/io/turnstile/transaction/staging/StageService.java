@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class StageService {
   private final SystemCommits commits;
   private final RandomGenerator random;
   private final Stage.Owner owner;
+  private final Supplier<Duration> connectedDuration;
   private final long takeoverTimeoutNanos;
   private final Set<Long> liveStageIds = ConcurrentHashMap.newKeySet();
 
@@ -67,12 +69,14 @@ public final class StageService {
       SnapshotSource snapshots,
       SystemCommits commits,
       RandomGenerator random,
-      Stage.Owner owner) {
+      Stage.Owner owner,
+      Supplier<Duration> connectedDuration) {
     this.context = context;
     this.snapshots = snapshots;
     this.commits = commits;
     this.random = random;
     this.owner = owner;
+    this.connectedDuration = connectedDuration;
     takeoverTimeoutNanos =
         MIN_TAKEOVER_TIMEOUT.toNanos() + random.nextLong(MIN_TAKEOVER_TIMEOUT.toNanos());
     lastHeartbeatNanos = context.getNowNanos();
@@ -253,7 +257,10 @@ public final class StageService {
             stage.stageId(), new Observation(stage.heartbeat(), context.getNowNanos()));
         return false;
       }
-      return context.getNowNanos() - observation.sinceNanos() > takeoverTimeoutNanos;
+      // No owner can commit a heartbeat during an outage.
+      return Math.min(
+              context.getNowNanos() - observation.sinceNanos(), connectedDuration.get().toNanos())
+          > takeoverTimeoutNanos;
     }
 
     /**
