@@ -422,6 +422,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Reverse scans stepped through a dropped relation](bug-index-commit-stalls.md)
 - [A large transaction's `COMMIT` never ended](bug-heartbeat-starves-staged-commit.md)
 - [After an outage, other nodes deleted a live origin's stages](bug-stages-taken-over-after-outage.md)
+- [A staged write ignored row locks](bug-staged-write-ignores-row-locks.md)
 - [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)
 - [A rolling restart stopped the cluster after a voter had copied its data](bug-ready-before-promotion.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)

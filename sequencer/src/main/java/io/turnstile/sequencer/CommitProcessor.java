@@ -11,6 +11,7 @@ import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
+import io.turnstile.sequencer.protocol.StagedWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,12 @@ final class CommitProcessor {
 
   /** After this many restarts, age decides a commit's deadlocks, so that it cannot starve. */
   private static final int MAX_PREFERRED_RESTART_COUNT = 3;
+
+  /**
+   * A protected range inside a bounding range need not contain a staged key. After this many waits
+   * for such ranges a commit ignores them, so that unrelated readers cannot starve it.
+   */
+  private static final int MAX_BOUNDING_RANGE_WAIT_COUNT = 8;
 
   private final GroupCommit groupCommit;
   private final CommitReplier replier;
@@ -70,6 +77,9 @@ final class CommitProcessor {
       refuseCommit(submission, conflicts);
       return;
     }
+    if (tryQueueForStagedWrites(submission)) {
+      return;
+    }
     long[] blockingHashes = findBlockingLocks(submission);
     if (blockingHashes.length > 0) {
       acquireForCommit(submission, blockingHashes, () -> readmission.accept(submission));
@@ -83,6 +93,128 @@ final class CommitProcessor {
       appendCommit(submission);
     }
     locks.releaseTransaction(session, submission.commit().transactionId());
+  }
+
+  /** Returns whether it has queued a publication, because others hold locks on its writes. */
+  private boolean tryQueueForStagedWrites(Submission submission) {
+    StagedWrites staged = submission.commit().stagedWrites();
+    if (staged.isEmpty()) {
+      return false;
+    }
+    TransactionState state = submission.getOrCreateState();
+    if (!hasOtherLocks(state)) {
+      return false;
+    }
+    long[] contendedHashes =
+        findContendedKeys(state, staged).limit(LockService.LOCK_ALLOWANCE_COUNT).toArray();
+    long[] protectionHashes =
+        submission.commit().lockPolicy() == LockPolicy.IGNORE_READ_PROTECTIONS
+                || contendedHashes.length > 0
+            ? new long[0]
+            : chooseStagedProtections(state, staged);
+    if (contendedHashes.length == 0 && protectionHashes.length == 0) {
+      if (submission
+              .getLockableHashes()
+              .filter(hash -> hash != staged.directoryHash())
+              .anyMatch(hash -> lockTable.isLockedByOther(hash, state.lockOwner))
+          && lockTable.isHeldBy(staged.directoryHash(), state.lockOwner)) {
+        // The release can log other commits, so the conflict check must be repeated.
+        releaseDirectory(state, staged);
+        readmission.accept(submission);
+        return true;
+      }
+      return false;
+    }
+    releaseDirectory(state, staged);
+    acquireForCommit(
+        submission,
+        contendedHashes.length == 0
+            ? protectionHashes
+            : chooseStagedKeyLocks(submission, contendedHashes),
+        () -> readmission.accept(submission));
+    return true;
+  }
+
+  private long[] chooseStagedProtections(TransactionState state, StagedWrites staged) {
+    if (state.boundingRangeWaitCount < MAX_BOUNDING_RANGE_WAIT_COUNT) {
+      long[] lockHashes = protections.findLocksOfRanges(state.lockOwner, staged.boundingRanges());
+      if (lockHashes.length > 0) {
+        state.boundingRangeWaitCount++;
+        return lockHashes;
+      }
+    }
+    return protections.findLocksOfKeys(state.lockOwner, staged.keys().values());
+  }
+
+  /** Like {@link #chooseKeyLocks}, for the staged keys. */
+  private long[] chooseStagedKeyLocks(Submission submission, long[] contendedHashes) {
+    Operation.Commit commit = submission.commit();
+    long[] postponedHashes = commit.postponedLocks().values();
+    long[] hashes =
+        wasRestarted(submission) ? commit.stagedWrites().keys().values() : contendedHashes;
+    if (!locks.hasCapacityForOptionalLocks(
+        submission.getOrCreateState(), postponedHashes.length + hashes.length)) {
+      submission.getOrCreateState().hasOmittedLocks = true;
+      return contendedHashes;
+    }
+    return LongStream.concat(LongStream.of(postponedHashes), LongStream.of(hashes)).toArray();
+  }
+
+  /** Keeps the key locks that it has waited for, if the lock table has capacity for them. */
+  void awaitStagedKeys(OriginSession session, long requestId, Operation.AwaitStagedKeys request) {
+    TransactionState state = session.getOrCreateTransaction(request.transactionId());
+    if (!hasOtherLocks(state)) {
+      session.sendReply(requestId, new Outcome.NoOtherLocks());
+      return;
+    }
+    StagedWrites staged = request.stagedWrites();
+    long[] protectionHashes = protections.findLocksOfKeys(state.lockOwner, staged.keys().values());
+    long[] blockingHashes =
+        LongStream.concat(findContendedKeys(state, staged), LongStream.of(protectionHashes))
+            .toArray();
+    if (blockingHashes.length > 0) {
+      releaseDirectory(state, staged);
+    }
+    setDeadlockPolicy(state, request.hasSentResults());
+    acquireLocks(
+        session,
+        requestId,
+        state,
+        blockingHashes,
+        false,
+        () -> {
+          lockTable.releaseKeys(
+              state.lockOwner,
+              locks.hasCapacityForOptionalLocks(state, 0) ? protectionHashes : blockingHashes);
+          session.sendReply(requestId, new Outcome.Success(0));
+        },
+        () -> awaitStagedKeys(session, requestId, request));
+  }
+
+  private boolean hasOtherLocks(TransactionState state) {
+    return lockTable.getLockCount() > state.lockOwner.getHeldCount();
+  }
+
+  private LongStream findContendedKeys(TransactionState state, StagedWrites staged) {
+    return LongStream.of(staged.keys().values())
+        .filter(hash -> lockTable.isLockedByOther(hash, state.lockOwner));
+  }
+
+  /**
+   * A refused publication locks the stage directory, and may protect its read of it. Keeping either
+   * during a wait would deadlock with a holder that writes its row, and block other publications.
+   */
+  private void releaseDirectory(TransactionState state, StagedWrites staged) {
+    protections.releaseReadsAndLock(state.lockOwner);
+    lockTable.releaseKeys(state.lockOwner, new long[] {staged.directoryHash()});
+  }
+
+  private static void setDeadlockPolicy(TransactionState state, boolean hasSentResults) {
+    state.lockOwner.setPreferredVictim(
+        state.hasExplicitLocks
+            ? state.hasOmittedLocks && !hasSentResults
+            : state.restartCount < MAX_PREFERRED_RESTART_COUNT);
+    state.lockOwner.setKeepLocksAtDeadlock(false);
   }
 
   private ConflictChecker.Conflicts findConflicts(Submission submission) {
@@ -255,11 +387,7 @@ final class CommitProcessor {
     TransactionState state = submission.getOrCreateState();
     OriginSession session = submission.session();
     long requestId = submission.requestId();
-    state.lockOwner.setPreferredVictim(
-        state.hasExplicitLocks
-            ? state.hasOmittedLocks && !submission.commit().hasSentResults()
-            : state.restartCount < MAX_PREFERRED_RESTART_COUNT);
-    state.lockOwner.setKeepLocksAtDeadlock(false);
+    setDeadlockPolicy(state, submission.commit().hasSentResults());
     long retainedBytes = submission.countRetainedBytes();
     boolean isBulk = CommitBytes.isBulk(retainedBytes);
     long classBytes = isBulk ? waitingBytes.bulk() : waitingBytes.small();

@@ -12,6 +12,7 @@ final class OperationProcessor {
   private final GroupCommit groupCommit;
   private final CommitReplier replier;
   private final LockService locks;
+  private final CommitProcessor commits;
   private final AdmissionQueue admissionQueue;
 
   OperationProcessor(
@@ -25,7 +26,7 @@ final class OperationProcessor {
     this.groupCommit = groupCommit;
     this.replier = replier;
     locks = new LockService(groupCommit, checker, statistics, configuration.maxLockCount());
-    var commits =
+    commits =
         new CommitProcessor(
             groupCommit,
             replier,
@@ -48,6 +49,7 @@ final class OperationProcessor {
       case Operation.Ping _ -> session.sendReply(requestId, new Outcome.Success(0));
       case Operation.ReadIndex _ -> replyWithReadIndex(session, requestId);
       case Operation.Commit commit -> admit(Submission.create(session, requestId, commit));
+      case Operation.AwaitStagedKeys batch -> commits.awaitStagedKeys(session, requestId, batch);
       case Operation.Lock lock -> locks.lockKeys(session, requestId, lock);
       case Operation.LockAvailable lock -> locks.lockAvailableKeys(session, requestId, lock);
       case Operation.ProtectReads protect -> locks.protectReads(session, requestId, protect);

@@ -31,7 +31,7 @@ record Submission(
     for (KeyRange range : commit.reads().ranges()) {
       retainedBytes += range.start().length + range.end().length;
     }
-    return retainedBytes;
+    return retainedBytes + commit.stagedWrites().countBytes();
   }
 
   /** Returns whether locks apply to the write at {@code index}. */

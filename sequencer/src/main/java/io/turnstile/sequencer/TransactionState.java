@@ -24,6 +24,9 @@ final class TransactionState {
    */
   int restartCount;
 
+  /** How often a protected range has overlapped the bounding ranges of its staged writes. */
+  int boundingRangeWaitCount;
+
   TransactionState(int nodeId, long transactionId) {
     lockOwner = new LockTable.Owner(nodeId, transactionId);
   }

@@ -17,6 +17,7 @@ import io.turnstile.sequencer.protocol.EncodedWrites;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.ReadFootprint;
+import io.turnstile.sequencer.protocol.StagedWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -110,7 +111,8 @@ final class EncodedWritesTest {
                 false,
                 List.of(),
                 KeyHashes.NONE,
-                true)));
+                true,
+                StagedWrites.NONE)));
   }
 
   private static EncodedWrites decodeWrites(byte[] request) {

@@ -6,6 +6,7 @@ import io.turnstile.sequencer.protocol.ReadFootprint;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,11 @@ public final class ReadProtections {
               .anyMatch(key -> key != null && containsInRange(key));
     }
 
+    boolean overlapsRange(KeyRange range) {
+      Map.Entry<byte[], byte[]> last = rangeEnds.lowerEntry(range.end());
+      return last != null && Arrays.compareUnsigned(range.start(), last.getValue()) < 0;
+    }
+
     boolean containsInRange(byte[] key) {
       Map.Entry<byte[], byte[]> range = rangeEnds.floorEntry(key);
       return range != null && Arrays.compareUnsigned(key, range.getValue()) < 0;
@@ -90,6 +97,38 @@ public final class ReadProtections {
 
   public void releaseReads(LockTable.Owner owner) {
     protections.remove(owner);
+  }
+
+  /** Like {@link #releaseReads}, and also resumes the writers that wait for the protection. */
+  public void releaseReadsAndLock(LockTable.Owner owner) {
+    Protection protection = protections.remove(owner);
+    if (protection != null) {
+      lockTable.releaseKeys(owner, new long[] {protection.lockHash});
+    }
+  }
+
+  /** Returns the locks of the others that protect a point read of any of {@code keyHashes}. */
+  public long[] findLocksOfKeys(LockTable.Owner writer, long[] keyHashes) {
+    return findLocks(
+        writer,
+        protection ->
+            !protection.keyHashes.isEmpty()
+                && Arrays.stream(keyHashes).anyMatch(protection.keyHashes::contains));
+  }
+
+  /** Returns the locks of the others that protect a range which overlaps any of {@code ranges}. */
+  public long[] findLocksOfRanges(LockTable.Owner writer, List<KeyRange> ranges) {
+    return findLocks(writer, protection -> ranges.stream().anyMatch(protection::overlapsRange));
+  }
+
+  private long[] findLocks(LockTable.Owner writer, Predicate<Protection> isBlocking) {
+    return protections.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(writer))
+        .filter(entry -> lockTable.isHeldBy(entry.getValue().lockHash, entry.getKey()))
+        .map(Map.Entry::getValue)
+        .filter(isBlocking)
+        .mapToLong(protection -> protection.lockHash)
+        .toArray();
   }
 
   /**

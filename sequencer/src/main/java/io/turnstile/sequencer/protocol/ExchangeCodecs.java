@@ -20,6 +20,7 @@ final class ExchangeCodecs {
       Codec.derive(Operation.LockPolicy.class);
   private static final Codec<Outcome.ForwardedValue> FORWARDED_VALUE_CODEC =
       Codec.derive(Outcome.ForwardedValue.class);
+  private static final Codec<StagedWrites> STAGED_WRITES_CODEC = Codec.derive(StagedWrites.class);
 
   private ExchangeCodecs() {}
 
@@ -75,6 +76,10 @@ final class ExchangeCodecs {
     commit.assumedValues().forEach(value -> FORWARDED_VALUE_CODEC.write(value, writer));
     KeyHashes.CODEC.write(commit.postponedLocks(), writer);
     writer.writeByte(commit.hasSentResults() ? 1 : 0);
+    writer.writeByte(commit.stagedWrites().isEmpty() ? 0 : 1);
+    if (!commit.stagedWrites().isEmpty()) {
+      STAGED_WRITES_CODEC.write(commit.stagedWrites(), writer);
+    }
   }
 
   private static Operation.Commit readCommit(BinaryReader reader) {
@@ -87,7 +92,8 @@ final class ExchangeCodecs {
         reader.readUnsignedByte() != 0,
         readForwardedValues(reader),
         KeyHashes.CODEC.read(reader),
-        reader.readUnsignedByte() != 0);
+        reader.readUnsignedByte() != 0,
+        reader.readUnsignedByte() != 0 ? STAGED_WRITES_CODEC.read(reader) : StagedWrites.NONE);
   }
 
   private static void writeReads(ReadFootprint reads, BinaryWriter writer) {

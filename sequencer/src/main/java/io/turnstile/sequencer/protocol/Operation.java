@@ -50,7 +50,8 @@ public sealed interface Operation {
       boolean isResubmission,
       List<Outcome.ForwardedValue> assumedValues,
       KeyHashes postponedLocks,
-      boolean hasSentResults)
+      boolean hasSentResults,
+      StagedWrites stagedWrites)
       implements Operation {}
 
   /**
@@ -120,4 +121,13 @@ public sealed interface Operation {
       return offset + bytes.length == totalBytes;
     }
   }
+
+  /**
+   * Queues for the locks and read protections that others hold on one batch of {@code
+   * stagedWrites}. Precedes a commit whose staged keys are too many for its own message.
+   *
+   * @param hasSentResults as in {@link Commit}
+   */
+  record AwaitStagedKeys(long transactionId, StagedWrites stagedWrites, boolean hasSentResults)
+      implements Operation {}
 }

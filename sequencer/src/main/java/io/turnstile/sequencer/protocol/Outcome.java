@@ -61,4 +61,9 @@ public sealed interface Outcome {
 
   /** A bulk commit has begun or ended a wait for locks. Its actual outcome follows. */
   record LockWait(boolean isWaiting) implements Outcome {}
+
+  /**
+   * No other transaction holds any lock, so no more {@link Operation.AwaitStagedKeys} is needed.
+   */
+  record NoOtherLocks() implements Outcome {}
 }

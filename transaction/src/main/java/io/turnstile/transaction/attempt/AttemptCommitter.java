@@ -3,17 +3,29 @@ package io.turnstile.transaction.attempt;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
+import io.turnstile.sequencer.protocol.StagedWrites;
 import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.OriginStatistics;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.snapshot.Keys;
+import io.turnstile.transaction.staging.StagedKeyScan;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Submits one attempt's commit, and refreshes its reads, until it passes or a read has changed. */
 final class AttemptCommitter {
+  /** Half of the interval at which heartbeats rewrite the stage directory. */
+  private static final Duration SLOW_REQUEST_DURATION = Duration.ofMillis(2500);
+
+  /**
+   * On a slow link, the staged keys can delay every publication until its read of the directory is
+   * stale. After this many slow refusals, they are sent ahead of it.
+   */
+  private static final int MAX_SLOW_REFUSAL_COUNT = 4;
+
   private final Attempt attempt;
   private final SnapshotRefresher refresher;
   private final AttemptLocks locks;
@@ -23,6 +35,8 @@ final class AttemptCommitter {
   private final ReadSet reads;
   private final WriteSet writes;
   private volatile boolean hasCommittedWrites;
+  private int slowRefusalCount;
+  private boolean shouldOmitStagedKeys;
 
   AttemptCommitter(Attempt attempt, SnapshotRefresher refresher, AttemptLocks locks) {
     this.attempt = attempt;
@@ -93,16 +107,43 @@ final class AttemptCommitter {
     return writes
         .stageForCommit(attempt.getSnapshotPosition(), attempt.getSnapshot().getDirectory())
         .thenCompose(refresher::refresh)
+        .thenCompose(_ -> awaitStagedKeys(writes.scanUnlistedStagedKeys()))
         .thenComposeAsync(_ -> submitWrites(false), context.workers());
+  }
+
+  /** Waits for others' locks on the keys of {@code scan}, unless the commit bypasses locks. */
+  private CompletableFuture<Void> awaitStagedKeys(StagedKeyScan scan) {
+    if (scan.isFinished() || !remote.getLockedRelationIds().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.supplyAsync(
+            () -> scan.readBatch(attempt.getSnapshot()), context.workers())
+        .thenCompose(
+            batch -> {
+              refresher.checkCancellation();
+              return remote.awaitStagedKeys(batch);
+            })
+        .thenCompose(
+            hasOtherLocks ->
+                hasOtherLocks ? awaitStagedKeys(scan) : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<Long> submitWrites(boolean isRetryable) {
     CommitPlan plan = createPlan();
+    StagedWrites staged = writes.listStagedWrites();
+    long startNanos = context.getNowNanos();
     return remote
-        .commit(plan, attempt.contention().chooseCommitLocks(isRetryable), locks.getPostponedKeys())
+        .commit(
+            plan,
+            attempt.contention().chooseCommitLocks(isRetryable),
+            locks.getPostponedKeys(),
+            shouldOmitStagedKeys ? staged.withoutKeys() : staged)
         .thenCompose(
             position -> {
               if (position.isEmpty()) {
+                if (wasRequestSlow(startNanos)) {
+                  slowRefusalCount++;
+                }
                 return resubmitWrites(plan.hasReadDirectory());
               }
               attempt
@@ -123,7 +164,8 @@ final class AttemptCommitter {
         throw TransactionException.createReadConflict(Keys.getRelationId(value.key()));
       }
     }
-    return protectReadsIfStarving()
+    return sendStagedKeysAheadIfNeeded()
+        .thenCompose(_ -> protectReadsIfStarving())
         .thenCompose(
             _ ->
                 hasReadDirectory
@@ -132,6 +174,25 @@ final class AttemptCommitter {
         .thenComposeAsync(
             _ -> shouldStageForCommit() ? stageAndSubmitWrites() : submitWrites(false),
             context.workers());
+  }
+
+  private CompletableFuture<Void> sendStagedKeysAheadIfNeeded() {
+    if (slowRefusalCount < MAX_SLOW_REFUSAL_COUNT
+        || shouldOmitStagedKeys
+        || !writes.hasStages()
+        || !remote.getLockedRelationIds().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    slowRefusalCount = 0;
+    long startNanos = context.getNowNanos();
+    // If this request is fast, lock waits have delayed the refusals, and not the link.
+    return remote
+        .awaitStagedKeys(writes.listStagedWrites())
+        .thenAccept(_ -> shouldOmitStagedKeys = wasRequestSlow(startNanos));
+  }
+
+  private boolean wasRequestSlow(long startNanos) {
+    return context.getNowNanos() - startNanos >= SLOW_REQUEST_DURATION.toNanos();
   }
 
   /** The commit of a transaction that has locked relations bypasses locks, and so takes none. */

@@ -10,6 +10,7 @@ import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.Outcome.ForwardedValue;
 import io.turnstile.sequencer.protocol.ReadFootprint;
+import io.turnstile.sequencer.protocol.StagedWrites;
 import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.OriginStatistics;
 import io.turnstile.transaction.Transaction;
@@ -304,9 +305,15 @@ public final class RemoteTransaction {
         .thenAccept(this::requirePosition);
   }
 
+  /** Waits for others' locks on {@code batch}, and returns false if others hold no lock at all. */
+  CompletableFuture<Boolean> awaitStagedKeys(StagedWrites batch) {
+    return submit(new Operation.AwaitStagedKeys(id, batch, hasSentResults))
+        .thenApply(outcome -> !(outcome instanceof Outcome.NoOtherLocks));
+  }
+
   /** Like {@link #commit}, for an internal transaction, which neither takes nor awaits locks. */
   public CompletableFuture<OptionalLong> commitWithoutLocks(CommitPlan plan) {
-    return commit(plan, LockPolicy.BYPASS, List.of());
+    return commit(plan, LockPolicy.BYPASS, List.of(), StagedWrites.NONE);
   }
 
   /**
@@ -314,7 +321,7 @@ public final class RemoteTransaction {
    * #getRequiredPosition}.
    */
   CompletableFuture<OptionalLong> commit(
-      CommitPlan plan, LockPolicy policy, List<byte[]> postponedKeys) {
+      CommitPlan plan, LockPolicy policy, List<byte[]> postponedKeys, StagedWrites stagedWrites) {
     List<Mutation> mutations = plan.getMutations();
     ReadFootprint reads = plan.buildFootprint();
     var commit =
@@ -327,7 +334,8 @@ public final class RemoteTransaction {
             lastSubmittedReads != null && reads.hasSameKeys(lastSubmittedReads),
             plan.getSnapshot().getAssumedValues(),
             KeyHashes.ofKeys(postponedKeys),
-            hasSentResults);
+            hasSentResults,
+            lockedRelationIds.isEmpty() ? stagedWrites : StagedWrites.NONE);
     lastSubmittedReads = reads;
     return submit(commit)
         .thenApply(

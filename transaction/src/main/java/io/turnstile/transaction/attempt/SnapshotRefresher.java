@@ -303,7 +303,7 @@ final class SnapshotRefresher {
             .findChangedRead();
   }
 
-  private void checkCancellation() {
+  void checkCancellation() {
     attempt.lifecycle().checkActiveOrCommitting();
     if (isCanceled) {
       throw createCancellationException();

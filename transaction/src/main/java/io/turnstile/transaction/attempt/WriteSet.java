@@ -2,6 +2,7 @@ package io.turnstile.transaction.attempt;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.sequencer.protocol.StagedWrites;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -12,6 +13,8 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
 import io.turnstile.transaction.staging.StageWriter;
+import io.turnstile.transaction.staging.StagedKeyScan;
+import io.turnstile.transaction.staging.StagedKeySummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,6 +114,9 @@ final class WriteSet implements AutoCloseable {
   /** The hashes that validate the lookups of one write in one open stage. */
   private static final long STAGE_LOOKUP_BYTES = 3 * Long.BYTES;
 
+  /** A commit lists one staged key for this many bytes of the staging threshold. */
+  private static final long THRESHOLD_BYTES_PER_LISTED_KEY = 32;
+
   /** The writes of {@code buffer} override those of {@code staged}. */
   private record Layer(@Nullable StageWriter staged, VersionedWrites buffer) {}
 
@@ -135,6 +141,9 @@ final class WriteSet implements AutoCloseable {
 
   private final List<Watch> watches = new ArrayList<>(0);
   private int lastStagedReadIndex;
+
+  /** The number of key hashes that the writers of {@link #layers} retain for the commit. */
+  private long listedKeyCount;
 
   /** The heap of the reads and writes that {@link #lastFlush} holds until it ends. */
   private long flushingHeapBytes;
@@ -238,11 +247,18 @@ final class WriteSet implements AutoCloseable {
   long estimateHeapBytes() {
     return bufferedBytes
         + WRITE_OVERHEAD_BYTES * bufferedWriteCount
+        + Long.BYTES * listedKeyCount
         + (lastFlush.isDone() ? 0 : flushingHeapBytes);
   }
 
   void rollbackTo(Mark mark) {
-    layers.subList(mark.layerIndex + 1, layers.size()).clear();
+    List<Layer> removedLayers = layers.subList(mark.layerIndex + 1, layers.size());
+    for (Layer layer : removedLayers) {
+      if (layer.staged() != null) {
+        listedKeyCount -= layer.staged().getKeySummary().clearHashes();
+      }
+    }
+    removedLayers.clear();
     getTopBuffer().rollbackTo(mark.writeVersion);
     updateBufferedBytes();
     statementStart = mark;
@@ -448,6 +464,27 @@ final class WriteSet implements AutoCloseable {
     }
   }
 
+  /** Returns what the commit tells the sequencer about the stages that it publishes. */
+  StagedWrites listStagedWrites() {
+    return hasStages()
+        ? StagedKeySummary.mergeSummaries(
+            getPublishedWriters().map(StageWriter::getKeySummary).toList())
+        : StagedWrites.NONE;
+  }
+
+  /** Returns a scan of the stages that have keys which {@link #listStagedWrites} omits. */
+  StagedKeyScan scanUnlistedStagedKeys() {
+    return new StagedKeyScan(
+        getPublishedWriters()
+            .filter(writer -> writer.getKeySummary().hasUnlistedKeys())
+            .flatMap(writer -> writer.getStages().stream().filter(writer::hasWrites))
+            .toList());
+  }
+
+  private Stream<StageWriter> getPublishedWriters() {
+    return layers.stream().flatMap(layer -> Stream.ofNullable(layer.staged()));
+  }
+
   private static void publishStages(CommitPlan plan, StageWriter writer) {
     Set<Long> writtenStageIds =
         writer.getStages().stream()
@@ -499,6 +536,11 @@ final class WriteSet implements AutoCloseable {
     lastStagedReadIndex = fromReadIndex;
     List<ReadSet.PrefixRead> stagedReads = reads.removePrefixReads(fromReadIndex);
     flushingHeapBytes = previousHeapBytes - estimateHeapBytes() - reads.estimateHeapBytes();
+    long maxListedCount = limits.stagingThresholdBytes() / THRESHOLD_BYTES_PER_LISTED_KEY;
+    listedKeyCount +=
+        writer
+            .getKeySummary()
+            .addWrites(split.removed().getMutations(), maxListedCount - listedKeyCount);
     lastFlush =
         writer.flush(
             split.removed(), stagedReads, Math.max(snapshotPosition, lastFlush.resultNow()));

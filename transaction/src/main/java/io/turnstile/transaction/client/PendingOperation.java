@@ -95,7 +95,9 @@ final class PendingOperation {
 
   private static long estimateReadBytes(Operation operation) {
     return switch (operation) {
-      case Operation.Commit commit -> estimateFootprintBytes(commit.reads());
+      case Operation.Commit commit ->
+          estimateFootprintBytes(commit.reads()) + commit.stagedWrites().countBytes();
+      case Operation.AwaitStagedKeys batch -> batch.stagedWrites().countBytes();
       case Operation.ProtectReads protect -> estimateFootprintBytes(protect.reads());
       case Operation.Lock lock ->
           (long) Long.BYTES * (lock.keys().values().length + lock.postponedLocks().values().length);

@@ -43,6 +43,8 @@ public final class StageWriter implements AutoCloseable {
   /** The highest key flushed per relation; ascending loads then need no lookup in the stage. */
   private final Map<Long, byte[]> highestKeys = new HashMap<>();
 
+  private final StagedKeySummary keySummary = new StagedKeySummary();
+
   private VersionedWrites flushingWrites = new VersionedWrites();
   private @Nullable Snapshot flushedSnapshot;
 
@@ -57,6 +59,10 @@ public final class StageWriter implements AutoCloseable {
 
   public Collection<Stage> getStages() {
     return stagesByRelation.values();
+  }
+
+  public StagedKeySummary getKeySummary() {
+    return keySummary;
   }
 
   /** Returns whether the statement wrote to the relation of {@code stage}, or only read it. */
