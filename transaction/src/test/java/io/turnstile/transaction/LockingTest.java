@@ -251,6 +251,25 @@ final class LockingTest {
   }
 
   @Test
+  void retryThatOnlyInheritsLocksExpires() {
+    Transaction loser = cluster.beginStrict(0);
+    loser.get(FIRST_KEY);
+    loser.put(FIRST_KEY, encodeValue(1));
+    Transaction winner = cluster.beginStrict(1);
+    winner.put(FIRST_KEY, encodeValue(2));
+    simulation.await(winner.commit());
+    cluster.assertFails(loser.commit(), Reason.CONFLICT);
+    Transaction retry = simulation.await(loser.retry());
+    cluster.assertFails(
+        cluster.beginStrict(2).lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+
+    simulation.runFor(Origin.MAX_TRANSACTION_DURATION.plusSeconds(2));
+
+    assertThat(simulation.await(cluster.beginStrict(2).lock(List.of(FIRST_KEY), false))).isTrue();
+    cluster.assertFails(retry.commit(), Reason.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void hotCounterAdvancesWhileEarlierIncrementsAreNotApplied() {
     cluster.nodes.forEach(node -> node.applyLagMicros = 100_000);
     startWriters(LockingTest::incrementCounter);

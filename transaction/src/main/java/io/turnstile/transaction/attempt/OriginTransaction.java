@@ -70,6 +70,10 @@ public final class OriginTransaction implements Transaction {
     writes = new WriteSet(services, reads);
     memory = new MemoryAccount(services.context().memoryBudget());
     lifecycle = new AttemptLifecycle(services, remote, snapshot, this::releaseResources);
+    if (remote.mayHoldLocks()) {
+      // Others can already be waiting for the locks of the previous attempt.
+      lifecycle.limitDuration();
+    }
     var contention = new ContentionPolicy(services.contendedStatements(), history.conflicts());
     attempt = new Attempt(services, remote, history, contention, lifecycle, reads, writes);
     refresher =
