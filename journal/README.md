@@ -426,6 +426,9 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)
 - [A rolling restart stopped the cluster after a voter had copied its data](bug-ready-before-promotion.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
+- [A retry with an advisory lock waited for its own read protection](bug-retry-waits-for-own-protection.md)
+- [Advisory releases delayed errors in an outage, and were late in a query string](bug-late-advisory-release.md)
+- [A new advisory lock hid the revocation of one that guarded a write](bug-new-lease-hides-revocation.md)
 - [A locking query delayed the release of advisory locks](bug-locking-query-keeps-advisory-locks.md)
 - [A locking query returns a row that its own statement updated](bug-locking-query-returns-own-update.md)
 - [Clients waited without an error while a batch's transfer kept restarting](bug-restarted-transfer-never-times-out.md)

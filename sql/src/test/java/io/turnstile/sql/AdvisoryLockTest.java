@@ -265,6 +265,18 @@ final class AdvisoryLockTest {
   }
 
   @Test
+  void newLockDoesNotHideTheRevocationOfAnUnlockedLockThatGuardsAWrite() {
+    holder.execute("CREATE TABLE versions (version int); SELECT pg_advisory_lock(1)");
+    holder.execute("BEGIN; INSERT INTO versions VALUES (1); SELECT pg_advisory_unlock(1)");
+    takeOverLock("SELECT pg_try_advisory_lock(1)");
+    assertThat(holder.execute("SAVEPOINT s; SELECT pg_advisory_lock(2)").sqlState())
+        .isEqualTo("08006");
+    assertThat(holder.execute("ROLLBACK TO s; SELECT pg_advisory_lock(2); COMMIT").sqlState())
+        .isEqualTo("08006");
+    assertThat(other.execute("TABLE versions").rows()).isEmpty();
+  }
+
+  @Test
   void holderThatWasPausedPastItsLeaseIsNotToldThatItHoldsTheLock() {
     holder.execute("SELECT pg_advisory_lock(1)");
     takeOverLock("SELECT pg_try_advisory_lock(1)");

@@ -63,6 +63,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
   /** Makes each commit with writes wait, as if another transaction had protected its keys. */
   volatile boolean areAllReadsProtected;
 
+  /** Makes a transaction with a strict snapshot never begin on this thread, as in an outage. */
+  final AtomicReference<Thread> disconnectedThread = new AtomicReference<>();
+
   /** Makes a snapshot that is not strict show current values, except in scans. */
   public volatile boolean arePointReadsForwarded;
 
@@ -117,6 +120,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
   @Override
   public CompletableFuture<Transaction> begin(Freshness freshness, ClientHistory history) {
     requestedFreshness.add(freshness);
+    if (freshness instanceof Freshness.Strict
+        && Thread.currentThread().equals(disconnectedThread.get())) {
+      return new CompletableFuture<>();
+    }
     long snapshot =
         freshness instanceof Freshness.Strict ? position : Math.min(position, frozenPosition);
     return CompletableFuture.completedFuture(new MemoryTransaction(snapshot, freshness));

@@ -1,5 +1,7 @@
 package io.turnstile.sql.advisory;
 
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.function.AdvisoryLocks.Lock;
 import io.turnstile.transaction.Transaction;
@@ -15,6 +17,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +32,16 @@ final class LockLease {
 
   static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(5);
 
+  /** An interrupted statement still waits this long for a release. */
+  private static final Duration MIN_RELEASE_WAIT = Duration.ofSeconds(1);
+
+  private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration DELETION_RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Logger LOGGER = LoggerFactory.getLogger(LockLease.class);
 
   private final TransactionManager manager;
   private final LeaseMonitor monitor;
+  private final Supplier<@Nullable SqlException> statementInterruption;
   private final UUID id = UUID.randomUUID();
 
   /** Concurrent, because {@code pg_locks} reads it. */
@@ -56,7 +65,11 @@ final class LockLease {
   /** While false, a renewal removes the record of a wait. */
   private volatile boolean isWaiting;
 
-  LockLease(TransactionManager manager, LeaseMonitor monitor) {
+  LockLease(
+      TransactionManager manager,
+      LeaseMonitor monitor,
+      Supplier<@Nullable SqlException> statementInterruption) {
+    this.statementInterruption = statementInterruption;
     this.manager = manager;
     this.monitor = monitor;
   }
@@ -79,7 +92,17 @@ final class LockLease {
     isWaiting = shouldRecordWait;
     LockTable.Outcome outcome;
     try {
-      outcome = run(table -> table.request(lock, isStored, shouldRecordWait));
+      outcome =
+          run(statementInterruption, table -> table.request(lock, isStored, shouldRecordWait));
+    } catch (SqlException e) {
+      // An interrupted transaction has not committed.
+      if (wasUncertain) {
+        uncertainLocks.put(lock, new Object());
+      }
+      if (shouldRecordWait) {
+        endWait();
+      }
+      throw e;
     } catch (TransactionException e) {
       isWaiting = false;
       if (isStored || e.getReason() == TransactionException.Reason.OUTCOME_UNKNOWN) {
@@ -104,8 +127,8 @@ final class LockLease {
   void endWait() {
     isWaiting = false;
     try {
-      run(table -> table.renewLease(true));
-    } catch (TransactionException e) {
+      run(createReleaseInterruption(), table -> table.renewLease(true));
+    } catch (SqlException | TransactionException e) {
       LOGGER.debug("Could not end the wait of leaseId={}", id, e);
     }
   }
@@ -118,6 +141,7 @@ final class LockLease {
     }
     try {
       run(
+          createReleaseInterruption(),
           table -> {
             released.forEach(table::release);
             if (locks.isEmpty()) {
@@ -125,10 +149,23 @@ final class LockLease {
             }
             return true;
           });
-    } catch (TransactionException e) {
+    } catch (SqlException | TransactionException e) {
       releaseInBackground(released);
       throw e;
     }
+  }
+
+  /** Keeps a release, which the background can finish, from delaying an error during an outage. */
+  private Supplier<@Nullable SqlException> createReleaseInterruption() {
+    long startNanos = System.nanoTime();
+    return () -> {
+      if (System.nanoTime() - startNanos < MIN_RELEASE_WAIT.toNanos()) {
+        return null;
+      }
+      return manager.getConnectedDuration().isZero()
+          ? new SqlException(SqlState.CANNOT_CONNECT_NOW, "the sequencer does not respond")
+          : statementInterruption.get();
+    };
   }
 
   /**
@@ -147,7 +184,7 @@ final class LockLease {
         && !hasEnded()
         && (monitor.getNowNanos() - expiryNanos >= 0
             || System.currentTimeMillis() >= expiryEpochMillis)) {
-      renewLease();
+      renewLease(statementInterruption);
     }
   }
 
@@ -156,12 +193,13 @@ final class LockLease {
     expiryEpochMillis = requestEpochMillis + DURATION.toMillis();
   }
 
-  private void renewLease() {
+  private void renewLease(Supplier<@Nullable SqlException> interruption) {
     long requestNanos = monitor.getNowNanos();
     long requestEpochMillis = System.currentTimeMillis();
     Map<Lock, Object> released = new HashMap<>();
     boolean isRenewed =
         run(
+            interruption,
             table -> {
               // Each attempt reads these after it has taken its snapshot.
               released.clear();
@@ -181,7 +219,7 @@ final class LockLease {
     try {
       while (!end.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
         try {
-          renewLease();
+          renewLease(() -> null);
         } catch (TransactionException e) {
           LOGGER.debug("Could not renew the advisory locks of leaseId={}; retrying", id, e);
         }
@@ -206,6 +244,7 @@ final class LockLease {
       LockSupport.parkNanos(DELETION_RETRY_INTERVAL.toNanos());
       try {
         run(
+            () -> null,
             table -> {
               deleteLease(table);
               return true;
@@ -214,7 +253,7 @@ final class LockLease {
       } catch (TransactionException e) {
         LOGGER.debug("Could not delete leaseId={}; retrying until it expires", id, e);
       }
-    } while (monitor.getNowNanos() - startNanos < DURATION.toNanos());
+    } while (monitor.getNowNanos() - startNanos < DELETION_TIMEOUT.toNanos());
   }
 
   private void deleteLease(LockTable table) {
@@ -222,9 +261,10 @@ final class LockLease {
     table.deleteLease(id);
   }
 
-  private <T> T run(Function<LockTable, T> operation) {
-    return InternalTransactions.run(
-        manager, transaction -> operation.apply(openTable(transaction)));
+  private <T> T run(
+      Supplier<@Nullable SqlException> interruption, Function<LockTable, T> operation) {
+    return InternalTransactions.runWithProtectionTimeout(
+        manager, interruption, transaction -> operation.apply(openTable(transaction)));
   }
 
   private LockTable openTable(Transaction transaction) {

@@ -145,6 +145,8 @@ final class LockTable {
   }
 
   void deleteLease(UUID id) {
+    // The holder's transaction can protect its read of the fence, and be waiting for this deletion.
+    transaction.ignoreReadProtections();
     transaction.delete(encodeKey(LEASE_KEY, id));
     transaction.delete(encodeKey(FENCE_KEY, id));
   }

@@ -8,6 +8,7 @@ import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,12 @@ public final class SessionLocks implements AdvisoryLocks {
   public interface Host {
     /** Waits for {@code future}, or fails if the statement is canceled or times out. */
     <T> T await(CompletableFuture<T> future);
+
+    /** Returns the error that ends the statement, if it was canceled or has timed out. */
+    @Nullable SqlException findInterruption();
+
+    /** Declares that the transaction's statements so far must not be repeated. */
+    default void preventRetry() {}
 
     Optional<Duration> getLockTimeout();
 
@@ -67,6 +74,15 @@ public final class SessionLocks implements AdvisoryLocks {
   /** The stored locks that were unlocked since the last {@link #releaseUnused}. */
   private final Set<Lock> unlockedLocks = new HashSet<>();
 
+  /**
+   * Stored locks that guard nothing, and are kept for a retry: those of an earlier attempt, and
+   * those of {@link #releaseUnusedUnlessRetryNeedsThem}.
+   */
+  private final Set<Lock> retainedLocks = new HashSet<>();
+
+  /** The locks that were held when the transaction began. A retry does not request them again. */
+  private Set<Lock> initialLocks = Set.of();
+
   public SessionLocks(TransactionManager manager, LeaseMonitor monitor, Host host) {
     this.manager = manager;
     this.monitor = monitor;
@@ -75,17 +91,18 @@ public final class SessionLocks implements AdvisoryLocks {
 
   @Override
   public boolean lock(Lock lock, Scope scope, boolean shouldWait) {
-    requireNoLoss();
-    if (lease == null || lease.hasEnded()) {
-      lease = new LockLease(manager, monitor);
-    }
     try {
-      if (!lease.getLocks().contains(lock) && !acquire(lease, lock, shouldWait)) {
+      if (shouldWait && !retainedLocks.isEmpty() && !acquireIfAbsent(lock, false)) {
+        // The holder may be waiting for a retained lock.
+        releaseRetainedLocks();
+      }
+      if (!acquireIfAbsent(lock, shouldWait)) {
         return false;
       }
     } finally {
       awaitedLock = null;
     }
+    retainedLocks.remove(lock);
     // Also if a failed call has left the lock stored, since that call did not move the snapshot.
     if (!sessionLockCounts.containsKey(lock) && !hasTransactionLock(lock)) {
       grantCount++;
@@ -97,6 +114,20 @@ public final class SessionLocks implements AdvisoryLocks {
       transactionLocks = new LockNode(lock, transactionLocks);
     }
     return true;
+  }
+
+  private boolean acquireIfAbsent(Lock lock, boolean shouldWait) {
+    // Read first: a lease that ends after the check for a loss must not be replaced.
+    LockLease current = lease == null || lease.hasEnded() ? null : lease;
+    requireNoLoss();
+    if (current == null) {
+      if (lease != null && !Collections.disjoint(lease.getLocks(), initialLocks)) {
+        host.preventRetry();
+      }
+      current = new LockLease(manager, monitor, host::findInterruption);
+      lease = current;
+    }
+    return current.getLocks().contains(lock) || acquire(current, lock, shouldWait);
   }
 
   private boolean hasTransactionLock(Lock lock) {
@@ -205,6 +236,7 @@ public final class SessionLocks implements AdvisoryLocks {
     return Optional.ofNullable(awaitedLock);
   }
 
+  @Override
   public boolean hasStoredLocks() {
     return lease != null && !lease.getLocks().isEmpty();
   }
@@ -212,7 +244,9 @@ public final class SessionLocks implements AdvisoryLocks {
   /** Fails if the session believes that it holds a lock which another session can take. */
   public void requireNoLoss() {
     LockLease current = lease;
-    if (current != null && !(sessionLockCounts.isEmpty() && transactionLocks == null)) {
+    // An unlocked lock may guard uncommitted writes.
+    if (current != null
+        && !(sessionLockCounts.isEmpty() && transactionLocks == null && unlockedLocks.isEmpty())) {
       current.renewIfExpired();
       if (current.hasEnded()) {
         throw createLossError();
@@ -267,6 +301,32 @@ public final class SessionLocks implements AdvisoryLocks {
 
   public void endTransaction() {
     transactionLocks = null;
+    initialLocks = sessionLockCounts.keySet();
+    retainedLocks.clear();
+    releaseUnused();
+  }
+
+  /**
+   * Keeps the failed attempt's locks for the next one. That inherits row locks, so it would
+   * otherwise take the two kinds in the opposite order.
+   */
+  public void retainLocksForRetry() {
+    unlockedLocks.clear();
+    retainedLocks.clear();
+    retainedLocks.addAll(findUnusedLocks());
+  }
+
+  /** Releases the locks that were kept only for a retry. */
+  public void releaseRetainedLocks() {
+    if (!retainedLocks.isEmpty()) {
+      retainedLocks.clear();
+      releaseRolledBackLocks();
+    }
+  }
+
+  /** Like {@link #releaseUnused}, but retains the locks whose release would prevent a retry. */
+  public void releaseUnusedUnlessRetryNeedsThem() {
+    findUnusedLocks().stream().filter(initialLocks::contains).forEach(retainedLocks::add);
     releaseUnused();
   }
 
@@ -281,7 +341,8 @@ public final class SessionLocks implements AdvisoryLocks {
   }
 
   /**
-   * Releases the stored locks that are no longer in use. It never fails: the lease then retries.
+   * Releases the stored locks that are neither in use nor retained. The lease repeats a release
+   * that fails.
    */
   public void releaseUnused() {
     unlockedLocks.clear();
@@ -298,11 +359,15 @@ public final class SessionLocks implements AdvisoryLocks {
     }
     Set<Lock> unused = findUnusedLocks();
     unused.removeAll(unlockedLocks);
+    unused.removeAll(retainedLocks);
+    if (!Collections.disjoint(unused, initialLocks)) {
+      host.preventRetry();
+    }
     try {
       if (!unused.isEmpty()) {
         current.release(unused);
       }
-    } catch (TransactionException e) {
+    } catch (SqlException | TransactionException e) {
       LOGGER.warn(
           "Could not release lockCount={} advisory locks; retrying in the background: {}",
           unused.size(),

@@ -4,7 +4,6 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.transaction.Transaction;
-import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -51,8 +50,6 @@ public final class CounterAllocator {
 
   /** A block that is used up faster than this is followed by a larger one. */
   private static final long GROWTH_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private static final Duration RESERVATION_LOCK_TIMEOUT = Duration.ofSeconds(1);
 
   private record Block(long start, long end) {}
 
@@ -334,31 +331,10 @@ public final class CounterAllocator {
         Thread::startVirtualThread);
   }
 
-  /**
-   * A transaction that protects its read of the counter can be waiting for this reservation, itself
-   * or through another's lock, and deadlock detection does not see that edge. The reservation
-   * therefore ignores such reads after {@code RESERVATION_LOCK_TIMEOUT}. Only reservations lock the
-   * counter's key.
-   */
+  /** Only reservations lock the counter's key. */
   private Optional<Block> commitReservation(Function<Transaction, Optional<Block>> reservation) {
-    try {
-      return InternalTransactions.run(
-          transactionManager,
-          transaction -> {
-            transaction.setLockTimeout(Optional.of(RESERVATION_LOCK_TIMEOUT));
-            return reservation.apply(transaction);
-          });
-    } catch (TransactionException e) {
-      if (e.getReason() != TransactionException.Reason.LOCK_NOT_AVAILABLE) {
-        throw e;
-      }
-    }
-    return InternalTransactions.run(
-        transactionManager,
-        transaction -> {
-          transaction.ignoreReadProtections();
-          return reservation.apply(transaction);
-        });
+    return InternalTransactions.runWithProtectionTimeout(
+        transactionManager, () -> null, reservation);
   }
 
   private <T> CompletableFuture<T> runAsync(Function<Transaction, T> body) {

@@ -6,6 +6,8 @@ import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class InternalTransactions {
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final Duration READ_PROTECTION_TIMEOUT = Duration.ofSeconds(1);
 
   private InternalTransactions() {}
 
@@ -64,6 +67,38 @@ public final class InternalTransactions {
     } finally {
       transaction.close();
     }
+  }
+
+  /**
+   * Like {@link #run(TransactionManager, Supplier, Function)}, but ignores read protections after
+   * {@code READ_PROTECTION_TIMEOUT}. The protector can be the calling session, or be waiting for
+   * one of its locks, and deadlock detection does not see that the session waits for this
+   * transaction.
+   */
+  public static <T> T runWithProtectionTimeout(
+      TransactionManager manager,
+      Supplier<@Nullable SqlException> interruption,
+      Function<Transaction, T> body) {
+    try {
+      return run(
+          manager,
+          interruption,
+          transaction -> {
+            transaction.setLockTimeout(Optional.of(READ_PROTECTION_TIMEOUT));
+            return body.apply(transaction);
+          });
+    } catch (TransactionException e) {
+      if (e.getReason() != TransactionException.Reason.LOCK_NOT_AVAILABLE) {
+        throw e;
+      }
+    }
+    return run(
+        manager,
+        interruption,
+        transaction -> {
+          transaction.ignoreReadProtections();
+          return body.apply(transaction);
+        });
   }
 
   private static Transaction awaitBegin(

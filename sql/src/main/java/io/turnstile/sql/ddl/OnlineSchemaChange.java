@@ -191,8 +191,9 @@ public final class OnlineSchemaChange {
         boolean isPublished =
             CancellationChecks.callWithoutCheck(
                 () ->
-                    InternalTransactions.run(
+                    InternalTransactions.runWithProtectionTimeout(
                         services.transactionManager(),
+                        () -> null,
                         transaction ->
                             removeUnlessPublished(createEditor(transaction), declaration)));
         if (isPublished
@@ -312,14 +313,19 @@ public final class OnlineSchemaChange {
    * Runs {@code step} in a transaction that commits only while the session has its advisory locks.
    */
   private <T> T runStep(Function<SchemaEditor, T> step) {
-    return InternalTransactions.run(
-        services.transactionManager(),
-        context::findInterruption,
+    Function<Transaction, T> body =
         transaction -> {
-          transaction.setLockTimeout(context.getLockTimeout());
+          if (context.getLockTimeout().isPresent()) {
+            transaction.setLockTimeout(context.getLockTimeout());
+          }
           context.getAdvisoryLocks().addFence(transaction);
           return step.apply(createEditor(transaction));
-        });
+        };
+    // Others can wait for this session only through its advisory locks.
+    return context.getLockTimeout().isEmpty() && context.getAdvisoryLocks().hasStoredLocks()
+        ? InternalTransactions.runWithProtectionTimeout(
+            services.transactionManager(), context::findInterruption, body)
+        : InternalTransactions.run(services.transactionManager(), context::findInterruption, body);
   }
 
   private SchemaEditor createEditor(Transaction transaction) {

@@ -25,6 +25,9 @@ public interface AdvisoryLocks {
   /** Releases the locks with session scope. */
   void unlockAll();
 
+  /** Returns whether the session has a lock that excludes others, even one that it has unlocked. */
+  boolean hasStoredLocks();
+
   /** Lets {@code transaction}, whose snapshot is current, commit only while the locks are held. */
   void addFence(Transaction transaction);
 }

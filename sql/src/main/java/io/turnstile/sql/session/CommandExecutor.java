@@ -86,6 +86,9 @@ final class CommandExecutor {
     Command command = prepared.getCommand();
     // A query string with several statements is a transaction block up to and including its last.
     boolean isInImplicitBlock = !isLastStatement || prepared.isPartOfScript();
+    if (!client.canRetry() || (prepared.isInReadOnlySuffix() && !block.getStorage().hasWritten())) {
+      context.getAdvisoryLocks().releaseRetainedLocks();
+    }
     return switch (command) {
       case Command.Engine(SqlStatement statement) ->
           executeWithAdvisoryLocks(statement, parameters, isLastStatement);
@@ -132,7 +135,7 @@ final class CommandExecutor {
               "ROLLBACK",
               () -> {
                 block.rollbackToSavepoint(name, client::closePortalsSince);
-                releaseUnusedAdvisoryLocks();
+                releaseUnusedAdvisoryLocks(isLastStatement);
               });
       case Command.ChangeSettings change ->
           runCommand(change.tag(), () -> changeSettings(change, isInImplicitBlock));
@@ -342,7 +345,7 @@ final class CommandExecutor {
         block.materializePortals();
         context.await(block.getReadTransaction().moveToCurrentSnapshot().thenApply(_ -> true));
       }
-      releaseUnusedAdvisoryLocks();
+      releaseUnusedAdvisoryLocks(isLastStatement);
     } catch (RuntimeException e) {
       undoLocks.run();
       result.close();
@@ -358,13 +361,18 @@ final class CommandExecutor {
    * A transaction that has written keeps its locks until it ends, because they may guard its
    * writes. Row locks and {@code nextval} leave nothing to commit, so they do not count.
    */
-  private void releaseUnusedAdvisoryLocks() {
+  private void releaseUnusedAdvisoryLocks(boolean isLastStatement) {
     SessionLocks locks = context.getAdvisoryLocks();
-    if (block.getStatus() == TransactionStatus.EXPLICIT
-        && !(block.getStorage().hasWritten() && context.hasModifiedData())
-        && !locks.findUnusedLocks().isEmpty()) {
-      client.preventRetry();
+    if ((block.getStorage().hasWritten() && context.hasModifiedData())
+        || locks.findUnusedLocks().isEmpty()) {
+      return;
+    }
+    if (block.getStatus() == TransactionStatus.EXPLICIT) {
+      block.getStorage().validateReads();
       locks.releaseUnused();
+    } else if (!isLastStatement) {
+      block.getStorage().validateReads();
+      locks.releaseUnusedUnlessRetryNeedsThem();
     }
   }
 

@@ -19,6 +19,7 @@ public final class PreparedCommand {
   private final int characterOffset;
   private final boolean isPartOfScript;
   private final NamedStatements namedStatements;
+  private boolean isInReadOnlySuffix;
 
   PreparedCommand(
       String queryText,
@@ -58,6 +59,19 @@ public final class PreparedCommand {
     return command instanceof Command.Engine engine
         && engine.statement().isReadOnly()
         && !engine.statement().changesSession();
+  }
+
+  boolean isReadOnly() {
+    return command instanceof Command.Engine engine && engine.statement().isReadOnly();
+  }
+
+  /** Returns whether this statement and the rest of its query string are known to only read. */
+  boolean isInReadOnlySuffix() {
+    return isInReadOnlySuffix;
+  }
+
+  void markInReadOnlySuffix() {
+    isInReadOnlySuffix = true;
   }
 
   /** Returns whether the statement must be alone in an implicit transaction. */

@@ -91,6 +91,9 @@ public final class Session implements AutoCloseable {
         throw shiftPosition(exception, fragment.characterOffset());
       }
     }
+    for (int index = commands.size() - 1; index > 0 && commands.get(index).isReadOnly(); index--) {
+      commands.get(index).markInReadOnlySuffix();
+    }
     return commands;
   }
 
@@ -224,6 +227,7 @@ public final class Session implements AutoCloseable {
       block.commit();
     } else {
       validateReads();
+      context.getAdvisoryLocks().releaseRetainedLocks();
     }
   }
 

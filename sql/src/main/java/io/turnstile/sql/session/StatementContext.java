@@ -234,6 +234,11 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     }
   }
 
+  @Override
+  public void preventRetry() {
+    client.preventRetry();
+  }
+
   void setRowLockCheck(BooleanSupplier check) {
     mayHoldRowLocks = check;
   }

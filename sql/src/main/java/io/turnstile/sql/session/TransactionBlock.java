@@ -256,6 +256,7 @@ final class TransactionBlock {
       restoreSessionState.run();
     }
     discardSessionState();
+    context.getAdvisoryLocks().retainLocksForRetry();
     storage.restart();
   }
 
@@ -285,6 +286,7 @@ final class TransactionBlock {
       storage.awaitLockRelease();
     }
     savepoints.getLast().restoreLocksAndConstraints.run();
+    context.getAdvisoryLocks().releaseRetainedLocks();
   }
 
   /**

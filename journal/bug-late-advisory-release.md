@@ -1,0 +1,22 @@
+# Advisory releases delayed errors in an outage, and were late in a query string
+
+Found by an independent tester (a model).
+
+**Symptom.** Without a majority, a block with an advisory lock got the error of `statement_timeout = '2s'` after 34 s, and that of `COMMIT` after 64 s.
+Separately, `SELECT pg_advisory_unlock(1); SELECT pg_advisory_lock(2)` as one string waited while it still held lock 1, so another session got `40P01`.
+
+**Cause.** The release preceded the error and waited for a sequencer without interruption, as did requests and renewals. Only an explicit block released locks before its end.
+
+**Fix.** Requests and renewals obey timeouts and cancel requests until their commit is sent. A release passes to the background after 1 s if the statement is
+interrupted or the sequencer does not respond. The errors now come after 3 s and 35 s.
+
+An implicit transaction that has not written releases a lock at the unlock. If the session held it before the transaction, a retry would repeat
+the earlier statements without it. Such a lock is released once the rest of the query string only reads, output is sent, or a statement waits for another advisory lock.
+
+**Cost.** After that release the node does not retry a conflict, as in an explicit block.
+
+**Open.** Such a lock stays while a later statement waits for a row. Releasing it always was rejected, because `SELECT pg_advisory_unlock(1); UPDATE ...` would then get `40001`.
+The removal of a failed online change still waits up to 30 s for a sequencer, because the change would otherwise stay declared.
+
+**Test.** `InternalTransactionWaitTest`, `AdvisoryLockRetryTest.unlockInAQueryStringPrecedesALaterWait` and `unlockInAQueryStringPrecedesALaterRead`.
+Expected failure: `unlockInAQueryStringPrecedesALaterWaitForARow`.
