@@ -283,6 +283,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [One large block made other clients lock out of order](bug-large-block-disables-optional-locks.md)
 - [An error inside a savepoint kept its row locks](bug-error-in-savepoint-keeps-locks.md)
 - [A deadlock inside a savepoint released the earlier locks](bug-deadlock-in-savepoint-loses-locks.md)
+- [A retry from a savepoint got `40P01` without end](bug-savepoint-retry-deadlocks-without-end.md)
 - [Queued `FOR UPDATE` queries filled the query memory](bug-queued-lock-requests-fill-query-memory.md)
 - [A `pg_advisory_lock` call that failed with `40001` kept the lock](bug-failed-advisory-call-held-lock.md)
 - [One failed request abandoned all of a session's advisory locks](bug-failed-request-abandoned-advisory-locks.md)

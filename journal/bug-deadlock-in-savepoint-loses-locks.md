@@ -11,6 +11,7 @@
 **Cost.** `Operation.Lock` has one more field. The other transaction waits one more round trip, or until the block ends if it needs an earlier lock. A client that then retries only from the savepoint gets `40P01` again, as in PostgreSQL.
 
 **Open.** A victim with a table lock, or with locks that `ContentionPolicy` added, still loses all. The client cannot release those with `ROLLBACK TO`, so a retry from the savepoint that succeeds in PostgreSQL could deadlock without end.
+For [the same reason](bug-savepoint-retry-deadlocks-without-end.md), a block's second deadlock releases all.
 
 **Not changed.** The tester's blocks read rows inside the savepoint, released them, and wrote after others had changed them. That `40001` is the documented one: rolled-back reads are still validated.
 It also applies to a statement that failed with `55P03`, where PostgreSQL can commit. Discarding those reads was rejected, because the error tells the client that a row matched its condition.

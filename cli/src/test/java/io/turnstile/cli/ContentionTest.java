@@ -104,8 +104,6 @@ final class ContentionTest {
 
       assertThatThrownBy(() -> victim.execute(update + 1)).hasMessageContaining("deadlock");
       victim.execute("ROLLBACK TO s");
-      assertThatThrownBy(() -> victim.execute(update + 1)).hasMessageContaining("deadlock");
-      victim.execute("ROLLBACK TO s");
       victim.execute("COMMIT");
 
       olderCommit.get();

@@ -108,10 +108,10 @@ public interface Transaction extends AutoCloseable {
   void unlockKeysAfter(Savepoint savepoint);
 
   /**
-   * Declares that the client can continue from this point after an error. A lock request that fails
-   * with {@code DEADLOCK} then keeps the locks on keys, until {@link #unlockKeysAfter}, {@link
-   * #rollbackTo} or {@link #close}. It has no effect beside the locks of {@link #lockRelations} or
-   * {@link #lockContendedReads}.
+   * Declares that the client can continue from this point after an error. The first lock request
+   * that fails with {@code DEADLOCK} then keeps the locks on keys, until {@link #unlockKeysAfter},
+   * {@link #rollbackTo} or {@link #close}. It has no effect beside the locks of {@link
+   * #lockRelations} or {@link #lockContendedReads}.
    */
   default void keepLocksAtDeadlock() {}
 

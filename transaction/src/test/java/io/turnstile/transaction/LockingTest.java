@@ -790,6 +790,40 @@ final class LockingTest {
   }
 
   @Test
+  void retryFromASavepointDoesNotDeadlockWithoutEnd() {
+    // The victim cannot tell whether the other owner's lock would block it in PostgreSQL.
+    Transaction older = beginAndLock(0, FIRST_KEY);
+    Transaction victim = beginAndLock(1, SECOND_KEY);
+
+    assertThat(deadlockTwiceInASavepoint(older, victim)).isCompleted();
+    older.close();
+
+    assertThat(simulation.await(victim.lock(List.of(FIRST_KEY), true))).isTrue();
+  }
+
+  @Test
+  void secondDeadlockKeepsTheLocksBeforeASavepoint() {
+    CompletableFuture<Boolean> wait =
+        deadlockTwiceInASavepoint(beginAndLock(0, FIRST_KEY), beginAndLock(1, SECOND_KEY));
+
+    KnownIssue.expectFailure(() -> assertThat(wait).isNotDone());
+  }
+
+  /** Returns the request of {@code older} for the lock of {@code victim}. */
+  private CompletableFuture<Boolean> deadlockTwiceInASavepoint(
+      Transaction older, Transaction victim) {
+    CompletableFuture<Boolean> wait = older.lock(List.of(SECOND_KEY), true);
+    for (int i = 0; i < 2; i++) {
+      victim.keepLocksAtDeadlock();
+      Transaction.Savepoint savepoint = victim.createSavepoint();
+      cluster.assertFails(victim.lock(List.of(FIRST_KEY), true), Reason.DEADLOCK);
+      victim.rollbackTo(savepoint);
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    return wait;
+  }
+
+  @Test
   void deadlockBesideATableLockKeepsTheLocksBeforeASavepoint() {
     Transaction older = beginAndLock(0, FIRST_KEY);
     Transaction victim = beginAndLock(1, SECOND_KEY);

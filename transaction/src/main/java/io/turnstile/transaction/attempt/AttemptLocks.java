@@ -53,6 +53,7 @@ final class AttemptLocks {
 
   private boolean hasRequestedLocks;
   private boolean hasLocksBeforeSavepoint;
+  private boolean hasKeptLocksAtDeadlock;
 
   /** Whether {@link ContentionPolicy} has added a key that no statement had locked. */
   private boolean hasUnrequestedLocks;
@@ -173,13 +174,23 @@ final class AttemptLocks {
           List.copyOf(postponedKeys.subList(requestedPostponedCount, postponedKeys.size()));
       requestedPostponedCount = postponedKeys.size();
     }
-    return remote.lock(
-        keys,
-        shouldWait,
-        attempt.getSnapshotPosition(),
-        earlierKeys,
-        isOptional,
-        shouldKeepLocksAtDeadlock());
+    boolean shouldKeepLocks = shouldKeepLocksAtDeadlock();
+    return remote
+        .lock(
+            keys,
+            shouldWait,
+            attempt.getSnapshotPosition(),
+            earlierKeys,
+            isOptional,
+            shouldKeepLocks)
+        .whenComplete(
+            (_, failure) -> {
+              if (shouldKeepLocks
+                  && failure != null
+                  && Attempt.hasReason(failure, Reason.DEADLOCK)) {
+                hasKeptLocksAtDeadlock = true;
+              }
+            });
   }
 
   /** See {@link Transaction#keepLocksAtDeadlock}. */
@@ -189,10 +200,12 @@ final class AttemptLocks {
 
   /**
    * A client that retries from its savepoint would repeat the deadlock without end, if the cycle
-   * included a lock that it did not request or that no rollback releases.
+   * included a lock that it did not request or that no rollback releases. The other transactions in
+   * the cycle can hold such locks too, so only the first deadlock keeps the locks.
    */
   private boolean shouldKeepLocksAtDeadlock() {
     return hasLocksBeforeSavepoint
+        && !hasKeptLocksAtDeadlock
         && !hasUnrequestedLocks
         && !contention.shouldLockEverything()
         && remote.getLockedRelationIds().isEmpty();
