@@ -7,12 +7,12 @@ Release 0.3.0 gave no error, but changed its sequencer at about 190 waiters, whi
 
 **Cause.** `LockRows` buffers up to 8,192 rows before it requests their locks, and retains them while it waits.
 
-**Fix.** While less than half of the query memory is free, a batch ends at 256 rows, or at the number that the operator has locked. The same run now has no `53200`.
+**Open.** The only attempt was reverted.
+
+**Failed attempt.** While less than half of the query memory was free, a batch ended at 256 rows, or at the number that the operator had locked. That removed the `53200`.
+But keys are sorted within a batch, so the lock order depended on each node's free memory. An independent tester (a model) found that, beside nine open sorted cursors,
+about half of 400 identical `ORDER BY rank FOR UPDATE` statements over 1,000 rows got `40P01`. That takes only four clients, so it is the worse bug.
 
 **Rejected.** Discarding the rows during the wait and repeating the statement: the origin would still retain 80 uncharged bytes for each requested key, for any number of waiters.
 
-**Cost.** Under that pressure, a query takes up to five more round trips, and can restart after each. It sorts keys only within a batch, so two queries that scan over 256 shared rows in different orders can get `40P01`, as in PostgreSQL.
-
-**Not changed.** A waiter still retains its locked rows and the input of a sort. Once the holder ends, those 250 blocks need ten times `maxLockCount`, and most get `54000`.
-
-**Test.** `RowLockingTest.queuedLockingQueriesLeaveQueryMemoryToOthers`.
+**Test.** `RowLockingTest.memoryPressureDoesNotSplitALockRequest` fails with the reverted change. Expected failure: `queuedLockingQueriesLeaveQueryMemoryToOthers`.

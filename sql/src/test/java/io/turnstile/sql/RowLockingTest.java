@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
@@ -39,29 +40,50 @@ class RowLockingTest {
     database.query("INSERT INTO seats SELECT g, false, 0 FROM generate_series(1, 1000) g");
   }
 
+  /** Keys are sorted within a request, so other request boundaries give another lock order. */
+  @Test
+  void memoryPressureDoesNotSplitALockRequest() {
+    InMemoryTransactionManager manager = database.getTransactionManager();
+    MemoryPool pool = database.getMemoryPool();
+    long requestCount = manager.getLockRequestCount();
+    pool.runWithReservation(
+        reservation -> {
+          while (!pool.getBudget().isUnderPressure()) {
+            reservation.accept(1 << 20);
+          }
+          return database.query("SELECT id FROM seats ORDER BY id DESC FOR UPDATE");
+        });
+    assertThat(manager.getLockRequestCount()).isEqualTo(requestCount + 1);
+  }
+
   @Test
   void queuedLockingQueriesLeaveQueryMemoryToOthers() throws Exception {
     database.query("INSERT INTO seats SELECT g, false, 0 FROM generate_series(1001, 8000) g");
     String query = "SELECT count(id) FROM (SELECT id FROM seats FOR UPDATE) s";
     InMemoryTransactionManager manager = database.getTransactionManager();
     List<Future<String>> waiters = new ArrayList<>();
+    List<String> sqlStates = new ArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool();
         Transaction holder = database.begin()) {
       database.query(holder, "SELECT FROM seats WHERE id = 1 FOR UPDATE");
       // The rows of all waiters are three times the query memory.
       for (int i = 0; i < 75; i++) {
         long requestCount = manager.getLockRequestCount();
-        waiters.add(executor.submit(() -> database.query(query)));
+        waiters.add(executor.submit(() -> database.tryExecute(query).sqlState()));
         while (manager.getLockRequestCount() == requestCount && !waiters.getLast().isDone()) {
           Thread.sleep(1);
         }
       }
-      assertThat(database.query("SELECT count(DISTINCT g) FROM generate_series(1, 50000) g"))
-          .isEqualTo("50000");
+      sqlStates.add(
+          database
+              .tryExecute("SELECT count(DISTINCT g) FROM generate_series(1, 50000) g")
+              .sqlState());
     }
     for (Future<String> waiter : waiters) {
-      assertThat(waiter.get()).isEqualTo("8000");
+      sqlStates.add(waiter.get());
     }
+    assertThat(sqlStates).isSubsetOf("", "53200");
+    KnownIssue.expectFailure(() -> assertThat(sqlStates).containsOnly(""));
   }
 
   @Test

@@ -36,7 +36,6 @@ public record LockRows(
     implements LockingNode {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
-  private static final int MIN_BATCH_SIZE_UNDER_PRESSURE = 256;
 
   /** {@link IncrementalCursor} locks at most this fraction more rows than it has returned. */
   private static final int READ_AHEAD_DIVISOR = 16;
@@ -107,9 +106,7 @@ public record LockRows(
         int batchSize = Math.min(neededCount + spareCount, MAX_BATCH_SIZE);
         List<@Nullable Object[]> rows = new ArrayList<>();
         List<byte[]> keys = new ArrayList<>();
-        while (rows.size() < batchSize
-            && !shouldEndBatch(frame, rows.size(), lockedRows.size())
-            && (hasMoreRows = cursor.advance())) {
+        while (rows.size() < batchSize && (hasMoreRows = cursor.advance())) {
           rows.add(frame.saveSlots(slots));
           memory.add(rows.getLast(), Integer.BYTES);
           for (int keySlot : keySlots) {
@@ -151,16 +148,6 @@ public record LockRows(
       throw new StaleSnapshotException();
     }
     return memory.openDrainingCursor(slots, lockedRows, Integer.BYTES);
-  }
-
-  /**
-   * A waiting request retains its batch. Under memory pressure, a batch therefore grows only with
-   * {@code lockedCount}, whose sum over all transactions the sequencer limits.
-   */
-  private boolean shouldEndBatch(Frame frame, int batchRowCount, int lockedCount) {
-    return waitPolicy == WaitPolicy.WAIT
-        && batchRowCount >= Math.max(MIN_BATCH_SIZE_UNDER_PRESSURE, lockedCount)
-        && frame.isMemoryUnderPressure();
   }
 
   /** Locks rows as its consumer reads them, for a consumer that can stop at any row. */
