@@ -457,6 +457,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A change to an unrelated object failed a block](bug-unrelated-schema-change-conflicts.md)
 - [An upgrade changed the values of indexed expressions](bug-upgrade-changes-indexed-values.md)
 - [A stored nested array was refused after the upgrade](bug-stored-nested-array-refused.md)
+- [The upgrade's casts made equal arrays differ](bug-upgrade-casts-break-matching.md)
 - [A large load failed under a unique `lower(email)` from 0.2.0](bug-upgraded-index-fails-large-load.md)
 - [A unique `lower(email)` from 0.2.0 admitted `É` and `é`](bug-upsert-after-upgrade.md)
 - [Valid upserts got `42P10` after a dump, or with a `timestamptz` literal](bug-upsert-after-dump.md)

@@ -184,6 +184,29 @@ final class ChangedExpressionUpgradeTest {
     assertThat(database.query("SELECT nested[1] FROM renamed")).isEqualTo("{12}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"varchar", "varchar(6)"})
+  void arrayOfScalarsWithALengthRemainsAConflictTarget(String typeName) {
+    database.query("ALTER TABLE seats ADD tags varchar(6)[] DEFAULT '{a,b}'");
+    String key = "(ARRAY[tags[1], tags[2]]::" + typeName + "[])[1]";
+    database.query("CREATE UNIQUE INDEX ON seats ((" + key + "))");
+    storeExpressions(3, text -> text.contains("ARRAY") ? key : text);
+    database.query("INSERT INTO seats VALUES (2) ON CONFLICT ((" + key + ")) DO NOTHING");
+    assertThat(database.query("SELECT count(*) FROM seats")).isEqualTo("1");
+  }
+
+  @Test
+  void arrayOfScalarsWithALengthMatchesTheGroupingKeyOfAView() {
+    String query =
+        "SELECT ARRAY[seats.fixed]::bpchar[] AS codes FROM seats GROUP BY ARRAY[seats.fixed]";
+    database.query("CREATE VIEW labels AS " + query);
+    storeEntry(
+        3,
+        "labels",
+        catalog -> ((ViewDefinition) catalog.getRelation("labels")).withQueryText(query));
+    assertThat(database.query("SELECT codes FROM labels")).isEqualTo(database.query(query));
+  }
+
   private void storeCondition(int version, String condition) {
     storeExpressions(version, text -> text.replace(FALSE_CONDITION, condition));
   }

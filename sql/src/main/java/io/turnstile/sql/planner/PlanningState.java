@@ -12,9 +12,11 @@ import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.ResultCache;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.SubqueryExpressions.Subplan;
+import io.turnstile.sql.expression.Containers;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.SyntaxComparison;
@@ -540,11 +542,26 @@ final class PlanningState {
         && isRepetition(first, second)) {
       return true;
     }
-    List<Expression> leftOperands = left.operands();
-    List<Expression> rightOperands = right.operands();
+    List<Expression> leftOperands = listComparedOperands(left);
+    List<Expression> rightOperands = listComparedOperands(right);
     return left.getClass() == right.getClass()
         && left.getLabel().equals(right.getLabel())
         && isEquivalent(leftOperands, rightOperands);
+  }
+
+  /** Omits an array element's cast that only removes a length, which the upgrade can have added. */
+  private static List<Expression> listComparedOperands(Expression expression) {
+    if (!(expression instanceof Containers.ListValue) || !expression.type().isArray()) {
+      return expression.operands();
+    }
+    return expression.operands().stream()
+        .map(
+            element ->
+                element instanceof Operations.Relabeling cast
+                        && cast.type() == cast.operand().type()
+                    ? cast.operand()
+                    : element)
+        .toList();
   }
 
   boolean isEquivalent(List<Expression> left, List<Expression> right) {
