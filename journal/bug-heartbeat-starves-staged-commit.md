@@ -7,7 +7,7 @@ Found by a rerun of an independent tester's (a model's) script, in which the `CO
 **Cause.** A staged commit reads the stage directory, which the stages' own heartbeat rewrites every 5 s. Each refusal made the origin repeat its reads on a newer snapshot.
 If that took over 5 s, the directory had changed again. Only reads without a marker are repeated: ranges that are no prefix, and reads that preceded the staged statement.
 
-**Fix.** After a comparison of 100 ms or more, a refused commit that reads the directory takes a new snapshot, and then submits its reads alone, as a read-only transaction.
+**Fix.** After a comparison of 100 ms or more, a refused commit takes a new snapshot, and then submits its reads alone, as a read-only transaction.
 If the sequencer accepts them, they hold on that snapshot without a comparison. If the conflict window is too short, the refusal creates a watch, so the next check passes after one more comparison.
 
 **Rejected.** Suspending the heartbeat invites a takeover of the stages, and other transactions' stages rewrite the directory too. Markers cannot stand for arbitrary ranges.

@@ -9,13 +9,15 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Staged commits whose reads take longer to repeat than the interval of the stages' heartbeat. */
+/** Commits whose reads take longer to repeat than the interval between changes of the stages. */
 final class SlowRefreshTest {
   private static final int ROW_COUNT = 20;
+  private static final byte[] PARENT_KEY = createKey(4, 0);
   private static final int WINDOW_WRITE_COUNT = 1024;
 
   private final TestCluster cluster =
@@ -48,8 +50,59 @@ final class SlowRefreshTest {
     cluster.assertFails(commit, Reason.CONFLICT);
   }
 
-  /** One comparison of the range, which is no prefix and so gets no marker, takes over 10 s. */
+  /** Relation 1 is the written one, and relation 2 the read one. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "2097152, 2"})
+  void commitsBesideRepeatedLoads(int valueBytes, long loadedRelationId) {
+    CompletableFuture<LogPosition> commit = startSlowCommit(valueBytes);
+
+    for (int i = 0; i < 60 && !commit.isDone(); i++) {
+      try (Transaction load = cluster.beginStrict(2)) {
+        load.put(createKey(loadedRelationId, 1000), new byte[(1 << 20) + 1]);
+        cluster.simulation.await(load.stageWritesIfNeeded());
+        cluster.simulation.runFor(Duration.ofSeconds(4));
+      }
+    }
+
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void updatesOfAParentRowDoNotRepeatTheScan() {
+    CompletableFuture<LogPosition> commit = startSlowCommit();
+    long longestUpdateNanos = 0;
+
+    for (int i = 0; i < 120 && !commit.isDone(); i++) {
+      long startNanos = cluster.simulation.getNowNanos();
+      cluster.commitPut(2, PARENT_KEY, i);
+      longestUpdateNanos =
+          Math.max(longestUpdateNanos, cluster.simulation.getNowNanos() - startNanos);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(commit).isCompleted();
+    assertThat(Duration.ofNanos(longestUpdateNanos))
+        .as("simulated wait")
+        .isLessThan(Duration.ofSeconds(8));
+  }
+
+  @Test
+  void conflictsWithTheDeletionOfAParentRow() {
+    CompletableFuture<LogPosition> commit = startSlowCommit();
+    runUntilDone(commit, 6, false);
+
+    cluster.simulation.await(cluster.runWithRetries(2, writer -> writer.delete(PARENT_KEY)));
+
+    cluster.assertFails(commit, Reason.CONFLICT);
+  }
+
   private CompletableFuture<LogPosition> startSlowCommit() {
+    return startSlowCommit(2 << 20);
+  }
+
+  /** One comparison of the range, which is no prefix and so gets no marker, takes over 10 s. */
+  private CompletableFuture<LogPosition> startSlowCommit(int valueBytes) {
+    cluster.commitPut(1, PARENT_KEY, 0);
     for (int i = 0; i < ROW_COUNT; i++) {
       byte[] key = createKey(2, i);
       cluster.simulation.await(
@@ -62,9 +115,13 @@ final class SlowRefreshTest {
         assertThat(entries.advance()).isTrue();
       }
     }
-    change.put(createKey(1, 1), new byte[2 << 20]);
+    change.put(createKey(1, 1), new byte[valueBytes]);
+    // The identical value makes an unstaged commit stale, too.
+    cluster.simulation.await(
+        cluster.runWithRetries(2, writer -> writer.put(createKey(2, 0), new byte[300_000])));
     cluster.simulation.await(change.stageWritesIfNeeded());
     cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(change.containsKey(PARENT_KEY)).isTrue();
     cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofMillis(500));
     return change.commit();
   }

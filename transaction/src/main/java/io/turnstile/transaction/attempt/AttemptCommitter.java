@@ -144,7 +144,7 @@ final class AttemptCommitter {
                 if (wasRequestSlow(startNanos)) {
                   slowRefusalCount++;
                 }
-                return resubmitWrites(plan.hasReadDirectory());
+                return resubmitWrites();
               }
               attempt
                   .history()
@@ -157,7 +157,7 @@ final class AttemptCommitter {
             });
   }
 
-  private CompletableFuture<Long> resubmitWrites(boolean hasReadDirectory) {
+  private CompletableFuture<Long> resubmitWrites() {
     attempt.contention().recordRefusal();
     for (Outcome.ForwardedValue value : remote.getForwardedValues()) {
       if (reads.hasReadOtherValue(value.keyHash(), value.value())) {
@@ -166,11 +166,7 @@ final class AttemptCommitter {
     }
     return sendStagedKeysAheadIfNeeded()
         .thenCompose(_ -> protectReadsIfStarving())
-        .thenCompose(
-            _ ->
-                hasReadDirectory
-                    ? refresher.refreshToRecentSnapshot(remote.getRequiredPosition())
-                    : refresher.refresh(remote.getRequiredPosition()))
+        .thenCompose(_ -> refresher.refreshToRecentSnapshot(remote.getRequiredPosition()))
         .thenComposeAsync(
             _ -> shouldStageForCommit() ? stageAndSubmitWrites() : submitWrites(false),
             context.workers());

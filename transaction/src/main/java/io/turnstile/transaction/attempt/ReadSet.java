@@ -406,6 +406,18 @@ public final class ReadSet {
     getReadsFrom(fromIndex).forEach(read -> read.addTo(plan));
   }
 
+  /** The sequencer cannot validate these alone, because it takes an update for a change. */
+  List<Read> listExistenceReads() {
+    return reads.stream().filter(ExistenceRead.class::isInstance).toList();
+  }
+
+  /** Adds all reads but those of {@link #listExistenceReads}. */
+  void addValueReadsTo(CommitPlan plan) {
+    reads.stream()
+        .filter(read -> !(read instanceof ExistenceRead))
+        .forEach(read -> read.addTo(plan));
+  }
+
   private List<Read> getReadsFrom(int index) {
     return reads.subList(Math.min(index, reads.size()), reads.size());
   }

@@ -41,7 +41,7 @@ final class SnapshotRefresher {
   private @Nullable CompletableFuture<Long> prefetchedReadIndex;
   private volatile boolean isSnapshotStrict;
   private volatile boolean isCanceled;
-  private volatile long lastComparisonNanos;
+  private volatile boolean hasSlowReads;
   private volatile @Nullable CompletableFuture<?> lastWait;
 
   SnapshotRefresher(
@@ -195,11 +195,10 @@ final class SnapshotRefresher {
 
   /**
    * Like {@link #refresh}, but the new snapshot is recent however long the reads take to repeat. A
-   * commit that reads the stage directory needs that, because heartbeats keep rewriting it.
+   * commit needs that, because it also depends on stages, whose changes no lock delays.
    */
   CompletableFuture<Void> refreshToRecentSnapshot(long position) {
-    if (lastComparisonNanos < LONG_COMPARISON_DURATION.toNanos()
-        || attempt.getSnapshot().isProvisional()) {
+    if (!hasSlowReads || attempt.getSnapshot().isProvisional()) {
       return refresh(position);
     }
     // After a refusal, the sequencer watches the validator's reads beyond its conflict window.
@@ -217,7 +216,7 @@ final class SnapshotRefresher {
 
   /**
    * Moves to a snapshot at or after {@code position} if the sequencer then confirms that no write
-   * since the current snapshot has touched the reads.
+   * since the current snapshot has touched the reads. Only existence reads are repeated.
    */
   private CompletableFuture<Boolean> tryMoveWithoutComparison(
       RemoteTransaction validator, long position) {
@@ -226,22 +225,27 @@ final class SnapshotRefresher {
         .thenComposeAsync(
             snapshot ->
                 Attempt.runCatching(() -> validateReads(validator))
-                    .thenApplyAsync(
-                        isValid -> {
-                          if (isValid) {
-                            moveToSnapshot(snapshot, Optional.empty());
+                    .whenComplete(
+                        (isValid, failure) -> {
+                          if (failure != null || !isValid) {
+                            snapshot.close();
                           }
-                          return isValid;
-                        },
-                        context.workers())
-                    .whenComplete((_, _) -> closeIfUnused(snapshot)),
+                        })
+                    .thenCompose(
+                        isValid ->
+                            isValid
+                                ? compareReads(
+                                    reads.listExistenceReads(),
+                                    CompletableFuture.completedFuture(snapshot),
+                                    this::moveToSnapshot)
+                                : CompletableFuture.completedFuture(false)),
             context.workers());
   }
 
   private CompletableFuture<Boolean> validateReads(RemoteTransaction validator) {
     attempt.checkReadSetIsComplete();
     var plan = new CommitPlan(attempt.getSnapshot());
-    reads.addTo(plan, 0);
+    reads.addValueReadsTo(plan);
     return makeCancelable(validator.commitWithoutLocks(plan), _ -> {})
         .thenApply(OptionalLong::isPresent);
   }
@@ -285,7 +289,10 @@ final class SnapshotRefresher {
               return findChangedRead(comparedReads, snapshot)
                   .thenApply(
                       changedKey -> {
-                        lastComparisonNanos = context.getNowNanos() - startNanos;
+                        if (context.getNowNanos() - startNanos
+                            >= LONG_COMPARISON_DURATION.toNanos()) {
+                          hasSlowReads = true;
+                        }
                         action.accept(snapshot, changedKey);
                         return changedKey.isEmpty();
                       })
