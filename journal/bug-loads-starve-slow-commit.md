@@ -10,7 +10,8 @@ The previous fix applied only to commits that read the stage directory, and its 
 
 **Fix.** A new stage invalidates only its relation's writers, which must look for its markers. Readers depend on it only once it is published.
 Every refused commit with slow reads lets the sequencer check them, and repeats only its existence reads.
+Successful loads into other keys of the read table still starved it, so a commit that has protected its reads also delays all publications in their relations.
 
-**Cost.** One more hash in a commit for each written relation.
+**Cost.** One more hash in a commit for each written relation. A load can wait for up to eight rounds of such commits.
 
-**Test.** `SlowRefreshTest.commitsBesideRepeatedLoads` and `updatesOfAParentRowDoNotRepeatTheScan`.
+**Test.** `SlowRefreshTest.commitsBesideRepeatedLoads`, `commitsBesideRepeatedPublicationsOutsideItsRange` and `updatesOfAParentRowDoNotRepeatTheScan`.

@@ -341,7 +341,7 @@ final class CommitProcessor {
     LockTable.Owner owner = submission.getOrCreateState().lockOwner;
     Operation.Commit commit = submission.commit();
     if (commit.lockPolicy() == LockPolicy.ALL) {
-      protections.protectReads(owner, commit.reads());
+      protections.protectCommit(owner, commit.reads());
     }
     boolean acceptsValues = commit.lockPolicy() == LockPolicy.CONFLICTING_WRITES_WITH_VALUES;
     ConflictChecker.RetryInput retry =

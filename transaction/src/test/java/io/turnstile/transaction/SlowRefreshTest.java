@@ -68,6 +68,22 @@ final class SlowRefreshTest {
   }
 
   @Test
+  void commitsBesideRepeatedPublicationsOutsideItsRange() {
+    CompletableFuture<LogPosition> commit = startSlowCommit(1);
+
+    for (int i = 0; i < 60 && !commit.isDone(); i++) {
+      Transaction load = cluster.beginStrict(2);
+      load.put(createKey(2, 1000), new byte[(1 << 20) + 1]);
+      CompletableFuture<LogPosition> publication = load.commit();
+      cluster.simulation.runUntil(publication::isDone, Duration.ofMinutes(2));
+      assertThat(publication).isCompleted();
+      cluster.simulation.runFor(Duration.ofSeconds(4));
+    }
+
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
   void updatesOfAParentRowDoNotRepeatTheScan() {
     CompletableFuture<LogPosition> commit = startSlowCommit();
     long longestUpdateNanos = 0;

@@ -2,6 +2,7 @@ package io.turnstile.sequencer.lock;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.sequencer.protocol.EncodedWrites;
+import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.ReadFootprint;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,6 +31,8 @@ public final class ReadProtections {
 
     /** Maps the start of each of the disjoint ranges to its exclusive end. */
     private final NavigableMap<byte[], byte[]> rangeEnds = new TreeMap<>(Arrays::compareUnsigned);
+
+    private boolean isCommitting;
 
     Protection(long lockHash) {
       this.lockHash = lockHash;
@@ -60,6 +64,12 @@ public final class ReadProtections {
               .anyMatch(key -> key != null && containsInRange(key));
     }
 
+    /** Any publication in a relation makes its readers repeat their reads. */
+    boolean blocksPublication(KeyRange range) {
+      return overlapsRange(range)
+          || (isCommitting && keyHashes.contains(KeyHashes.hashRelation(range.start())));
+    }
+
     boolean overlapsRange(KeyRange range) {
       Map.Entry<byte[], byte[]> last = rangeEnds.lowerEntry(range.end());
       return last != null && Arrays.compareUnsigned(range.start(), last.getValue()) < 0;
@@ -89,6 +99,13 @@ public final class ReadProtections {
     lockTable.tryAcquire(owner, protection.lockHash);
     Arrays.stream(reads.points().values()).forEach(protection.keyHashes::add);
     reads.ranges().forEach(protection::addRange);
+    protection.isCommitting = false;
+  }
+
+  /** Like {@link #protectReads}, and also delays all publications in the reads' relations. */
+  public void protectCommit(LockTable.Owner owner, ReadFootprint reads) {
+    protectReads(owner, reads);
+    Objects.requireNonNull(protections.get(owner)).isCommitting = true;
   }
 
   public boolean isEmpty() {
@@ -116,9 +133,9 @@ public final class ReadProtections {
                 && Arrays.stream(keyHashes).anyMatch(protection.keyHashes::contains));
   }
 
-  /** Returns the locks of the others that protect a range which overlaps any of {@code ranges}. */
+  /** Returns the locks of the others whose protections block a publication of {@code ranges}. */
   public long[] findLocksOfRanges(LockTable.Owner writer, List<KeyRange> ranges) {
-    return findLocks(writer, protection -> ranges.stream().anyMatch(protection::overlapsRange));
+    return findLocks(writer, protection -> ranges.stream().anyMatch(protection::blocksPublication));
   }
 
   private long[] findLocks(LockTable.Owner writer, Predicate<Protection> isBlocking) {
