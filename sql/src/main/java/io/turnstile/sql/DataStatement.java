@@ -262,7 +262,7 @@ final class DataStatement implements SqlStatement {
           result.materialize();
         }
         for (CommonTableScan modification : plan.modifications().reversed()) {
-          modification.readAllRows(frame);
+          modification.open(frame).close();
         }
         frame.closeSharedCursors();
         frame.getWrites().flush();

@@ -106,19 +106,6 @@ public record CommonTableScan(
     };
   }
 
-  public CommonTableScan withStreamingScan(PlanNode scan) {
-    return new CommonTableScan(name, query, cache, slots, isStreamed, isOnlyScan, isLazy, scan);
-  }
-
-  /** Runs a data-modifying query to its end, however many rows the other scans have read. */
-  public void readAllRows(Frame frame) {
-    try (RowCursor cursor = open(frame)) {
-      while (cursor.advance()) {
-        // Only the modification of the row matters.
-      }
-    }
-  }
-
   @Override
   public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
     return new CommonTableScan(

@@ -9,17 +9,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the name of a {@code WITH} query stands for. */
 sealed interface CommonTable {
-  /**
-   * A finished plan; a modification without {@code RETURNING} is not readable.
-   *
-   * @param isInterleaved whether a modification changes each row when a scan first reads it, so
-   *     that its referential actions and the reader's checks are queued in PostgreSQL's order
-   */
+  /** A finished plan; a modification without {@code RETURNING} is not readable. */
   record Planned(
       QueryPlan query,
       ResultCache cache,
       boolean isModification,
-      boolean isInterleaved,
       AtomicInteger scanCount,
       int height)
       implements CommonTable {
@@ -32,14 +26,11 @@ sealed interface CommonTable {
       return query.isVolatile() && !query.outerSlots().isEmpty();
     }
 
-    /**
-     * Returns whether a row must not be computed before a scan reads it, because that has effects.
-     */
+    /** Returns whether a row that no scan reads must not be computed, because that has effects. */
     boolean isLazy() {
-      if (isModification) {
-        return isInterleaved;
-      }
-      return query.outerSlots().isEmpty() && (query.isVolatile() || readsLazyTable(query.root()));
+      return !isModification
+          && query.outerSlots().isEmpty()
+          && (query.isVolatile() || readsLazyTable(query.root()));
     }
 
     private static boolean readsLazyTable(PlanNode node) {

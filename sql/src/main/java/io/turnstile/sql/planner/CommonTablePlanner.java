@@ -101,16 +101,10 @@ final class CommonTablePlanner {
             : queries.planStatement(table.statement(), scope, false);
     query = rename(coercions.resolveUnknown(query), table);
     ResultCache cache = state.allocateCache(query.outerSlots());
-    boolean isInterleaved = isModification && state.canRemoveReferencedKeys();
     tables.put(
         table.name(),
         new CommonTable.Planned(
-            query,
-            cache,
-            isModification,
-            isInterleaved,
-            new AtomicInteger(),
-            state.getLastQueryHeight()));
+            query, cache, isModification, new AtomicInteger(), state.getLastQueryHeight()));
     if (isModification) {
       state
           .getModifications()
