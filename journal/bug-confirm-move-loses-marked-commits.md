@@ -9,6 +9,8 @@
 
 **Fix.** A confirmation overrides the mark only after the node has reported the loss. Otherwise it fails with that report, so that the operator can start a node that has the commits.
 
+Two voters needed [another fix](bug-confirm-move-of-two-voters.md).
+
 **Cost.** Accepting the loss after a move takes a second `confirm-move`. A mark does not survive a reboot or a move to another machine, so only another node can then show the loss.
 
 **Test.** `OldImageSimulationTest.confirmationLosesNoMarkedCommitsBeforeTheirLossIsReported`.

@@ -170,6 +170,34 @@ final class OldImageSimulationTest {
     assertThat(confirmMove(voter)).isEqualTo(1);
   }
 
+  /** The other voter holds no node ID before its own confirmation, so its log is unknown. */
+  @Test
+  void confirmationOfTheFirstOfTwoVotersReportsItsMarkedCommits() {
+    addNodes(3, 3);
+    removeLastOfThreeNodes();
+    List<SimulatedNode> voters = List.copyOf(cluster.getNodes());
+    SimulatedNode markedVoter = voters.getLast();
+    voters.forEach(SimulatedNode::saveImage);
+    commitBarriers(markedVoter, 20);
+    voters.forEach(SimulatedNode::killProcess);
+    voters.forEach(voter -> voter.restoreImage(/* isWholeMachine= */ false));
+    markedVoter.replaceDirectoryWithCopy();
+    markedVoter.moveToHost("moved", /* isRebooted= */ false);
+    voters.forEach(SimulatedNode::startProcess);
+    simulation.runFor(OBSERVATION_TIME);
+    String initialState = markedVoter.describeState();
+
+    assertThatThrownBy(() -> confirmMove(markedVoter))
+        .hasMessageContaining("To lose the later commits");
+
+    assertThat(initialState)
+        .contains("this node had committed position=")
+        .doesNotContain("loses nothing");
+    simulation.runFor(OBSERVATION_TIME);
+    assertThat(markedVoter.getHeldNodeId()).isZero();
+    assertThat(confirmMove(markedVoter)).isPositive();
+  }
+
   @Test
   void twoRestoredVotersWaitIfTheirRunningReplicaLacksTheMarkedCommits() {
     addNodes(3, 3);

@@ -51,15 +51,14 @@ record RollbackCheck(
   }
 
   /**
-   * Returns the wait reason if a start would lose commits that the mark proves. One of two voters
-   * can tell that only from the other's log, without which it commits nothing.
+   * Returns the wait reason if a start could lose commits that the mark proves. The log of the
+   * other of two voters counts only once it is known, because nothing compares the mark after the
+   * start.
    */
   Optional<String> describeCommitLoss(Survey survey) {
     if (unreachedMark.isEmpty()
         || !isUnprovenVoter()
-        || (listVoterNodeIds().size() > 1
-            && (listOtherVoters(survey).findAny().isEmpty()
-                || findMissingCommits(survey).isEmpty()))) {
+        || (listVoterNodeIds().size() > 1 && findMissingCommits(survey).isEmpty())) {
       return Optional.empty();
     }
     return findPossiblyNewerPeers(survey).or(() -> findMissingCommits(survey));
@@ -129,7 +128,8 @@ record RollbackCheck(
           "this data directory is an old image: its machine has committed beyond position="
               + log.last().position()
               + ". Start a later member, and name it in --join. To lose the later commits instead, run"
-              + " 'turnstile node confirm-move --endpoints HOST:HTTP_PORT'");
+              + " 'turnstile node confirm-move --endpoints HOST:HTTP_PORT'"
+              + (listVoterNodeIds().size() > 1 ? "; those in the other voter's log are kept" : ""));
     }
     return possiblyNewerPeers.isEmpty()
         ? Optional.empty()

@@ -394,7 +394,13 @@ record StartPolicy(
                 .isPresent();
     if (!isMove) {
       String advice =
-          "has moved, run 'turnstile node confirm-move --endpoints HOST:HTTP_PORT,...' on all moved nodes; that loses nothing";
+          "has moved, run 'turnstile node confirm-move --endpoints HOST:HTTP_PORT,...' on all moved nodes"
+              + log.unreachedMark()
+                  .map(
+                      mark ->
+                          ". The directory's log ends at position=%s, but this node had committed position=%s; that command can lose the later commits"
+                              .formatted(log.state().last().position(), mark))
+                  .orElse("; that loses nothing");
       return isNamedByJoin(survey, view)
           ? new Decision.BecomeReplica(
               view,
