@@ -90,6 +90,25 @@ final class DamagedSurvivorTest {
     assertThat(plan.sourceNodeId()).isEqualTo(survivor.getLastNodeId());
   }
 
+  /** The check makes the scrub report the file, and the view still lists the voter as serving. */
+  @Test
+  void skipsTheTableCheckAfterTheScrubHasReportedTheDamage() {
+    SimulatedNode survivor = startNodes(1, /* clientCount= */ 1).getFirst();
+    nodes.forEach(SimulatedNode::stopClients);
+    nodes.getFirst().killProcess();
+    simulation.runFor(TIMEOUT.multipliedBy(3));
+    corruptTableFiles(survivor, 1);
+    assertRefused(survivor, "--skip-table-check");
+
+    simulation.runFor(TIMEOUT);
+
+    RecoveryPlan plan =
+        simulation.await(
+            survivor.runCommand(
+                core -> core.getConsensus().planRecovery(/* shouldVerifyTables= */ false)));
+    assertThat(plan.sourceNodeId()).isEqualTo(survivor.getLastNodeId());
+  }
+
   @Test
   void recoversIfTheLogIsDamagedOnlyBeforeTheShards() {
     SimulatedNode survivor = startNodes(1).getFirst();

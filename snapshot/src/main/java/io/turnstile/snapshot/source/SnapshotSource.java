@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotSource {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotSource.class);
   private static final Duration EXPIRY_PERIOD = Duration.ofMillis(500);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final CopyContext context;
   private final EventLoop loop;
@@ -310,8 +311,43 @@ public final class SnapshotSource {
           shardIndex,
           reason);
     } else {
-      damageListener.onShardLost(shardIndex, reason);
+      loop.onCompletion(
+          probeOtherSources(),
+          _ -> damageListener.onShardLost(shardIndex, reason),
+          _ ->
+              logger.error(
+                  "shardIndex={} is damaged, and its repair waits until another node offers a copy: {}",
+                  shardIndex,
+                  reason));
     }
+  }
+
+  /**
+   * Completes with the first offer of another member, or fails if none makes one. Without a
+   * sequencer, the view lists stopped members as serving.
+   */
+  private CompletableFuture<Offer> probeOtherSources() {
+    var firstOffer = new CompletableFuture<Offer>();
+    Network network = context.transfer().network();
+    var _ =
+        CompletableFuture.allOf(
+                context
+                    .listOtherServingMembers()
+                    .map(
+                        member ->
+                            network
+                                .call(
+                                    member.getPeerAddress(),
+                                    SnapshotProtocol.LIST_SNAPSHOTS,
+                                    new RpcMethod.Empty(),
+                                    PROBE_TIMEOUT)
+                                .thenAccept(firstOffer::complete))
+                    .toArray(CompletableFuture<?>[]::new))
+            .whenComplete(
+                (_, failure) ->
+                    firstOffer.completeExceptionally(
+                        new IllegalStateException("no other member offers a snapshot", failure)));
+    return firstOffer;
   }
 
   private void endLease(SnapshotLease lease) {
