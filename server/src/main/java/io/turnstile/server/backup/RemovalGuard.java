@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -124,10 +125,15 @@ public final class RemovalGuard {
     clock = environment.getClock();
     eventLoop = environment.createEventLoop("removal-guard");
     var verifier = new UnreadLogVerifier(clock, recoveryCount, verifySegmentAfter);
+    Executor worker = environment.createWorkerPool("removal-log-verifier", 1);
     network.register(
         VERIFY_RANGE,
-        environment.createWorkerPool("removal-log-verifier", 1),
-        range -> CompletableFuture.completedFuture(verifier.verifyRange(range)));
+        eventLoop,
+        range -> {
+          long requestNanos = clock.getMonotonicNanos();
+          return CompletableFuture.supplyAsync(
+              () -> verifier.verifyRange(range, requestNanos), worker);
+        });
     network.register(DESCRIBE_LOG, eventLoop, _ -> describeLog());
     network.register(
         BEGIN_REMOVAL,
@@ -269,6 +275,7 @@ public final class RemovalGuard {
                           index ->
                               answers
                                   .get(index)
+                                  .filter(log -> !log.isBeingRemoved())
                                   .map(NodeLog::toRetainedLog)
                                   .filter(
                                       log ->

@@ -3,10 +3,12 @@ package io.turnstile.server.backup;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Clock;
 import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Checks that this node's log can replace a range of a removed node's. Confined to one worker. */
 final class UnreadLogVerifier {
@@ -16,7 +18,8 @@ final class UnreadLogVerifier {
   /** {@code problem} is empty if the log has the range intact. */
   record Result(Optional<String> problem) {}
 
-  private record IntactRange(LogPosition startPosition, LogPosition endPosition, long readNanos) {}
+  /** A read that the requests received through {@code expiryNanos} reuse. */
+  private record IntactRange(LogPosition startPosition, long expiryNanos) {}
 
   /** A read that took this long is reused, so that no backlog makes every request time out. */
   private static final Duration MIN_REUSED_DURATION = Duration.ofSeconds(2);
@@ -26,7 +29,7 @@ final class UnreadLogVerifier {
   private final Clock clock;
   private final LongSupplier recoveryCount;
   private final Function<LogPosition, Optional<LogPosition>> verifySegmentAfter;
-  private @Nullable IntactRange intactRange;
+  private final NavigableMap<LogPosition, IntactRange> intactRangesByEnd = new TreeMap<>();
 
   UnreadLogVerifier(
       Clock clock,
@@ -37,36 +40,41 @@ final class UnreadLogVerifier {
     this.verifySegmentAfter = verifySegmentAfter;
   }
 
-  /** Blocks. The caller has compared the bounds. */
-  Result verifyRange(Range range) {
+  /**
+   * Reuses the reads that have ended since {@code requestNanos}, so that concurrent requests share
+   * one. Blocks. The caller has compared the bounds.
+   */
+  Result verifyRange(Range range, long requestNanos) {
     if (recoveryCount.getAsLong() < range.recoveryCount()) {
       return new Result(Optional.of("its log precedes the last 'turnstile recover'"));
     }
     long startNanos = clock.getMonotonicNanos();
     LogPosition position = range.startPosition();
-    IntactRange known = intactRange;
-    if (known != null
-        && startNanos - known.readNanos() <= MAX_REUSED_AGE.toNanos()
-        && !position.isBefore(known.startPosition())
-        && position.isBefore(known.endPosition())) {
-      position = known.endPosition();
-    }
+    intactRangesByEnd.values().removeIf(known -> requestNanos - known.expiryNanos() > 0);
+    Map<LogPosition, LogPosition> readStartsByEnd = new TreeMap<>();
     Optional<String> problem = Optional.empty();
     while (position.isBefore(range.endPosition())) {
+      Map.Entry<LogPosition, IntactRange> known = intactRangesByEnd.higherEntry(position);
+      if (known != null && !position.isBefore(known.getValue().startPosition())) {
+        position = known.getKey();
+        continue;
+      }
       Optional<LogPosition> segmentEnd = verifySegmentAfter.apply(position);
       if (segmentEnd.isEmpty()) {
         problem =
             Optional.of("its log is damaged in the segment that continues position=" + position);
         break;
       }
+      readStartsByEnd.put(segmentEnd.get(), position);
       position = segmentEnd.get();
     }
     long nowNanos = clock.getMonotonicNanos();
-    if (nowNanos - startNanos >= MIN_REUSED_DURATION.toNanos()) {
-      intactRange =
-          new IntactRange(
-              range.startPosition(), LogPosition.min(position, range.endPosition()), nowNanos);
-    }
+    long expiryNanos =
+        nowNanos - startNanos >= MIN_REUSED_DURATION.toNanos()
+            ? nowNanos + MAX_REUSED_AGE.toNanos()
+            : nowNanos;
+    readStartsByEnd.forEach(
+        (end, start) -> intactRangesByEnd.put(end, new IntactRange(start, expiryNanos)));
     return new Result(problem);
   }
 }

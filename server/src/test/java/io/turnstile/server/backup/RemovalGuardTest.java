@@ -2,6 +2,7 @@ package io.turnstile.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.server.backup.ArchiveRegistry.RetainedLog;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.SimulatedDisk;
@@ -32,6 +33,8 @@ final class RemovalGuardTest {
   private final List<RetainedLog> retainedLogs = new ArrayList<>();
   private final Set<Integer> recoveredIndexes = new HashSet<>();
   private final Set<Integer> damagedIndexes = new HashSet<>();
+  private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final List<LogPosition> firstNodeReadPositions = new ArrayList<>();
 
   @Test
   void keepsTheLastNodeWithUnreadLog() {
@@ -127,6 +130,38 @@ final class RemovalGuardTest {
     assertThat(simulation.await(canRemove(1, 0))).isTrue();
   }
 
+  @Test
+  void concurrentRemovalsShareOneReadOfTheLog() {
+    addNodes(UNREAD_LOG, UNREAD_LOG, UNREAD_LOG, UNREAD_LOG);
+    processes.forEach(
+        process -> process.setTaskDelay("removal-log-verifier", Duration.ofSeconds(1)));
+
+    List<CompletableFuture<Boolean>> removals =
+        List.of(canRemove(0, 1), canRemove(0, 2), canRemove(0, 3));
+
+    assertThat(removals).allMatch(simulation::await);
+    assertThat(firstNodeReadPositions).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void countsNeitherAnEarlierReadNorTheCopyOfANodeThatIsBeingRemoved() {
+    addNodes(UNREAD_LOG, UNREAD_LOG, UNREAD_LOG);
+    assertThat(simulation.await(canRemove(0, 2))).isTrue();
+    simulation.runFor(Duration.ofSeconds(1));
+    damagedIndexes.add(0);
+
+    assertThat(simulation.await(canRemove(0, 1))).isFalse();
+  }
+
+  private Optional<LogPosition> verifySegmentAfter(int nodeIndex, LogPosition position) {
+    if (nodeIndex == 0) {
+      firstNodeReadPositions.add(position);
+    }
+    return damagedIndexes.contains(nodeIndex) && position.value() == 20
+        ? Optional.empty()
+        : Optional.of(position.plus(1));
+  }
+
   private static RetainedLog createUnreadLog(long endPosition) {
     return new RetainedLog(0, endPosition, UNREAD_LOG.archivePositions());
   }
@@ -137,16 +172,14 @@ final class RemovalGuardTest {
       retainedLogs.add(log);
       String host = getAddress(nodeIndex).host();
       var process = new SimulatedProcess(simulation, host, new SimulatedDisk(simulation));
+      processes.add(process);
       guards.add(
           new RemovalGuard(
               process,
               new SimulatedNetwork(simulation, links, host, process),
               () -> retainedLogs.get(nodeIndex),
               () -> recoveredIndexes.contains(nodeIndex) ? 1 : 0,
-              position ->
-                  damagedIndexes.contains(nodeIndex) && position.value() == 20
-                      ? Optional.empty()
-                      : Optional.of(position.plus(1))));
+              position -> verifySegmentAfter(nodeIndex, position)));
     }
   }
 
