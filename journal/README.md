@@ -172,6 +172,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`node remove` counted on a lagging replica](bug-removal-counted-lagging-replica.md)
 - [A removal deleted the middle of an archive's unread log](bug-removal-deleted-middle-of-log.md)
 - [`node remove` counted on a damaged or discarded log](bug-removal-counted-unusable-log.md)
+- [`node remove` of many replicas timed out beside an intact log](bug-removal-repeated-log-reads.md)
+- [`node remove` accepted the intact log of another removed node](bug-removal-verified-a-removed-copy.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity
@@ -191,6 +193,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [An old replica's tail overwrote the commits after `recover`](bug-old-tail-replaces-recovery.md)
 - [A lagging replica ended the wait of a rolled-back only voter](bug-only-voter-ignores-higher-mark.md)
 - [`node confirm-move` lost commits after promising to lose nothing](bug-confirm-move-loses-marked-commits.md)
+- [`node confirm-move` on two voters lost marked commits without a report](bug-confirm-move-of-two-voters.md)
 - [Two races left a commit to the sequencer although its origin could count the majority](bug-origin-quorum-races.md)
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
 - [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
@@ -203,6 +206,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`recover` accepted a log that the shards could not replay](bug-recover-accepts-unreadable-log.md)
 - [`recover` accepted a log that ended before the shards](bug-recover-accepts-log-behind-shards.md)
 - [`recover` accepted a survivor with a damaged table file](bug-recover-accepts-damaged-tables.md)
+- [A refused `recover` made `--skip-table-check` fail](bug-repair-without-a-source.md)
 - [Suspected faults of `recover` and `confirm-move` that were not confirmed](recover-check-leads.md)
 - [A survivor's shards waited for the log to reach their discarded position](bug-shards-ahead-after-recover.md)
 - [A node refused to rejoin after `recover` from a former leader](bug-recovery-from-former-leader.md)
@@ -427,6 +431,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A staged write ignored row locks](bug-staged-write-ignores-row-locks.md)
 - [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)
 - [A rolling restart stopped the cluster after a voter had copied its data](bug-ready-before-promotion.md)
+- [A voter with an empty disk was ready before its promotion](bug-wiped-voter-ready-before-promotion.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
 - [A retry with an advisory lock waited for its own read protection](bug-retry-waits-for-own-protection.md)
 - [Advisory releases delayed errors in an outage, and were late in a query string](bug-late-advisory-release.md)

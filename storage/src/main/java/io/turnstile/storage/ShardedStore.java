@@ -110,7 +110,8 @@ public final class ShardedStore implements Store, AutoCloseable {
     applier =
         new Applier(
             environment, eventLoop, changeLog, engineFactory, tuning, this::closeFailedShard);
-    maintenance = new ShardMaintenance(context, eventLoop, applier, changeLog, this::reportDamage);
+    maintenance =
+        new ShardMaintenance(context, eventLoop, applier, changeLog, this::reportScrubFailure);
   }
 
   @Override
@@ -632,9 +633,18 @@ public final class ShardedStore implements Store, AutoCloseable {
     getOpenArguments().listener().onShardLost(shardIndex, reason);
   }
 
-  private void reportDamage(int shardIndex, String reason) {
+  private void reportScrubFailure(int shardIndex, String reason) {
+    recordDamage(shardIndex, reason);
+    damageListeners.forEach(listener -> listener.onScrubFailure(shardIndex, reason));
+  }
+
+  private void recordDamage(int shardIndex, String reason) {
     damageCount.increment();
     logger.warn("shardIndex={} has a damaged file: {}", shardIndex, reason);
+  }
+
+  private void reportDamage(int shardIndex, String reason) {
+    recordDamage(shardIndex, reason);
     damageListeners.forEach(listener -> listener.onShardLost(shardIndex, reason));
   }
 

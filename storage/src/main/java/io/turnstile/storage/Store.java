@@ -21,6 +21,11 @@ public interface Store {
      * continue from its cursor. {@link #acquireView} fails until the shard is installed again.
      */
     void onShardLost(int shardIndex, String reason);
+
+    /** Only for damage listeners: the scrub has found the damage, and will report it again. */
+    default void onScrubFailure(int shardIndex, String reason) {
+      onShardLost(shardIndex, reason);
+    }
   }
 
   /** The immutable files in {@code directory} of one shard at {@code cursor}. */

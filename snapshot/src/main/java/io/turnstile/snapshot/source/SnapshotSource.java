@@ -119,7 +119,17 @@ public final class SnapshotSource {
     context
         .store()
         .addDamageListener(
-            (shardIndex, reason) -> loop.execute(() -> repairShard(shardIndex, reason)));
+            new Store.Listener() {
+              @Override
+              public void onShardLost(int shardIndex, String reason) {
+                loop.execute(() -> repairShard(shardIndex, reason, /* willReportRepeat= */ false));
+              }
+
+              @Override
+              public void onScrubFailure(int shardIndex, String reason) {
+                loop.execute(() -> repairShard(shardIndex, reason, /* willReportRepeat= */ true));
+              }
+            });
     loop.scheduleRepeatedly(
         EXPIRY_PERIOD,
         () -> {
@@ -282,7 +292,10 @@ public final class SnapshotSource {
           if (leases.containsKey(lease.getSnapshotId())
               && failure instanceof ShardException shardFailure
               && shardFailure.getKind() == ShardException.Kind.DAMAGED) {
-            repairShard(lease.getShardIndex(), String.valueOf(failure.getMessage()));
+            repairShard(
+                lease.getShardIndex(),
+                String.valueOf(failure.getMessage()),
+                /* willReportRepeat= */ false);
           }
           endLease(lease);
         });
@@ -296,7 +309,7 @@ public final class SnapshotSource {
         .forEach(this::endLease);
   }
 
-  private void repairShard(int shardIndex, String reason) {
+  private void repairShard(int shardIndex, String reason, boolean willReportRepeat) {
     endLeases(shardIndex);
     if (context.listOtherServingMembers().findAny().isEmpty()) {
       logger.error(
@@ -310,6 +323,8 @@ public final class SnapshotSource {
           "shardIndex={} is damaged, and no other node can vote during its repair; add one that can: {}",
           shardIndex,
           reason);
+    } else if (!willReportRepeat) {
+      damageListener.onShardLost(shardIndex, reason);
     } else {
       loop.onCompletion(
           probeOtherSources(),
