@@ -1,0 +1,17 @@
+# The floor of `SerializabilityTest` failed by chance
+
+Found by running the module's tests after [a change to staging](bug-loads-starve-slow-commit.md).
+
+**How it showed.** Two of the 84 fixed seeds committed 12 of 48 transactions, and the test required more than a quarter. Both histories were serializable.
+
+**Cause.** Its clients give up at random, and any change of the messages draws new histories. For staged transactions with a hot counter, the mean was 21.7 commits before the change and 21.6 after it, over 200 seeds.
+The floor failed in one of them before, and in five after. Twice as many transactions did not help: the spread grew with them.
+
+**Fix.** Every third transaction is retried until it commits, within the same timeout. More than a third of the others must commit, counted over all seeds of a workload.
+
+**What the new test shows beyond its fixed seeds.** With staging and a hot counter, 5 of 200 seeds fail, and 1 of 200 did before staged transactions waited for row locks. No history was wrong.
+Without failovers those runs take 6.6 s of simulated time instead of 4.8 s.
+
+- In one, four transactions aborted each other for the whole minute, while a failover every 0.2 s removed their table locks.
+- In the three others that were examined, a request got `57P03`. The traced one was a commit that had been refused as stale for over 30 s, during which its connection was reset five times.
+  The limit on lost sessions counts across such refusals.
