@@ -106,6 +106,10 @@ public record CommonTableScan(
     };
   }
 
+  public CommonTableScan withStreamingScan(PlanNode scan) {
+    return new CommonTableScan(name, query, cache, slots, isStreamed, isOnlyScan, isLazy, scan);
+  }
+
   @Override
   public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
     return new CommonTableScan(
