@@ -220,6 +220,60 @@ final class ArchiveTest {
     assertThat(dumpTable("archive", "unrelated", 0)).doesNotContain("deleted=3", "written=5");
   }
 
+  @Test
+  void dumpReportsOnlineSchemaChangesWithTheirUserAndWithoutRows() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    executeSql(node, "CREATE TABLE payments (id int); INSERT INTO payments VALUES (1), (2), (3)");
+    for (String statement :
+        List.of(
+            "CREATE INDEX ON payments (id)",
+            "ALTER TABLE payments ADD CHECK (id > 0)",
+            "ALTER TABLE payments ADD PRIMARY KEY (id)")) {
+      long fromPosition = testCluster.getStatus(node).appliedPosition() + 1;
+      executeSql(node, statement);
+      archiveOnce("archive").assertSuccess();
+
+      assertThat(
+              runCommand(
+                      "log",
+                      "dump",
+                      "--archive=" + getPath("archive"),
+                      "--user=turnstile",
+                      "--from=" + fromPosition)
+                  .assertSuccess())
+          .as(statement)
+          .contains("pg_catalog written=")
+          .doesNotContain("relation-");
+    }
+    assertThat(dumpTable("archive", "payments", 0))
+        .containsOnlyOnce("payments written=3")
+        .doesNotContain("payments cleared");
+
+    executeSql(node, "TRUNCATE payments");
+    archiveOnce("archive").assertSuccess();
+    assertThat(dumpTable("archive", "payments", 0)).containsOnlyOnce("payments cleared");
+  }
+
+  @Test
+  void dumpCountsEachRowOfAStagedTransactionOnce() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    executeSql(node, "CREATE TABLE payments (id int PRIMARY KEY, note text)");
+    executeSql(node, "INSERT INTO payments SELECT generate_series(1, 5000)");
+    executeSql(
+        node,
+        """
+        BEGIN;
+        UPDATE payments SET note = repeat('a', 5000);
+        UPDATE payments SET note = repeat('b', 5000);
+        UPDATE payments SET note = 'c' WHERE id <= 20;
+        DELETE FROM payments WHERE id <= 10;
+        COMMIT
+        """);
+    archiveOnce("archive").assertSuccess();
+
+    assertThat(dumpTable("archive", "payments", 0)).contains("payments written=4990 deleted=10");
+  }
+
   private String dumpTable(String archiveName, String tableName, long fromPosition) {
     return runCommand(
             "log",

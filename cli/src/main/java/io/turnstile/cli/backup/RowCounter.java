@@ -1,9 +1,11 @@
 package io.turnstile.cli.backup;
 
+import io.turnstile.cli.backup.StagedRows.Change;
 import io.turnstile.log.Hashes;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
@@ -75,10 +77,16 @@ final class RowCounter {
     }
   }
 
+  /** Leaves room for many tables with open stages. */
+  private static final long MAX_STAGE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final TableNames tableNames;
 
   /** A large statement's rows precede its commit, in the records of a {@link Stage}. */
-  private final Map<Long, Counts> countsByStageId = new HashMap<>();
+  private final Map<Long, StagedRows> rowsByStageId = new HashMap<>();
+
+  /** The relation that an online {@code ADD PRIMARY KEY} copies, by the ID of the copy. */
+  private final Map<Long, Long> sourceIdsByCopyId = new HashMap<>();
 
   // Only for the log of releases before 0.3.0.
   private final Map<Long, StagedKeys> keysByStageId = new HashMap<>();
@@ -129,25 +137,31 @@ final class RowCounter {
   Map<String, Counts> countRows(LogRecord.Commit commit, long position, boolean isInternal) {
     tableNames.addDumpedCommit(commit);
     Map<String, Counts> tables = new TreeMap<>();
+    Set<Long> copiedRelationIds = trackCopies(commit);
+    Map<Long, StagedRows> publishedRows = trackStages(commit);
     for (Mutation mutation : commit.mutations()) {
       long relationId = Keys.getRelationId(mutation.key());
       boolean isPut = mutation.kind() == Mutation.Kind.PUT;
-      if (Arrays.equals(mutation.key(), StageDirectory.KEY) && isPut) {
-        addPublishedStages(StageDirectory.decode(mutation.value()), tables);
-      } else if (relationId < 0 && relationId % 2 == 0) {
-        if (isPut) {
-          countsByStageId
-              .computeIfAbsent(relationId, _ -> new Counts())
-              .addRow(Stage.decodeEntry(mutation.value()) == null);
-        }
-      } else if (mutation.kind() != Mutation.Kind.DELETE_RANGE) {
-        if (!isInternal || relationId == Catalog.RELATION_ID) {
+      if (mutation.kind() != Mutation.Kind.DELETE_RANGE) {
+        if (!publishedRows.isEmpty()) {
+          // A publication's own writes replace staged ones, and can repeat a key.
+          publishedRows
+              .computeIfAbsent(relationId, _ -> new StagedRows(MAX_STAGE_BYTES))
+              .setChange(mutation.key(), isPut ? Change.WRITE : Change.DELETION);
+        } else if (!isInternal || relationId == Catalog.RELATION_ID) {
           getCounts(tables, relationId).addRow(!isPut);
         }
-      } else if (!Arrays.equals(mutation.key(), mutation.value())) {
+      } else if (!Arrays.equals(mutation.key(), mutation.value())
+          && !copiedRelationIds.contains(relationId)) {
         getCounts(tables, relationId).isCleared = true;
       }
     }
+    publishedRows.forEach(
+        (relationId, rows) -> {
+          Counts counts = getCounts(tables, relationId);
+          counts.writtenRowCount += rows.getRowCount(Change.WRITE);
+          counts.deletedRowCount += rows.getRowCount(Change.DELETION);
+        });
     tables.remove("");
     for (Counts counts : tables.values()) {
       for (long relationId : counts.relationIds) {
@@ -164,16 +178,62 @@ final class RowCounter {
     return tables;
   }
 
-  private void addPublishedStages(StageDirectory directory, Map<String, Counts> tables) {
-    for (Stage stage : directory.stages()) {
-      Counts staged =
-          stage.state() == Stage.State.OPEN ? null : countsByStageId.remove(stage.stageId());
-      if (staged != null && stage.state() == Stage.State.PUBLISHED) {
-        Counts counts = getCounts(tables, stage.relationId());
-        counts.writtenRowCount += staged.writtenRowCount;
-        counts.deletedRowCount += staged.deletedRowCount;
+  /** Returns the relations that {@code commit} replaces with a copy of all their rows. */
+  private Set<Long> trackCopies(LogRecord.Commit commit) {
+    Set<Long> copiedRelationIds = new HashSet<>();
+    for (byte[] value : TableNames.streamCatalogWrites(commit).toList()) {
+      if (Catalog.decodeEntry(value) instanceof TableDefinition table) {
+        long relationId = table.getPrimaryIndex().relationId();
+        table
+            .findPendingPrimaryKey()
+            .ifPresent(key -> sourceIdsByCopyId.put(key.relationId(), relationId));
+        Long sourceId = sourceIdsByCopyId.remove(relationId);
+        if (sourceId != null) {
+          copiedRelationIds.add(sourceId);
+        }
       }
     }
+    return copiedRelationIds;
+  }
+
+  /**
+   * Records the entries of open stages, and returns those that {@code commit} publishes, by
+   * relation ID.
+   */
+  private Map<Long, StagedRows> trackStages(LogRecord.Commit commit) {
+    StageDirectory directory = StageDirectory.EMPTY;
+    for (Mutation mutation : commit.mutations()) {
+      long relationId = Keys.getRelationId(mutation.key());
+      boolean isPut = mutation.kind() == Mutation.Kind.PUT;
+      if (isPut && Arrays.equals(mutation.key(), StageDirectory.KEY)) {
+        directory = StageDirectory.decode(mutation.value());
+      } else if (isPut && relationId < 0 && relationId % 2 == 0) {
+        rowsByStageId
+            .computeIfAbsent(relationId, _ -> new StagedRows(MAX_STAGE_BYTES))
+            .setChange(
+                mutation.key(),
+                Stage.decodeEntry(mutation.value()) == null ? Change.DELETION : Change.WRITE);
+      } else if (mutation.kind() == Mutation.Kind.DELETE) {
+        StagedRows rows = rowsByStageId.get(relationId);
+        if (rows != null) {
+          rows.setChange(mutation.key(), Change.NONE);
+        }
+      }
+    }
+    // A transaction can have several stages for one relation, and the last one takes precedence.
+    Map<Long, StagedRows> rowsByRelationId = new HashMap<>();
+    for (Stage stage : directory.stages()) {
+      if (stage.state() == Stage.State.OPEN && tableNames.getName(stage.relationId()).isEmpty()) {
+        // The count of an index is not printed, so its keys need no memory.
+        rowsByStageId.put(stage.stageId(), new StagedRows(0));
+      }
+      StagedRows rows =
+          stage.state() == Stage.State.OPEN ? null : rowsByStageId.remove(stage.stageId());
+      if (rows != null && stage.state() == Stage.State.PUBLISHED) {
+        rowsByRelationId.merge(stage.relationId(), rows, StagedRows::addChanges);
+      }
+    }
+    return rowsByRelationId;
   }
 
   private Counts getCounts(Map<String, Counts> tables, long relationId) {

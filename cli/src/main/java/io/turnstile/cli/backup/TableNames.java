@@ -161,6 +161,12 @@ final class TableNames {
   void addDumpedCommit(LogRecord.Commit commit) {
     decodeEntries(streamCatalogWrites(commit), 0, 0)
         .forEach(entry -> dumpedNames.put(entry.relationId(), entry.name()));
+    // Until its publication, a pending primary key only repeats the table's rows, like an index.
+    for (byte[] value : streamCatalogWrites(commit).toList()) {
+      if (Catalog.decodeEntry(value) instanceof TableDefinition table) {
+        table.pendingIndexes().forEach(index -> dumpedNames.put(index.relationId(), ""));
+      }
+    }
   }
 
   /**
@@ -293,7 +299,7 @@ final class TableNames {
     }
   }
 
-  private static Stream<byte[]> streamCatalogWrites(LogRecord.Commit commit) {
+  static Stream<byte[]> streamCatalogWrites(LogRecord.Commit commit) {
     return commit.mutations().stream()
         .filter(mutation -> mutation.kind() == Mutation.Kind.PUT)
         .filter(mutation -> Keys.getRelationId(mutation.key()) == Catalog.RELATION_ID)

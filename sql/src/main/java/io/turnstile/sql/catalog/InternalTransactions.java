@@ -2,6 +2,7 @@ package io.turnstile.sql.catalog;
 
 import io.turnstile.runtime.Futures;
 import io.turnstile.sql.SqlException;
+import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -25,20 +26,22 @@ public final class InternalTransactions {
 
   /** Runs {@code body} and commits, and repeats both after a conflict or a deadlock. */
   public static <T> T run(TransactionManager manager, Function<Transaction, T> body) {
-    return run(manager, () -> null, body);
+    return run(manager, "", () -> null, body);
   }
 
   /**
    * Like {@link #run(TransactionManager, Function)}, for a part of a statement.
    *
+   * @param userName recorded in the log; empty if the transaction is no user's change
    * @param interruption returns the error that ends the statement, once there is one. It is thrown
    *     only if the transaction has not committed.
    */
   public static <T> T run(
       TransactionManager manager,
+      String userName,
       Supplier<@Nullable SqlException> interruption,
       Function<Transaction, T> body) {
-    Transaction transaction = awaitBegin(manager.begin(new Freshness.Strict()), interruption);
+    Transaction transaction = awaitBegin(beginTransaction(manager, userName), interruption);
     try {
       for (int attempt = 1; ; attempt++) {
         boolean isCommitting = false;
@@ -59,7 +62,7 @@ public final class InternalTransactions {
               awaitBegin(
                   isConflict && isCommitting
                       ? transaction.retry()
-                      : manager.begin(new Freshness.Strict()),
+                      : beginTransaction(manager, userName),
                   interruption);
           failedTransaction.close();
         }
@@ -70,18 +73,20 @@ public final class InternalTransactions {
   }
 
   /**
-   * Like {@link #run(TransactionManager, Supplier, Function)}, but ignores read protections after
-   * {@code READ_PROTECTION_TIMEOUT}. The protector can be the calling session, or be waiting for
-   * one of its locks, and deadlock detection does not see that the session waits for this
+   * Like {@link #run(TransactionManager, String, Supplier, Function)}, but ignores read protections
+   * after {@code READ_PROTECTION_TIMEOUT}. The protector can be the calling session, or be waiting
+   * for one of its locks, and deadlock detection does not see that the session waits for this
    * transaction.
    */
   public static <T> T runWithProtectionTimeout(
       TransactionManager manager,
+      String userName,
       Supplier<@Nullable SqlException> interruption,
       Function<Transaction, T> body) {
     try {
       return run(
           manager,
+          userName,
           interruption,
           transaction -> {
             transaction.setLockTimeout(Optional.of(READ_PROTECTION_TIMEOUT));
@@ -94,11 +99,29 @@ public final class InternalTransactions {
     }
     return run(
         manager,
+        userName,
         interruption,
         transaction -> {
           transaction.ignoreReadProtections();
           return body.apply(transaction);
         });
+  }
+
+  /**
+   * Like {@link #runWithProtectionTimeout(TransactionManager, String, Supplier, Function)}, without
+   * a user.
+   */
+  public static <T> T runWithProtectionTimeout(
+      TransactionManager manager,
+      Supplier<@Nullable SqlException> interruption,
+      Function<Transaction, T> body) {
+    return runWithProtectionTimeout(manager, "", interruption, body);
+  }
+
+  private static CompletableFuture<Transaction> beginTransaction(
+      TransactionManager manager, String userName) {
+    return manager.begin(
+        new Freshness.Strict(), ClientHistory.create(_ -> false).withUserName(userName));
   }
 
   private static Transaction awaitBegin(

@@ -193,6 +193,7 @@ public final class OnlineSchemaChange {
                 () ->
                     InternalTransactions.runWithProtectionTimeout(
                         services.transactionManager(),
+                        context.getUserName(),
                         () -> null,
                         transaction ->
                             removeUnlessPublished(createEditor(transaction), declaration)));
@@ -324,8 +325,9 @@ public final class OnlineSchemaChange {
     // Others can wait for this session only through its advisory locks.
     return context.getLockTimeout().isEmpty() && context.getAdvisoryLocks().hasStoredLocks()
         ? InternalTransactions.runWithProtectionTimeout(
-            services.transactionManager(), context::findInterruption, body)
-        : InternalTransactions.run(services.transactionManager(), context::findInterruption, body);
+            services.transactionManager(), context.getUserName(), context::findInterruption, body)
+        : InternalTransactions.run(
+            services.transactionManager(), context.getUserName(), context::findInterruption, body);
   }
 
   private SchemaEditor createEditor(Transaction transaction) {

@@ -1,0 +1,55 @@
+package io.turnstile.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.cli.backup.StagedRows.Change;
+import io.turnstile.log.KeyLayout;
+import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.testing.KnownIssue;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+final class StagedRowsTest {
+  @Test
+  void countsTheLastChangeOfEachKey() {
+    var rows = new StagedRows(1 << 20);
+    changeRows(rows, 1000, Change.DELETION);
+    changeRows(rows, 600, Change.WRITE);
+    changeRows(rows, 100, Change.NONE);
+    changeRows(rows, 10, Change.WRITE);
+
+    assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(510);
+    assertThat(rows.getRowCount(Change.DELETION)).isEqualTo(400);
+  }
+
+  @Test
+  void laterStageReplacesTheChangesOfItsKeys() {
+    var earlier = new StagedRows(1 << 20);
+    var later = new StagedRows(1 << 20);
+    changeRows(earlier, 1000, Change.WRITE);
+    changeRows(later, 300, Change.DELETION);
+    changeRows(later, 100, Change.NONE);
+
+    StagedRows rows = earlier.addChanges(later);
+    assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(800);
+    assertThat(rows.getRowCount(Change.DELETION)).isEqualTo(200);
+  }
+
+  @Test
+  void countsEachKeyOnceBeyondItsMemoryLimit() {
+    var rows = new StagedRows(1024);
+    changeRows(rows, 1000, Change.WRITE);
+    assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(1000);
+
+    changeRows(rows, 1000, Change.WRITE);
+    KnownIssue.expectFailure(() -> assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(1000));
+  }
+
+  private static void changeRows(StagedRows rows, int rowCount, Change change) {
+    for (int id = 0; id < rowCount; id++) {
+      BinaryWriter key = KeyLayout.startKey(-4);
+      KeyLayout.writeBytes(key, ByteBuffer.allocate(Integer.BYTES).putInt(id).array());
+      rows.setChange(key.toByteArray(), change);
+    }
+  }
+}
