@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Member.Liveness;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.runtime.SystemDisk;
@@ -19,6 +20,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,9 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Mixin;
@@ -112,8 +116,8 @@ final class NodeCommand {
           List<Integer> nodeIds)
       throws InterruptedException {
     try (NodeClient client = endpoints.createClient()) {
-      Address endpoint = endpoints.selectEndpoint(client);
-      NodeStatus status = client.getStatus(endpoint);
+      Map.Entry<Address, NodeStatus> selected = endpoints.selectStatus(client);
+      NodeStatus status = selected.getValue();
       for (int nodeId : nodeIds) {
         if (status.members().stream().noneMatch(member -> member.nodeId() == nodeId)) {
           throw Options.createUsageError(
@@ -121,20 +125,30 @@ final class NodeCommand {
         }
       }
       // A removed node exits, so another one has to carry out the requests.
-      if (nodeIds.contains(status.nodeId())) {
-        endpoint =
-            status.members().stream()
-                .filter(
-                    member ->
-                        member.serving() && !member.leaving() && !nodeIds.contains(member.nodeId()))
-                .map(member -> Address.parse(member.httpAddress()))
-                .filter(address -> client.findStatus(address).isPresent())
-                .findFirst()
-                .orElseThrow(
-                    () ->
-                        Options.createUsageError(
-                            "no serving node would remain; no node was removed"));
-      }
+      List<Address> remainingEndpoints =
+          status.members().stream()
+              .filter(
+                  member ->
+                      member.serving() && !member.leaving() && !nodeIds.contains(member.nodeId()))
+              .map(member -> Address.parse(member.httpAddress()))
+              .toList();
+      Address endpoint =
+          nodeIds.contains(status.nodeId())
+              ? remainingEndpoints.stream()
+                  .filter(address -> client.findStatus(address).isPresent())
+                  .findFirst()
+                  .orElseThrow(
+                      () ->
+                          Options.createUsageError(
+                              "no serving node would remain; no node was removed"))
+              : selected.getKey();
+      List<Address> fallbackEndpoints =
+          Stream.concat(endpoints.getEndpoints().stream(), remainingEndpoints.stream())
+              .filter(address -> !address.equals(endpoint))
+              .distinct()
+              .toList();
+      IntFunction<RemoveRequest> removal =
+          nodeId -> removeNode(client, endpoint, fallbackEndpoints, status, nodeId);
       checkUnarchivedLogRemains(client, status.members(), nodeIds);
       // Voters that are down go first, because a live one may be needed for a majority until then.
       Map<Boolean, List<Integer>> nodeIdsByLiveness =
@@ -144,8 +158,8 @@ final class NodeCommand {
                   Collectors.partitioningBy(
                       member -> member.liveness() == Liveness.LIVE,
                       Collectors.mapping(MemberStatus::nodeId, Collectors.toList())));
-      removeAtOnce(client, endpoint, nodeIdsByLiveness.getOrDefault(false, List.of()));
-      removeAtOnce(client, endpoint, nodeIdsByLiveness.getOrDefault(true, List.of()));
+      removeAtOnce(removal, nodeIdsByLiveness.getOrDefault(false, List.of()));
+      removeAtOnce(removal, nodeIdsByLiveness.getOrDefault(true, List.of()));
     }
   }
 
@@ -214,21 +228,67 @@ final class NodeCommand {
     return requests.stream().flatMap(request -> request.join().stream()).toList();
   }
 
+  /**
+   * Sends the request to {@code firstEndpoint}, and to the next of {@code fallbackEndpoints}
+   * whenever an endpoint exits or stops serving, as after its own removal.
+   *
+   * @param initialStatus a status in which {@code nodeId} is a member
+   */
+  private static RemoveRequest removeNode(
+      NodeClient client,
+      Address firstEndpoint,
+      List<Address> fallbackEndpoints,
+      NodeStatus initialStatus,
+      int nodeId) {
+    var request = new RemoveRequest(nodeId);
+    Iterator<Address> fallbacks = fallbackEndpoints.iterator();
+    Address endpoint = firstEndpoint;
+    while (true) {
+      try {
+        return client.post(endpoint, "/remove", request, RemoveRequest.class, REMOVE_TIMEOUT);
+      } catch (CommandException e) {
+        if (e.getExitCode() == ExitCode.TIMEOUT) {
+          throw e;
+        }
+        NodeStatus status =
+            e.getExitCode() == ExitCode.CONNECTION_FAILURE
+                ? null
+                : findServingStatus(client, endpoint, initialStatus.clusterId()).orElse(null);
+        if (status != null) {
+          // A request whose response was lost can have removed the node.
+          if (status.appliedPosition() >= initialStatus.committedPosition()
+              && status.members().stream().noneMatch(member -> member.nodeId() == nodeId)) {
+            return request;
+          }
+          throw e;
+        }
+        do {
+          if (!fallbacks.hasNext()) {
+            throw e;
+          }
+          endpoint = fallbacks.next();
+        } while (findServingStatus(client, endpoint, initialStatus.clusterId()).isEmpty());
+      }
+    }
+  }
+
+  private static Optional<NodeStatus> findServingStatus(
+      NodeClient client, Address endpoint, String clusterId) {
+    return client
+        .findStatus(endpoint)
+        .filter(
+            status ->
+                status.state() == JoinStatus.State.SERVING && status.clusterId().equals(clusterId));
+  }
+
   /** The nodes drain together, and none of them is made a voter in place of another. */
-  private void removeAtOnce(NodeClient client, Address endpoint, List<Integer> nodeIds) {
+  private void removeAtOnce(IntFunction<RemoveRequest> removeNode, List<Integer> nodeIds) {
     List<CompletableFuture<RemoveRequest>> removals =
         nodeIds.stream()
             .map(
                 nodeId ->
                     CompletableFuture.supplyAsync(
-                        () ->
-                            client.post(
-                                endpoint,
-                                "/remove",
-                                new RemoveRequest(nodeId),
-                                RemoveRequest.class,
-                                REMOVE_TIMEOUT),
-                        Thread::startVirtualThread))
+                        () -> removeNode.apply(nodeId), Thread::startVirtualThread))
             .toList();
     List<RuntimeException> failures = new ArrayList<>();
     for (CompletableFuture<RemoveRequest> removal : removals) {

@@ -2,6 +2,7 @@ package io.turnstile.server;
 
 import io.turnstile.server.NodeStatus.MemberStatus;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param problems sentences for the operator; empty if the cluster is healthy
  */
 public record ClusterStatus(String clusterId, List<String> problems, List<Entry> nodes) {
+  /** Supplies a field that the JSON of 0.1.0 lacks. */
+  public ClusterStatus {
+    problems = Objects.requireNonNullElse(problems, List.of());
+  }
+
   /**
    * One member.
    *

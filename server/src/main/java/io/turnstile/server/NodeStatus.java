@@ -6,6 +6,7 @@ import io.turnstile.log.Member.Liveness;
 import io.turnstile.snapshot.CopyLimit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,12 @@ public record NodeStatus(
     long residentBytes,
     boolean verifyMismatch,
     List<MemberStatus> members) {
+  /** Supplies the fields that the JSON of 0.1.0 lacks. */
+  public NodeStatus {
+    version = Objects.requireNonNullElse(version, "");
+    copyLimit = Objects.requireNonNullElse(copyLimit, CopyLimit.NONE);
+  }
+
   /**
    * One entry of the membership view.
    *
@@ -77,5 +84,10 @@ public record NodeStatus(
       String voteRestriction,
       String peerAddress,
       String sqlAddress,
-      String httpAddress) {}
+      String httpAddress) {
+    /** Supplies a field that the JSON of 0.1.0 lacks. */
+    public MemberStatus {
+      voteRestriction = Objects.requireNonNullElse(voteRestriction, "");
+    }
+  }
 }
