@@ -271,6 +271,75 @@ class PostgresDifferentialTest {
     assertThat(String.join("\n", differences)).isEmpty();
   }
 
+  @Test
+  void invalidConstantFailsAnUpdateWithoutRows() {
+    compareOutcomes("CREATE TABLE coupon (id int PRIMARY KEY, code varchar(3), amount smallint)");
+    compareOutcomes("INSERT INTO coupon VALUES (1, 'a', 1)");
+    for (String assignment :
+        List.of(
+            "code = 'abc'",
+            "code = 'abcd'",
+            "code = 'ab  '",
+            "amount = 40000",
+            "amount = 1 / 0",
+            "amount = id / 0",
+            "amount = CASE WHEN true THEN 2 ELSE 1 / 0 END",
+            "code = DEFAULT")) {
+      compareOutcomes("UPDATE coupon SET " + assignment + " WHERE id = 0");
+      compareOutcomes("UPDATE coupon SET " + assignment + " WHERE id = 1 RETURNING *");
+      compareOutcomes("WITH u AS (UPDATE coupon SET " + assignment + " WHERE id = 0) SELECT 1");
+      compareOutcomes(
+          "INSERT INTO coupon VALUES (2) ON CONFLICT (id) DO UPDATE SET "
+              + assignment.replace("id /", "coupon.id /"));
+      compareOutcomes("DELETE FROM coupon WHERE id = 2");
+    }
+    compareOutcomes("DROP TABLE coupon");
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "coalesce(a, null)",
+        "coalesce(a, null::int)",
+        "greatest((null), a)",
+        "CASE WHEN a IS NULL THEN null ELSE a END"
+      })
+  void nullArgumentOfAnIndexKeepsItsType(String expression) {
+    compareOutcomes("CREATE TABLE voucher (a int)");
+    compareOutcomes("CREATE UNIQUE INDEX ON voucher ((" + expression + "))");
+    for (String type : List.of("bigint", "numeric", "text")) {
+      compareOutcomes(
+          "INSERT INTO voucher VALUES (1) ON CONFLICT ((" + expression + ")) DO NOTHING");
+      compareOutcomes("ALTER TABLE voucher ALTER a TYPE " + type);
+    }
+    compareOutcomes("DROP TABLE voucher");
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "concat(a, null)",
+        "concat(a, (null)::unknown)",
+        "coalesce(ARRAY[a], null)",
+        "array_append(ARRAY[a], null)",
+        "jsonb_build_object('a', null)",
+        "format('%s', null)",
+        "trim(BOTH null FROM 'a')",
+        "coalesce(null, null)",
+        "CASE WHEN a > 0 THEN a END"
+      })
+  void storedExpressionAcceptsANullArgument(String expression) {
+    compareOutcomes("CREATE TABLE gift (a int CHECK ((" + expression + ") IS NULL OR a > 0))");
+    compareOutcomes("CREATE VIEW gift_view AS SELECT (" + expression + ") IS NULL AS b FROM gift");
+    compareOutcomes("INSERT INTO gift VALUES (1)");
+    compareOutcomes("INSERT INTO gift VALUES (0)");
+    compareOutcomes("SELECT b FROM gift_view ORDER BY b");
+    compareOutcomes("DROP TABLE gift CASCADE");
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
   private void createConflictIndex(String target) {
     compareOutcomes("SET TIME ZONE 'Asia/Tokyo'");
     compareOutcomes("CREATE TYPE state AS ENUM ('held', 'sold')");

@@ -155,7 +155,8 @@ final class ExpressionParser {
         tokens.expect("::");
         // PostgreSQL prints this for a null whose type it did not need to resolve.
         if (left instanceof ExpressionSyntax.NullLiteral && tokens.accept("unknown")) {
-          yield left;
+          // The span of a new node includes the cast, so that a rewrite replaces both.
+          yield new NullLiteral();
         }
         yield finishCast(left, TypeNameParser.parseTypeName(tokens), start);
       }

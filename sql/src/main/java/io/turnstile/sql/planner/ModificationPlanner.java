@@ -283,7 +283,8 @@ final class ModificationPlanner {
       int columnIndex = table.getColumnIndex(assignment.columnName());
       values.set(
           columnIndex,
-          bindValue(binder, assignment.value(), table.columns().get(columnIndex), false));
+          state.foldConstant(
+              bindValue(binder, assignment.value(), table.columns().get(columnIndex), false)));
       if (!assignedNames.add(assignment.columnName())) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR,

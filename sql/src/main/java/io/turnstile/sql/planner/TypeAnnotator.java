@@ -51,7 +51,8 @@ final class TypeAnnotator {
   Expression recordBinding(ExpressionSyntax syntax, Expression expression) {
     if (!rewriter.containsNode(syntax)
         || (expression.type() == SqlType.UNKNOWN
-            && !(syntax instanceof ExpressionSyntax.Literal))) {
+            && !(syntax instanceof ExpressionSyntax.Literal)
+            && !(syntax instanceof ExpressionSyntax.NullLiteral))) {
       return expression;
     }
     if (syntax instanceof ExpressionSyntax.FunctionCall call && !call.name().equals("nullif")) {
@@ -91,6 +92,14 @@ final class TypeAnnotator {
             } else {
               alternatives.forEach(
                   other -> requireContextFree(literal.text(), other.target, context));
+            }
+          } else if (syntax instanceof ExpressionSyntax.NullLiteral) {
+            if (level == Level.IMPLICIT_CASTS
+                && alternatives.size() == 1
+                && arguments.contains(syntax)
+                && coercion.target != SqlType.UNKNOWN
+                && coercion.target.getScalarType().getCategory() != SqlType.Category.PSEUDO) {
+              rewriter.replaceNode(syntax, "NULL" + formatCast(coercion.target));
             }
           } else if (level == Level.IMPLICIT_CASTS
               && alternatives.size() == 1
