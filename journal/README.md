@@ -149,6 +149,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A subquery kept its memory after a deferred error](bug-deferred-error-keeps-memory.md)
 - [`log dump --table` omitted the commits before a rename](bug-dump-missed-renamed-table.md)
 - [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)
+- [`log dump` misreported online schema changes and rewritten staged rows](bug-dump-misreported-changes.md)
 - [A frozen source stalled the archive for a minute](bug-frozen-source-stalls-archive.md)
 - [A source whose log reads hung slowed the archive to one read a minute](bug-hung-reads-slowed-archive.md)
 - [`backup --base` failed if hashing a shard took 10 s](bug-incremental-backup-outlasted-snapshot.md)
@@ -174,6 +175,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`node remove` counted on a damaged or discarded log](bug-removal-counted-unusable-log.md)
 - [`node remove` of many replicas timed out beside an intact log](bug-removal-repeated-log-reads.md)
 - [`node remove` accepted the intact log of another removed node](bug-removal-verified-a-removed-copy.md)
+- [`backup` of many shards runs out of file descriptors (open)](bug-backup-descriptors-per-shard.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity
@@ -333,6 +335,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [psycopg 3 hung on a reply above 8 KiB over TLS](bug-libpq-hangs-on-large-records.md)
 - [A transaction after `AND CHAIN` was not retried](bug-no-retry-after-chain.md)
 - [A timeout of `node remove` exited with 1](bug-node-timeout-exit-code.md)
+- [`node list` printed a stack trace for a node of 0.1.0](bug-node-list-of-old-release.md)
+- [`node remove` failed if its endpoint was removed meanwhile](bug-removal-used-one-endpoint.md)
 - [Cached plans exhausted the heap](bug-plan-cache-size.md)
 - [A portal saw a write that followed its Bind](bug-portal-sees-later-write.md)
 - [A bound query with effects saw later writes](bug-bound-query-with-effects.md)
@@ -372,6 +376,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A custom setting became unknown after its transaction](bug-custom-setting-forgotten.md)
 - [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)
+- [An invalid constant in `SET`, and a type change beside a `NULL` argument, succeeded](bug-unchecked-constants.md)
 - [SQLAlchemy reflected enum labels in a scrambled order](bug-enum-label-oids.md)
 - [Only 300 enum labels fitted beside one](bug-enum-labels-beside-one.md)
 - [Two volatile calls got one value](bug-equal-volatile-calls-merged.md)

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.cli.TestCluster.CommandResult;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +80,26 @@ class BackupTest {
         testCluster.createClientProcess("backup", "--output=" + directory.resolve("backup"));
     backup.environment().put("LD_PRELOAD", library.toString());
     return TestCluster.runProcess(backup);
+  }
+
+  @Test
+  void backsUpWithFourDescriptorsPerShard() throws Exception {
+    int shardCount = 64;
+    testCluster.startWithShards(shardCount, 1);
+    ProcessBuilder backup =
+        testCluster.createClientProcess("backup", "--output=" + directory.resolve("backup"));
+    backup
+        .command()
+        .addAll(0, List.of("bash", "-c", "ulimit -n " + 4 * shardCount + "; exec \"$@\"", "bash"));
+    Path outputFile = directory.resolve("backup.log");
+    int exitCode =
+        backup.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start().waitFor();
+
+    assertThat(outputFile).content().contains("Copied shard 1 of " + shardCount);
+    KnownIssue.expectFailure(() -> assertThat(exitCode).isZero());
+    testCluster
+        .runClientCommand("backup", "--output=" + directory.resolve("backup"))
+        .assertSuccess();
   }
 
   CommandResult runRestore(Path dataDirectory, String mode) {

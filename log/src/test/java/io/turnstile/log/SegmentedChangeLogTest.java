@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.log.ChangeLog.AppendResult;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.runtime.DiskFile;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
@@ -207,6 +208,21 @@ class SegmentedChangeLogTest {
       assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
       assertThat(readAndRepair()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void readsBetweenTwoDamagedEntriesAfterARestart() {
+    createLogWithDamageInSecondEntry(20);
+    disk.corruptByte(
+        SegmentFile.getPath(DIRECTORY, INITIAL),
+        chain.subList(0, 5).stream().mapToLong(SegmentFile::getEntryBytes).sum() + 20,
+        0x40);
+    openLog();
+
+    assertReadable(6);
+    KnownIssue.expectFailure(() -> assertReadable(3));
+    assertThat(readAndRepair()).isPositive();
+    assertReadable(3);
   }
 
   @Test

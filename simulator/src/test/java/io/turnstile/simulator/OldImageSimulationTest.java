@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -196,6 +197,24 @@ final class OldImageSimulationTest {
     simulation.runFor(OBSERVATION_TIME);
     assertThat(markedVoter.getHeldNodeId()).isZero();
     assertThat(confirmMove(markedVoter)).isPositive();
+  }
+
+  @Test
+  void confirmationReportsLostCommitsAfterAReboot() {
+    addNodes(2, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    cluster.getNodes().getLast().killProcess();
+    voter.saveImage();
+    commitBarriers(voter, 20);
+    voter.killProcess();
+    voter.restoreImage(/* isWholeMachine= */ false);
+    voter.replaceDirectoryWithCopy();
+    voter.moveToHost("moved", /* isRebooted= */ true);
+    voter.startProcess();
+    simulation.runFor(OBSERVATION_TIME);
+    assertThat(voter.getHeldNodeId()).isZero();
+
+    KnownIssue.expectFailure(() -> assertThatThrownBy(() -> confirmMove(voter)));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.turnstile.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.cli.CommandException;
@@ -19,6 +20,7 @@ import io.turnstile.replication.LogReader;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.RpcMethod;
@@ -296,6 +298,24 @@ final class ArchiveWriterTest {
     writeSmallSegments(original.subList(0, 5));
     writeSmallSegments(original.subList(5, 10));
     assertStopsAfterFault(new SystemDisk()::deleteRecursively, "00000000000000000000.log");
+  }
+
+  @Test
+  void continuesBesideAnObsoletePartWithoutSegments() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered.subList(0, 20);
+    archiveOnce(survivor.batches);
+    var disk = new SystemDisk();
+    disk.listDirectory(directory.resolve("log-000001"), ".*\\.log")
+        .forEach(disk::deleteRecursively);
+    survivor.batches = recovered;
+
+    KnownIssue.expectFailure(
+        () -> assertThatCode(() -> archiveOnce(recovered)).doesNotThrowAnyException());
+
+    var _ = new LogArchive(disk, directory).deleteBefore(getEnd(recovered, 15));
+    archiveOnce(recovered);
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.turnstile.storage.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.storage.ShardException;
+import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,6 +138,24 @@ final class ManifestGuardTest {
     replaceDirectoryWithOlderCopy();
     engine.close();
 
+    assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
+  }
+
+  @Test
+  void olderCopyThatReplacedTheDirectorySurvivesAnInterruptedClose() throws IOException {
+    replaceDirectoryWithOlderCopy();
+    Path expected = readManifestPath();
+    // Fails the first write after RocksDB's close, which leaves the same files as a crash there.
+    Path temporaryPath = Files.createDirectory(shardDirectory.resolve("CURRENT.tmp"));
+    engine.close();
+    Files.delete(temporaryPath);
+
+    KnownIssue.expectFailure(
+        () ->
+            assertThatCode(() -> factory.readCheckpointState(shardDirectory))
+                .doesNotThrowAnyException());
+
+    Files.writeString(shardDirectory.resolve("CURRENT"), expected.getFileName() + "\n");
     assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
   }
 
