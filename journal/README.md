@@ -242,6 +242,10 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [An unsupported date in an unfetched row failed a cursor](bug-unsupported-value-fails-cursor.md)
 - [A `SKIP LOCKED` cursor omitted free rows](bug-skip-locked-cursor-omits-free-rows.md)
 - [A locking cursor returned rows that its transaction had changed](bug-locking-cursor-returns-changed-row.md)
+- [A resumed locking cursor evaluated its conditions differently](bug-resumed-cursor-changes-its-conditions.md)
+- [A sorted portal returned NULL for a locking subquery](bug-sorted-portal-repeats-subquery.md)
+- [A portal lost its advisory locks in a later savepoint](bug-portal-loses-advisory-locks.md)
+- [A locking cursor with a small result gets `53200`](bug-locking-cursor-retains-input.md)
 - [A portal skipped rows after a failed `MOVE`](bug-portal-survives-failed-move.md)
 - [A failed cursor no longer existed after `ROLLBACK TO`](bug-failed-cursor-disappears.md)
 - [A locking cursor raised the error of a later row](bug-locking-cursor-early-error.md)

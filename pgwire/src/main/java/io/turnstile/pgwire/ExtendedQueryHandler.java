@@ -211,10 +211,13 @@ final class ExtendedQueryHandler {
     bound.isStarting = true;
     try {
       Portal portal =
-          session.startWithinBoundary(
-              bound.writeBoundary, hasRowLimit ? () -> session.startForFetching(start) : start);
+          session.startBoundPortal(
+              bound.savepointNumber,
+              () ->
+                  session.startWithinBoundary(
+                      bound.writeBoundary,
+                      hasRowLimit ? () -> session.startForFetching(start) : start));
       bound.releaseWriteBoundary();
-      portal.setBindSavepointNumber(bound.savepointNumber);
       return portal;
     } finally {
       bound.isStarting = false;

@@ -375,6 +375,101 @@ final class PortalTest extends ServerTestBase {
     KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:3 C:FETCH 1 Z:T"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM seats WHERE hall = (%s) LIMIT 3 FOR UPDATE SKIP LOCKED",
+        "SELECT id FROM seats WHERE hall = (%s) ORDER BY id LIMIT 3 FOR UPDATE",
+        "SELECT id FROM seats WHERE hall = (SELECT nextval('numbers')) ORDER BY id LIMIT 3 FOR UPDATE",
+        "WITH h AS (%s) SELECT id FROM seats WHERE hall IN (TABLE h) LIMIT 3 FOR SHARE",
+        "WITH h AS (%s) SELECT s.id FROM seats s, h WHERE hall = h.id ORDER BY 1 LIMIT 3 FOR UPDATE OF s"
+      })
+  void resumedCursorKeepsTheResultOfItsSubquery(String query) throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0); CREATE SEQUENCE numbers");
+    client.query("CREATE TABLE seats (id int PRIMARY KEY, hall int)");
+    client.query("INSERT INTO seats SELECT g, 1 + g / 5 FROM generate_series(1, 9) g");
+    client.query(
+        "DECLARE c CURSOR FOR "
+            + query.replace("%s", "SELECT id FROM items ORDER BY id LIMIT 1 FOR UPDATE"));
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    client.query("UPDATE items SET total = 1 WHERE id = 1; DELETE FROM seats WHERE id = 2");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:3 D:4 C:FETCH 2 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"created::date = '2020-01-01'", "id > current_setting('app.id')::int"})
+  void resumedCursorRepeatsNoRowAfterASettingChanges(String condition) throws IOException {
+    client.query("CREATE TABLE orders (id int PRIMARY KEY, created timestamptz)");
+    client.query(
+        "INSERT INTO orders SELECT g, '2020-01-01 00:00+00'::timestamptz + g * interval '1 h'"
+            + " FROM generate_series(1, 9) g");
+    client.query("SET LOCAL timezone = 'America/New_York'; SET LOCAL app.id = 4");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT id FROM (SELECT * FROM orders ORDER BY id LIMIT 8 FOR UPDATE) l WHERE "
+            + condition);
+    assertThat(client.query("FETCH 2 c")).isEqualTo("T D:5 D:6 C:FETCH 2 Z:T");
+    client.query("SET LOCAL timezone = 'UTC'; SET LOCAL app.id = 0");
+    client.query("DELETE FROM orders WHERE id = 7");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:8 D:9 C:FETCH 2 Z:T");
+    assertThat(client.query("SELECT count(*) FROM orders WHERE " + condition)).contains("D:8 ");
+  }
+
+  @Test
+  void lockingCursorStillIgnoresALaterSetting() throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0); SET LOCAL app.id = 1");
+    client.query("DECLARE c CURSOR FOR SELECT current_setting('app.id') FROM items FOR UPDATE");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    client.query("SET LOCAL app.id = 2");
+    String reply = client.query("FETCH 1 c");
+    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:2 C:FETCH 1 Z:T"));
+  }
+
+  @Test
+  void sortedPortalEvaluatesItsLockingSubqueryBeforeTheFirstRow() throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
+    bindPortal(
+        "SELECT (SELECT id FROM items WHERE id = i.id / i.id FOR UPDATE) FROM items i ORDER BY total");
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    client.query("UPDATE items SET total = 1 WHERE id = 1");
+    assertThat(executePortal(0)).isEqualTo("D:1 D:1 C:SELECT 2 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1 / 0", "ROLLBACK TO a; ROLLBACK TO a"})
+  void portalThatWasBoundBeforeASavepointKeepsItsAdvisoryLocks(String statement)
+      throws IOException {
+    bindPortal("SELECT pg_try_advisory_xact_lock(g) FROM generate_series(1, 2) g");
+    client.query("SAVEPOINT a; SELECT pg_advisory_xact_lock(2), pg_advisory_xact_lock(3)");
+    assertThat(executePortal(2)).startsWith("D:t D:t ");
+    client.query(statement);
+    String probe = "SELECT pg_try_advisory_xact_lock(g) FROM generate_series(1, 3) g";
+    assertThat(connect().query(probe)).contains("D:f D:f D:t ");
+    client.query("ROLLBACK");
+    assertThat(connect().query(probe)).contains("D:t D:t D:t ");
+  }
+
+  @Test
+  void failedPortalThatWasBoundBeforeASavepointReleasesItsAdvisoryLocks() throws IOException {
+    bindPortal("SELECT pg_try_advisory_xact_lock(g), 1 / (2 - g) FROM generate_series(1, 2) g");
+    client.query("SAVEPOINT a");
+    assertThat(executePortal(0)).endsWith("E:22012 Z:E");
+    assertThat(connect().query("SELECT pg_try_advisory_xact_lock(1)")).contains("D:t ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "* FROM jobs ORDER BY id LIMIT 1 OFFSET 490",
+        "length(payload) FROM jobs LIMIT 500"
+      })
+  void lockingCursorStillRetainsValuesThatItDoesNotReturn(String query) throws IOException {
+    client.query("CREATE TABLE jobs (id int PRIMARY KEY, payload text)");
+    client.query("INSERT INTO jobs SELECT g, repeat('x', 10000) FROM generate_series(1, 500) g");
+    assertThat(client.query("DECLARE c CURSOR FOR SELECT " + query + " FOR SHARE"))
+        .isEqualTo("C:DECLARE CURSOR Z:T");
+    KnownIssue.expectFailure(() -> assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20));
+  }
+
   private String fetchAcrossDeletion(String query) throws IOException {
     client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
     client.query("DECLARE c CURSOR FOR SELECT " + query);

@@ -56,6 +56,21 @@ public interface ExecutionContext extends FunctionContext {
     return step.get();
   }
 
+  /** The session's settings at one time. */
+  interface SettingsSnapshot {
+    /** Calls {@code step}, whose expressions read these settings. Timeouts stay current. */
+    <T> T runWithin(Supplier<T> step);
+  }
+
+  default SettingsSnapshot captureSettings() {
+    return Supplier::get;
+  }
+
+  /** Returns whether the statement is the query of {@code DECLARE}. */
+  default boolean isDeclaringCursor() {
+    return false;
+  }
+
   /** Returns whether the statement runs under a cursor or a portal's row limit. */
   default boolean isFetchedInParts() {
     return false;

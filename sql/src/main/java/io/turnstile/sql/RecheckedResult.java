@@ -23,6 +23,10 @@ final class RecheckedResult implements StatementResult {
   private final ExecutionContext context;
   private final Supplier<Frame> frameFactory;
   private final LaterWrites laterWrites;
+
+  /** Under other settings, a replay would not reproduce the fetched rows. */
+  private final ExecutionContext.SettingsSnapshot firstRunSettings;
+
   private @Nullable PlanResult resumedRun;
   private boolean areSequencesChecked;
   private boolean isExhausted;
@@ -39,6 +43,7 @@ final class RecheckedResult implements StatementResult {
     this.transaction = transaction;
     this.context = context;
     this.frameFactory = frameFactory;
+    firstRunSettings = context.captureSettings();
     laterWrites = new LaterWrites(transaction);
     tracker.setChangeTest(laterWrites::containsKey);
     WriteBoundary boundary = context.findWriteBoundary();
@@ -78,7 +83,7 @@ final class RecheckedResult implements StatementResult {
         case RESUME -> {
           tracker.requireResumable();
           Frame frame = frameFactory.get();
-          tracker.resumeQuery(frame, firstRun.getPlan().query());
+          tracker.resumeQuery(frame, firstRun.getPlan().query(), rowCount);
           resumedRun = firstRun.replaceRun(frame, rowCount);
           resumedRun.endMemoryAllowance();
         }
@@ -91,8 +96,7 @@ final class RecheckedResult implements StatementResult {
     try {
       // A subquery that is not tracked can lock rows too.
       transaction.setLockTimeout(context.getLockTimeout());
-      Optional<@Nullable Object[]> row =
-          laterWrites.runHidden(() -> Optional.ofNullable(run.nextRow()));
+      Optional<@Nullable Object[]> row = runAsFirstRun(() -> Optional.ofNullable(run.nextRow()));
       if (run.usesSequences() && !areSequencesChecked) {
         areSequencesChecked = true;
         StatementRepeater.checkCatalogIsCurrent(transaction, context);
@@ -102,6 +106,11 @@ final class RecheckedResult implements StatementResult {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
     }
+  }
+
+  /** Calls {@code step} with the settings and the visible writes of the first run. */
+  private <T> T runAsFirstRun(Supplier<T> step) {
+    return firstRunSettings.runWithin(() -> laterWrites.runHidden(step));
   }
 
   @Override
@@ -138,8 +147,7 @@ final class RecheckedResult implements StatementResult {
   @Override
   public boolean releaseRetainedWrites() {
     return laterWrites.shouldReleaseSavepoint()
-        && laterWrites.runHidden(
-            () -> tracker.tryReadAhead(frameFactory, firstRun.getPlan().query()))
+        && runAsFirstRun(() -> tracker.tryReadAhead(frameFactory, firstRun.getPlan().query()))
         && tryReleaseSavepoint();
   }
 

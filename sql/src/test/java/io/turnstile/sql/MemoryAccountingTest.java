@@ -123,14 +123,14 @@ final class MemoryAccountingTest {
     for (int key = 0; key < 200; key++) {
       locks.lock(createLock(key), AdvisoryLocks.Scope.TRANSACTION, true);
     }
-    Runnable restoreLocks = locks.saveTransactionLocks();
+    Runnable restoreLocks = locks.saveTransactionLocks(1);
     locks.lock(createLock(200), AdvisoryLocks.Scope.TRANSACTION, true);
     restoreLocks.run();
     assertThat(locks.findUnusedLocks()).containsExactly(createLock(200));
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     for (int i = 0; i < 1000; i++) {
-      var _ = locks.saveTransactionLocks();
+      var _ = locks.saveTransactionLocks(1);
       locks.lock(createLock(1), AdvisoryLocks.Scope.TRANSACTION, true);
     }
     // A copy of the locks takes over 6 KB.

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,10 +48,15 @@ public final class SessionLocks implements AdvisoryLocks {
     }
   }
 
-  /** An immutable list, whose tail the savepoints share. */
-  private record LockNode(Lock lock, @Nullable LockNode previous) {}
+  /**
+   * An immutable list, whose tail the savepoints share.
+   *
+   * @param bindSavepointNumber a rollback to a savepoint with a greater number keeps the lock
+   */
+  private record LockNode(Lock lock, long bindSavepointNumber, @Nullable LockNode previous) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLocks.class);
+  private static final long NO_PORTAL = Long.MAX_VALUE;
   private static final int MAX_LOCK_COUNT = 1000;
   private static final long MIN_POLL_MILLIS = 2;
   private static final long MAX_POLL_MILLIS = 100;
@@ -70,6 +76,9 @@ public final class SessionLocks implements AdvisoryLocks {
 
   private volatile @Nullable Lock awaitedLock;
   private long grantCount;
+
+  /** The transaction-level locks that were granted within {@link #runForPortal}. */
+  private @Nullable Set<Lock> portalLocks;
 
   /** The stored locks that were unlocked since the last {@link #releaseUnused}. */
   private final Set<Lock> unlockedLocks = new HashSet<>();
@@ -111,7 +120,10 @@ public final class SessionLocks implements AdvisoryLocks {
       sessionLockCounts = new HashMap<>(sessionLockCounts);
       sessionLockCounts.merge(lock, 1, Integer::sum);
     } else if (!hasTransactionLock(lock)) {
-      transactionLocks = new LockNode(lock, transactionLocks);
+      transactionLocks = new LockNode(lock, NO_PORTAL, transactionLocks);
+    }
+    if (scope != Scope.SESSION && portalLocks != null) {
+      portalLocks.add(lock);
     }
     return true;
   }
@@ -294,9 +306,48 @@ public final class SessionLocks implements AdvisoryLocks {
   /**
    * Like {@link #saveState} for a savepoint, which does not affect the locks with session scope.
    */
-  public Runnable saveTransactionLocks() {
+  public Runnable saveTransactionLocks(long savepointNumber) {
     LockNode savedLocks = transactionLocks;
-    return () -> transactionLocks = savedLocks;
+    return () -> {
+      LockNode node = transactionLocks;
+      transactionLocks = savedLocks;
+      for (; node != null; node = node.previous) {
+        if (node.bindSavepointNumber < savepointNumber) {
+          addPortalLock(node.lock, node.bindSavepointNumber);
+        }
+      }
+    };
+  }
+
+  /**
+   * Calls {@code start}. If it succeeds, its transaction-level locks survive a rollback to any
+   * savepoint after {@code bindSavepointNumber}, as its portal does.
+   */
+  public <T> T runForPortal(long bindSavepointNumber, Supplier<T> start) {
+    Set<Lock> outerLocks = portalLocks;
+    Set<Lock> grantedLocks = new HashSet<>();
+    portalLocks = grantedLocks;
+    try {
+      T result = start.get();
+      for (Lock lock : grantedLocks) {
+        // A repetition of the statement can have discarded the lock.
+        if (hasTransactionLock(lock)) {
+          addPortalLock(lock, bindSavepointNumber);
+        }
+      }
+      return result;
+    } finally {
+      portalLocks = outerLocks;
+    }
+  }
+
+  private void addPortalLock(Lock lock, long bindSavepointNumber) {
+    for (LockNode node = transactionLocks; node != null; node = node.previous) {
+      if (node.bindSavepointNumber <= bindSavepointNumber && node.lock.equals(lock)) {
+        return;
+      }
+    }
+    transactionLocks = new LockNode(lock, bindSavepointNumber, transactionLocks);
   }
 
   public void endTransaction() {

@@ -23,6 +23,9 @@ public record ChangedRowFilter(
     if (tracker != null && tracker.shouldTrack(node)) {
       return tracker.openScan(frame, node);
     }
+    if (tracker != null) {
+      tracker.recordUntrackedOperator(node);
+    }
     long rowBound = node.getRowBound(frame);
     RowCursor lockedRows = node.lockCandidates(frame, rowBound, () -> openInput(frame, node));
     // The statement can change a row after it was locked. Under a bound, none would replace it.
@@ -57,7 +60,7 @@ public record ChangedRowFilter(
         cursor,
         () -> {
           while (cursor.advance()) {
-            if (!isRowChanged(frame, node.keySlots())) {
+            if (!isRowChanged(frame, node)) {
               return true;
             }
           }
@@ -65,10 +68,13 @@ public record ChangedRowFilter(
         });
   }
 
-  private static boolean isRowChanged(Frame frame, int[] keySlots) {
-    for (int slot : keySlots) {
+  private static boolean isRowChanged(Frame frame, LockingNode node) {
+    LockedRowTracker tracker = frame.findRowTracker();
+    for (int slot : node.keySlots()) {
       byte[] key = (byte[]) Objects.requireNonNull(frame.getSlots()[slot]);
-      if (frame.getWrites().isPending(key) || frame.getTransaction().hasHiddenChange(key)) {
+      boolean isChanged =
+          frame.getWrites().isPending(key) || frame.getTransaction().hasHiddenChange(key);
+      if (tracker == null ? isChanged : tracker.checkUntrackedKey(node, key, isChanged)) {
         return true;
       }
     }

@@ -7,6 +7,7 @@ import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.transaction.Transaction;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
@@ -18,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -50,6 +52,7 @@ public final class LockedRowTracker {
   private final ExecutionContext context;
   private final MemoryReservation memory;
   private final boolean canRepeat;
+  private final boolean isSortedPortal;
   private final long randomSeed = ThreadLocalRandom.current().nextLong();
 
   /** The executions of each operator in the first run, by {@link LockingNode#getSkipCountSlot}. */
@@ -74,6 +77,20 @@ public final class LockedRowTracker {
   private final IdentityHashMap<Expression, @Nullable Object> limitCounts =
       new IdentityHashMap<>(2);
 
+  /** For each untracked operator, the index of the first output row for which it was opened. */
+  private final Map<Integer, Integer> firstOutputByOperator = new HashMap<>();
+
+  /** The changed keys that untracked operators have skipped in the first run. */
+  private final Set<ByteBuffer> skippedUntrackedKeys = new HashSet<>();
+
+  /** The cache slots of the uncorrelated subqueries that the second run does not repeat. */
+  private final BitSet sharedCacheSlots = new BitSet();
+
+  private final Frame firstFrame;
+
+  /** The number of output rows that were fetched before the second run. */
+  private long fetchedCount;
+
   private boolean hasFilter;
   private boolean hasSubquery;
   private boolean hasLockingSubquery;
@@ -93,9 +110,11 @@ public final class LockedRowTracker {
   private boolean canReadTables = true;
   private long lockSavepointNumber;
 
-  private LockedRowTracker(Frame frame, boolean canRepeat) {
+  private LockedRowTracker(Frame frame, QueryPlan query, boolean canRepeat) {
     this.canRepeat = canRepeat;
+    firstFrame = frame;
     context = frame.getContext();
+    isSortedPortal = !context.isDeclaringCursor() && hasTopLevelSort(query.root());
     memory = new MemoryReservation(frame);
     isKeyChanged = frame.getTransaction()::hasHiddenChange;
   }
@@ -106,7 +125,7 @@ public final class LockedRowTracker {
    * @param canRepeat whether the effects of {@code query} allow a second run
    */
   public static void trackRows(Frame frame, QueryPlan query, boolean canRepeat) {
-    var tracker = new LockedRowTracker(frame, canRepeat);
+    var tracker = new LockedRowTracker(frame, query, canRepeat);
     tracker.attachToFrame(frame, query);
     LockingNode operator = tracker.linearOperator;
     if (operator == null && !canRepeat) {
@@ -128,7 +147,10 @@ public final class LockedRowTracker {
       if (!canRepeat) {
         return;
       }
-      tracksOutputs = query.outputs().stream().anyMatch(Projection::containsVolatileSubquery);
+      // Except under DECLARE, PostgreSQL evaluates the select list below the sort.
+      tracksOutputs =
+          query.outputs().stream().anyMatch(Projection::containsVolatileSubquery)
+              && !isSortedPortal;
       var visitedSlots = new HashSet<Integer>();
       cacheSlots.clear();
       LockBound.collectIncrementalSlots(
@@ -165,6 +187,15 @@ public final class LockedRowTracker {
         }
       }
     }
+  }
+
+  private static boolean hasTopLevelSort(PlanNode node) {
+    return switch (node) {
+      case Sort _ -> true;
+      case Projection _, CacheReset _, ConstantEvaluation _, LockingNode _ ->
+          hasTopLevelSort(node.getInputs().getFirst());
+      default -> false;
+    };
   }
 
   private void inspectSubqueries(List<Expression> expressions) {
@@ -244,6 +275,12 @@ public final class LockedRowTracker {
         && (linearOperator == null || linearOperator.getSkipCountSlot() == node.getSkipCountSlot());
   }
 
+  void recordUntrackedOperator(LockingNode node) {
+    if (!isResumed) {
+      firstOutputByOperator.putIfAbsent(node.getSkipCountSlot(), outputCount);
+    }
+  }
+
   RowCursor openScan(Frame frame, LockingNode node) {
     if (!isResumed) {
       return addScan(node, node.slots()).openFirstRun(frame);
@@ -315,6 +352,36 @@ public final class LockedRowTracker {
     return isKeyChanged.test(key);
   }
 
+  /**
+   * Returns whether the untracked {@code node} skips {@code key}. If it has contributed to a
+   * fetched row, the second run skips the same keys as the first.
+   */
+  boolean checkUntrackedKey(LockingNode node, byte[] key, boolean isChanged) {
+    if (isResumed) {
+      Integer firstOutput = firstOutputByOperator.get(node.getSkipCountSlot());
+      return (firstOutput != null && firstOutput < fetchedCount)
+          ? skippedUntrackedKeys.contains(ByteBuffer.wrap(key))
+          : isChanged;
+    }
+    if (!recordsOnlyKeys
+        && !hasOverflowed
+        && isChanged
+        && skippedUntrackedKeys.add(ByteBuffer.wrap(key))) {
+      memory.add(key, 2L * MemoryReservation.HASH_ENTRY_BYTES);
+    }
+    return isChanged;
+  }
+
+  /**
+   * Follows the caching of an uncorrelated subquery's result in {@code slot}. If the plan is not
+   * linear, the subquery can share a {@code WITH} query with a tracked operator, and runs again.
+   */
+  void recordSubqueryResult(int slot) {
+    if (linearOperator != null && nestingDepth > 0) {
+      sharedCacheSlots.set(slot);
+    }
+  }
+
   /** Returns whether a later write can affect the remaining output rows. */
   public boolean dependsOnLaterWrites() {
     return isResumed || !uncheckedRows.isEmpty() || (hasOverflowed && checkedEventCount == 0);
@@ -357,8 +424,13 @@ public final class LockedRowTracker {
     return !recordsOnlyKeys && (linearScan == null || !linearScan.hasReturnedInput(outputCount));
   }
 
-  /** Makes the run in {@code frame} the second one. */
-  public void resumeQuery(Frame frame, QueryPlan query) {
+  /** Makes the run in {@code frame} the second one, after {@code fetchedRowCount} output rows. */
+  public void resumeQuery(Frame frame, QueryPlan query, long fetchedRowCount) {
+    fetchedCount = fetchedRowCount;
+    if (fetchedRowCount > 0) {
+      int[] slots = sharedCacheSlots.stream().toArray();
+      frame.restoreSlots(slots, firstFrame.saveSlots(slots));
+    }
     isResumed = true;
     planRandom = new SplittableRandom(randomSeed);
     uncheckedRows.clear();

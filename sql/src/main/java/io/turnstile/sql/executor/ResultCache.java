@@ -4,6 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves.DeferredError;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,13 @@ public record ResultCache(int slot, int[] dependencySlots) {
       throw e;
     }
     frame.getSlots()[slot] = new Entry(frame.saveSlots(dependencySlots), result, memory);
+    LockedRowTracker tracker = frame.findRowTracker();
+    // Other results can hold cursors of this frame.
+    if (tracker != null
+        && dependencySlots.length == 0
+        && (result instanceof Optional || result instanceof SubqueryExpressions.RowSet)) {
+      tracker.recordSubqueryResult(slot);
+    }
     return result;
   }
 

@@ -395,7 +395,7 @@ final class CommandExecutor {
             block.getLastSavepointNumber(),
             MemoryPool.estimateSizeBytes(parameters),
             () ->
-                context.startForFetching(
+                context.startCursor(
                     () -> executeWithAdvisoryLocks(declare.query(), parameters, false)));
   }
 

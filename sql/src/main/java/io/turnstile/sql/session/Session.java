@@ -175,6 +175,16 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** Calls {@code start} for a portal that was bound after savepoint {@code savepointNumber}. */
+  public Portal startBoundPortal(long savepointNumber, Supplier<Portal> start) {
+    Portal portal =
+        savepointNumber < block.getLastSavepointNumber()
+            ? context.getAdvisoryLocks().runForPortal(savepointNumber, start)
+            : start.get();
+    portal.setBindSavepointNumber(savepointNumber);
+    return portal;
+  }
+
   /** Calls {@code start} for a portal whose rows the client fetches with a row limit. */
   public Portal startForFetching(Supplier<Portal> start) {
     return context.startForFetching(start);

@@ -106,10 +106,14 @@ final class Settings {
   }
 
   @Nullable String findValue(String name) {
+    return findValue(name, state);
+  }
+
+  @Nullable String findValue(String name, State source) {
     String key = Strings.toLowerCase(name);
-    String value = state.currentValues.get(key);
+    String value = source.currentValues.get(key);
     if (value == null && TRANSACTION_MODES.contains(key)) {
-      return findValue("default_" + key);
+      return findValue("default_" + key, source);
     }
     return value != null
         ? value

@@ -58,6 +58,8 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private boolean canComputeRows = true;
   private @Nullable WriteBoundary writeBoundary;
   private boolean isFetchedInParts;
+  private boolean isDeclaringCursor;
+  private @Nullable CapturedSettings activeSnapshot;
   private long lastSavepointNumber;
   private @Nullable RandomGenerator random;
 
@@ -171,6 +173,42 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     } finally {
       isFetchedInParts = false;
     }
+  }
+
+  /** Like {@link #startForFetching}, for the query of {@code DECLARE}. */
+  <T> T startCursor(Supplier<T> start) {
+    isDeclaringCursor = true;
+    try {
+      return startForFetching(start);
+    } finally {
+      isDeclaringCursor = false;
+    }
+  }
+
+  @Override
+  public boolean isDeclaringCursor() {
+    return isDeclaringCursor;
+  }
+
+  private final class CapturedSettings implements SettingsSnapshot {
+    private final Settings.State state = settings.getState();
+    private final OutputStyle outputStyle = settings.getOutputStyle();
+
+    @Override
+    public <T> T runWithin(Supplier<T> step) {
+      CapturedSettings previous = activeSnapshot;
+      activeSnapshot = this;
+      try {
+        return step.get();
+      } finally {
+        activeSnapshot = previous;
+      }
+    }
+  }
+
+  @Override
+  public SettingsSnapshot captureSettings() {
+    return new CapturedSettings();
   }
 
   @Override
@@ -347,7 +385,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
 
   @Override
   public OutputStyle getOutputStyle() {
-    return settings.getOutputStyle();
+    return activeSnapshot != null ? activeSnapshot.outputStyle : settings.getOutputStyle();
   }
 
   @Override
@@ -367,7 +405,8 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
 
   @Override
   public @Nullable String getSetting(String name) {
-    return settings.findValue(name);
+    return settings.findValue(
+        name, activeSnapshot != null ? activeSnapshot.state : settings.getState());
   }
 
   @Override

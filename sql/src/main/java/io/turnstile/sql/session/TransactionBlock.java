@@ -310,12 +310,13 @@ final class TransactionBlock {
     boolean isStateShared = !savepoints.isEmpty() && savepoints.getLast().settings.equals(state);
     long sizeBytes = SAVEPOINT_BYTES + (isStateShared ? 0 : state.estimateHeapBytes());
     savepointMemory.reserve(sizeBytes + MARK_BYTES);
-    Runnable restoreLocks = context.getAdvisoryLocks().saveTransactionLocks();
+    long number = context.allocateSavepointNumber();
+    Runnable restoreLocks = context.getAdvisoryLocks().saveTransactionLocks(number);
     Runnable restoreConstraints = context.getDeferredConstraints().saveState();
     savepoints.add(
         new Savepoint(
             name,
-            context.allocateSavepointNumber(),
+            number,
             storage.createSavepoint(),
             isStateShared ? savepoints.getLast().settings : state,
             () -> {
