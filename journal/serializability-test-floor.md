@@ -8,6 +8,7 @@ Found by running the module's tests after [a change to staging](bug-loads-starve
 The floor failed in one of them before, and in five after. Twice as many transactions did not help: the spread grew with them.
 
 **Fix.** Every third transaction is retried until it commits, within the same timeout. More than a third of the others must commit, counted over all seeds of a workload.
+An independent tester (a model) showed that this alone misses spurious conflicts in a few seeds, so the floor for each seed remains, except with both staging and a hot counter.
 
 **What the new test shows beyond its fixed seeds.** With staging and a hot counter, 5 of 200 seeds fail, and 1 of 200 did before staged transactions waited for row locks. No history was wrong.
 Without failovers those runs take 6.6 s of simulated time instead of 4.8 s.

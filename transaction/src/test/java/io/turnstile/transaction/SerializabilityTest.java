@@ -77,7 +77,7 @@ final class SerializabilityTest {
 
   /**
    * For each workload, whether the transactions with limited retries committed (1) or not (0). The
-   * share in a single seed varies too much to have a useful lower limit.
+   * share in a single seed with staging and a hot counter varies too much to have a lower limit.
    */
   private static final Map<Integer, IntSummaryStatistics> OUTCOMES_BY_WORKLOAD = new HashMap<>();
 
@@ -120,11 +120,18 @@ final class SerializabilityTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
     checkHistory();
+    IntSummaryStatistics outcomes =
+        executions.stream()
+            .filter(execution -> !execution.mustCommit)
+            .mapToInt(execution -> execution.commitPosition == null ? 0 : 1)
+            .summaryStatistics();
+    if (!(shouldStage && hasHotCounter)) {
+      assertThat(outcomes.getAverage()).isGreaterThan(0.25);
+    }
     synchronized (OUTCOMES_BY_WORKLOAD) {
-      executions.stream()
-          .filter(execution -> !execution.mustCommit)
-          .mapToInt(execution -> execution.commitPosition == null ? 0 : 1)
-          .forEach(OUTCOMES_BY_WORKLOAD.computeIfAbsent(seed % 7, _ -> new IntSummaryStatistics()));
+      OUTCOMES_BY_WORKLOAD
+          .computeIfAbsent(seed % 7, _ -> new IntSummaryStatistics())
+          .combine(outcomes);
     }
     cluster.simulation.runUntil(
         () -> cluster.nodes.stream().allMatch(node -> node.replica.getOpenViewCount() == 0),
