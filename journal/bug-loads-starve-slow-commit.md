@@ -9,9 +9,9 @@ and writers into its protected reads waited as long. In another case, updates of
 The previous fix applied only to commits that read the stage directory, and its check failed for the same reason. It also took an update of a parent row for a change of an existence read.
 
 **Fix.** A new stage invalidates only its relation's writers, which must look for its markers. Readers depend on it only once it is published.
-Every refused commit with slow reads lets the sequencer check them, and repeats only its existence reads.
+Every refused commit with slow reads lets the sequencer check them, and repeats only its existence reads. A tester starved that version with 100,000 of those, so the sequencer checks them too if there are over 4,096.
 Successful loads into other keys of the read table still starved it, so a commit that has protected its reads also delays all publications in their relations.
 
-**Cost.** One more hash in a commit for each written relation. A load can wait for up to eight rounds of such commits.
+**Cost.** One more hash in a commit for each written relation. A load can wait for up to eight rounds of such commits. A starving commit with over 4,096 unstaged existence reads still delays updates of those rows.
 
-**Test.** `SlowRefreshTest.commitsBesideRepeatedLoads`, `commitsBesideRepeatedPublicationsOutsideItsRange` and `updatesOfAParentRowDoNotRepeatTheScan`.
+**Test.** `SlowRefreshTest.commitsBesideRepeatedLoads`, `commitsBesideRepeatedPublicationsOutsideItsRange`, `commitsDespiteManySlowExistenceReads` and `updatesOfAParentRowDoNotRepeatTheScan`.

@@ -103,6 +103,32 @@ final class SlowRefreshTest {
   }
 
   @Test
+  void commitsDespiteManySlowExistenceReads() {
+    int parentCount = 5000;
+    cluster.simulation.await(
+        cluster.runWithRetries(
+            1,
+            writer -> {
+              for (int i = 0; i < parentCount; i++) {
+                writer.put(createKey(4, i), TestKeys.encodeValue(1));
+              }
+            }));
+    Transaction change = cluster.beginStrict(1);
+    change.put(createKey(1, 1), new byte[2 << 20]);
+    cluster.simulation.await(change.stageWritesIfNeeded());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    for (int i = 0; i < parentCount; i++) {
+      assertThat(change.containsKey(createKey(4, i))).isTrue();
+    }
+    cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofMillis(30));
+
+    CompletableFuture<LogPosition> commit = change.commit();
+    runUntilDone(commit, 120, false);
+
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
   void conflictsWithTheDeletionOfAParentRow() {
     CompletableFuture<LogPosition> commit = startSlowCommit();
     runUntilDone(commit, 6, false);

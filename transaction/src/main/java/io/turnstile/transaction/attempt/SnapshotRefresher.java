@@ -29,6 +29,9 @@ final class SnapshotRefresher {
   /** A shorter comparison leaves a snapshot about as recent as a round trip does. */
   private static final Duration LONG_COMPARISON_DURATION = Duration.ofMillis(100);
 
+  /** More would make a long comparison, so the sequencer validates them like other reads. */
+  private static final int MAX_REPEATED_EXISTENCE_READ_COUNT = 4096;
+
   private final Attempt attempt;
   private final Supplier<CompletableFuture<Long>> readIndexes;
   private final OriginContext context;
@@ -216,7 +219,7 @@ final class SnapshotRefresher {
 
   /**
    * Moves to a snapshot at or after {@code position} if the sequencer then confirms that no write
-   * since the current snapshot has touched the reads. Only existence reads are repeated.
+   * since the current snapshot has touched the reads. Only a few existence reads are repeated.
    */
   private CompletableFuture<Boolean> tryMoveWithoutComparison(
       RemoteTransaction validator, long position) {
@@ -235,7 +238,7 @@ final class SnapshotRefresher {
                         isValid ->
                             isValid
                                 ? compareReads(
-                                    reads.listExistenceReads(),
+                                    listRepeatedReads(),
                                     CompletableFuture.completedFuture(snapshot),
                                     this::moveToSnapshot)
                                 : CompletableFuture.completedFuture(false)),
@@ -245,9 +248,18 @@ final class SnapshotRefresher {
   private CompletableFuture<Boolean> validateReads(RemoteTransaction validator) {
     attempt.checkReadSetIsComplete();
     var plan = new CommitPlan(attempt.getSnapshot());
-    reads.addValueReadsTo(plan);
+    if (listRepeatedReads().isEmpty()) {
+      reads.addTo(plan, 0);
+    } else {
+      reads.addValueReadsTo(plan);
+    }
     return makeCancelable(validator.commitWithoutLocks(plan), _ -> {})
         .thenApply(OptionalLong::isPresent);
+  }
+
+  private List<ReadSet.Read> listRepeatedReads() {
+    List<ReadSet.Read> existenceReads = reads.listExistenceReads();
+    return existenceReads.size() <= MAX_REPEATED_EXISTENCE_READ_COUNT ? existenceReads : List.of();
   }
 
   private void closeIfUnused(Snapshot snapshot) {
