@@ -10,10 +10,11 @@ Separately, `SELECT pg_advisory_unlock(1); SELECT pg_advisory_lock(2)` as one st
 **Fix.** Requests and renewals obey timeouts and cancel requests until their commit is sent. A release passes to the background after 1 s if the statement is
 interrupted or the sequencer does not respond. The errors now come after 3 s and 35 s.
 
-An implicit transaction that has not written releases a lock at the unlock. If the session held it before the transaction, a retry would repeat
-the earlier statements without it. Such a lock is released once the rest of the query string only reads, output is sent, or a statement waits for another advisory lock.
+An implicit transaction that has not written releases an unlocked lock once the rest of the query string only reads, output is sent, or a statement waits for another advisory lock.
+Until then a retry needs it. The first version released a lock that the same string had taken at its unlock. An independent tester (a model) then got `40P01`,
+because the retry requested it while holding the first attempt's row locks (`retryDoesNotWaitForALockThatItsQueryStringUnlocked`).
 
-**Cost.** After that release the node does not retry a conflict, as in an explicit block.
+**Cost.** After the release of a lock that the session held before the transaction, the node does not retry a conflict, as in an explicit block.
 
 **Open.** Such a lock stays while a later statement waits for a row. Releasing it always was rejected, because `SELECT pg_advisory_unlock(1); UPDATE ...` would then get `40001`.
 The removal of a failed online change still waits up to 30 s for a sequencer, because the change would otherwise stay declared.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,30 @@ final class AdvisoryLockRetryTest extends ServerTestBase {
     other.query("ROLLBACK");
     assertThat(client.readUntil('Z')).doesNotContain("E:");
     KnownIssue.expectFailure(() -> assertThat(isReleased).isTrue());
+  }
+
+  /** The retry inherits row locks, so a wait for the advisory lock could deadlock. */
+  @Test
+  void retryDoesNotWaitForALockThatItsQueryStringUnlocked() throws IOException {
+    var attemptCount = new AtomicInteger();
+    replica.setLockListener(
+        () -> {
+          if (attemptCount.getAndIncrement() == 0) {
+            try {
+              other.query("SELECT pg_try_advisory_lock(1)");
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            throw new TransactionException(
+                TransactionException.Reason.CONFLICT, "injected conflict");
+          }
+        });
+    client.query("SET lock_timeout = '1s'");
+    assertThat(
+            client.query(
+                "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1); SELECT FROM items FOR UPDATE SKIP LOCKED"))
+        .doesNotContain("E:");
+    assertThat(attemptCount).hasValue(2);
   }
 
   /** Fails the next {@code failureCount} requests of {@code SKIP LOCKED} with a conflict. */

@@ -85,7 +85,7 @@ public final class SessionLocks implements AdvisoryLocks {
 
   /**
    * Stored locks that guard nothing, and are kept for a retry: those of an earlier attempt, and
-   * those of {@link #releaseUnusedUnlessRetryNeedsThem}.
+   * those of {@link #retainUnusedLocks}.
    */
   private final Set<Lock> retainedLocks = new HashSet<>();
 
@@ -375,9 +375,9 @@ public final class SessionLocks implements AdvisoryLocks {
     }
   }
 
-  /** Like {@link #releaseUnused}, but retains the locks whose release would prevent a retry. */
-  public void releaseUnusedUnlessRetryNeedsThem() {
-    findUnusedLocks().stream().filter(initialLocks::contains).forEach(retainedLocks::add);
+  /** Keeps the unused locks for a possible retry, until {@link #releaseRetainedLocks}. */
+  public void retainUnusedLocks() {
+    retainedLocks.addAll(findUnusedLocks());
     releaseUnused();
   }
 

@@ -372,7 +372,7 @@ final class CommandExecutor {
       locks.releaseUnused();
     } else if (!isLastStatement) {
       block.getStorage().validateReads();
-      locks.releaseUnusedUnlessRetryNeedsThem();
+      locks.retainUnusedLocks();
     }
   }
 
