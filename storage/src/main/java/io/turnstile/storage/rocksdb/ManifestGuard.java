@@ -1,5 +1,6 @@
 package io.turnstile.storage.rocksdb;
 
+import io.turnstile.runtime.SystemDisk;
 import io.turnstile.storage.ShardException;
 import java.io.IOException;
 import java.io.Serial;
@@ -114,7 +115,7 @@ final class ManifestGuard {
     try {
       if (readCurrentFile().equals(expected)
           || !CURRENT_PATTERN.matcher(expected).matches()
-          || !Files.exists(directory.resolve(expected.strip()))) {
+          || !new SystemDisk().exists(directory.resolve(expected.strip()))) {
         return;
       }
       Path temporaryPath = directory.resolve("CURRENT.tmp");
@@ -122,8 +123,7 @@ final class ManifestGuard {
       syncPath(temporaryPath);
       Files.move(temporaryPath, directory.resolve("CURRENT"), StandardCopyOption.ATOMIC_MOVE);
       syncPath(directory);
-
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       logger.error(
           "Cannot restore CURRENT in directory={} to manifest={}", directory, expected.strip(), e);
     }
