@@ -18,7 +18,10 @@ later commits that no shard had flushed or no archive had read. It now respects 
 
 **Rejected.** A timeout in the replica, which cannot tell whether the peer's own shards wait for the same entry.
 
-**Cost.** The copy begins after about 10 s, or 70 s for a node's own damage. It also begins if the only intact copy is on a node that is down.
+**Cost.** The copy begins after about 10 s, or 70 s for a node's own damage.
+
+**Second fix, and what stays open.** The first version did not wait for members that were down. An independent tester (a model) predicted, and its script showed, that a replica whose log ended
+inside the damage then discarded the only copy of seven unarchived entries. Now every member must answer that it lacks the entry. While one is down, or has only a part of the damaged range, the stall remains.
 
 **Tests.** `DamagedBacklogTest`, `RelayTailTest.keepsDamageThatOnlyAPeerFromBeforeTheRecoveryHasPurged`, and in `SegmentedChangeLogTest`
 `offersTheLogAfterUnrepairableDamageOnlyWhileNoShardNeedsIt` and `discardKeepsPinnedEntriesUnlessAnIrrevocablePinNeedsTheDamagedOne`.

@@ -76,9 +76,12 @@ final class LogRepairer {
     if (!members.hasNext()) {
       if (isPurgedOnPeer && (haveAllAnswered || ++failedRoundCount >= MAX_PARTIAL_ROUND_COUNT)) {
         failedRoundCount = 0;
-        modifyLog(cursor, context.changeLog()::discardDamage, () -> finishFailedRound(cursor));
+        modifyLog(
+            cursor,
+            context.changeLog()::discardDamage,
+            () -> finishFailedRound(cursor, haveAllAnswered));
       } else {
-        finishFailedRound(cursor);
+        finishFailedRound(cursor, haveAllAnswered);
       }
       return;
     }
@@ -144,14 +147,15 @@ final class LogRepairer {
             });
   }
 
-  private void finishFailedRound(Cursor cursor) {
+  private void finishFailedRound(Cursor cursor, boolean haveAllAnswered) {
     int roundCount = roundCountsByDamage.merge(cursor, 1, Integer::sum);
     if (roundCount == UNREPAIRABLE_ROUND_COUNT) {
       logger.warn(
-          "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards",
+          "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards once every member has answered that it has no part of it",
           cursor.position());
     }
-    if (roundCount >= UNREPAIRABLE_ROUND_COUNT) {
+    // A member whose log ends inside the damage would discard the last copy of those entries.
+    if (roundCount >= UNREPAIRABLE_ROUND_COUNT && haveAllAnswered) {
       context.changeLog().markUnrepairable(cursor);
       boolean isPinned =
           context

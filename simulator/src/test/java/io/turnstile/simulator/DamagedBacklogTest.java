@@ -9,11 +9,14 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A node returns while every peer has a damaged entry in the log that it has missed. */
@@ -106,6 +109,45 @@ final class DamagedBacklogTest {
         .isTrue();
     nodes.forEach(SimulatedNode::checkContents);
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
+  }
+
+  /** The stopped replica could have the last copy of some entries, and discard it at its return. */
+  @Test
+  void damageDoesNotCountAsPurgedWhileAMemberIsDown() {
+    cluster.addNodes(1, 1);
+    operator.waitForAll(SimulatedNode::isServing, "serve");
+    cluster.addNodes(3, 0);
+    waitUntilAllServeAndVote();
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(SimulatedNode::markFaulted);
+    ChangeLog log = nodes.getFirst().getCore().getChangeLog();
+    Map<Boolean, List<SimulatedNode>> nodesByVote =
+        nodes.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    node ->
+                        log.getLatestMembership()
+                            .orElseThrow()
+                            .findMember(node.getStatus().orElseThrow().nodeId())
+                            .orElseThrow()
+                            .isVoter()));
+    SimulatedNode stopped = nodesByVote.get(false).getFirst();
+    SimulatedNode returning = nodesByVote.get(true).getLast();
+    stopped.killProcess();
+    returning.killProcess();
+    simulation.runFor(Duration.ofSeconds(5));
+    Cursor cursor = log.getLastBounds().end();
+    simulation.runFor(Duration.ofSeconds(45));
+    nodes.forEach(node -> corruptEntryAfter(node, cursor));
+
+    returning.startProcess();
+    boolean isServing = simulation.pollUntil(returning::isServing, Duration.ofMinutes(1));
+
+    assertThat(log.findDamage()).isPresent();
+    assertThat(log.getOfferedBounds()).isEqualTo(log.getBounds());
+    KnownIssue.expectFailure(() -> assertThat(isServing).isTrue());
+    stopped.startProcess();
+    simulation.runUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing), TIMEOUT);
   }
 
   @Test
