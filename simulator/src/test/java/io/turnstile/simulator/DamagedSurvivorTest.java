@@ -2,13 +2,18 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.join.JoinStatus;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.storage.ShardException;
+import io.turnstile.testing.KnownIssue;
+import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
@@ -208,6 +213,136 @@ final class DamagedSurvivorTest {
 
     assertThat(simulation.pollUntil(damaged::isServing, TIMEOUT)).isTrue();
     damaged.checkContents();
+  }
+
+  @Test
+  void intactShardSurvivesTheLossOfItsSourceDuringARepair() {
+    SimulatedNode survivor = startIdleSurvivorWithTableFiles();
+    List<Path> tableNames = listTableNames(survivor, 1);
+    assertThat(tableNames).isNotEmpty();
+    List<Path> oldDownloads = listDownloads(survivor);
+    failShardWithTransientReadErrors(survivor, 1);
+    simulation.runUntil(() -> !oldDownloads.containsAll(listDownloads(survivor)), TIMEOUT);
+    nodes.getFirst().killProcess();
+    simulation.runFor(TIMEOUT);
+    List<Path> remainingNames = listTableNames(survivor, 1);
+    restartNode(survivor);
+
+    Throwable failure = catchThrowable(() -> planRecovery(survivor));
+
+    KnownIssue.expectFailure(() -> assertThat(remainingNames).containsAll(tableNames));
+    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("no complete and verified copy");
+  }
+
+  @Test
+  void votersWithDamageInTheSameShardServeAgain() {
+    var _ = startNodes(2, /* clientCount= */ 1);
+    simulation.runUntil(
+        () -> cluster.getRaftChecker().getCommittedVoterNodeIds().size() == 3, TIMEOUT);
+    nodes.forEach(SimulatedNode::stopClients);
+    simulation.runFor(SETTLING_TIME);
+    nodes.forEach(node -> flushShard(node, 1));
+    for (SimulatedNode node : nodes) {
+      assertThat(listTableNames(node, 1)).isNotEmpty();
+      corruptTableFiles(node, 1);
+    }
+    // Two nodes detect their damage while the third still offers the shard.
+    List<SimulatedNode> repairingNodes = nodes.subList(1, 3);
+    for (SimulatedNode node : repairingNodes) {
+      var _ =
+          node.runCommand(
+              core ->
+                  core.getStore().readShardCursor(1, SHARD_COUNT, /* shouldVerifyTables= */ true));
+    }
+    simulation.runUntil(() -> repairingNodes.stream().noneMatch(SimulatedNode::isServing), TIMEOUT);
+    simulation.runFor(TIMEOUT);
+
+    boolean areAllServing =
+        simulation.pollUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing), TIMEOUT);
+
+    KnownIssue.expectFailure(() -> assertThat(areAllServing).isTrue());
+  }
+
+  @Test
+  void reopensAnIntactShardWithoutASequencer() {
+    SimulatedNode survivor = startIdleSurvivorWithTableFiles();
+    nodes.getFirst().killProcess();
+    failShardWithTransientReadErrors(survivor, 1);
+    simulation.runFor(TIMEOUT.multipliedBy(3));
+
+    Throwable failure = catchThrowable(() -> planRecovery(survivor));
+
+    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("no complete and verified copy");
+    // The read errors have changed no file, so a restart opens the shard.
+    restartNode(survivor);
+    recoverAndCheckContents(List.of(survivor));
+  }
+
+  private SimulatedNode startIdleSurvivorWithTableFiles() {
+    SimulatedNode survivor = startNodes(1, /* clientCount= */ 1).getFirst();
+    // Flushes on the survivor alone make its table files differ from the source's.
+    for (int i = 0; i < 2; i++) {
+      simulation.runFor(Duration.ofSeconds(5));
+      flushShard(survivor, 1);
+      survivor.getDisk().deleteRecursively(Path.of("/checkpoint-1"));
+    }
+    simulation.runFor(SETTLING_TIME);
+    nodes.forEach(SimulatedNode::stopClients);
+    simulation.runFor(SETTLING_TIME);
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      flushShard(survivor, shardIndex);
+    }
+    return survivor;
+  }
+
+  /**
+   * Fails a checkpoint and the store's immediate reopening of the shard, then clears the errors.
+   */
+  private void failShardWithTransientReadErrors(SimulatedNode node, int shardIndex) {
+    Path directory = Path.of("/failed-checkpoint");
+    node.getDisk()
+        .injectErrors(
+            (operation, path) -> {
+              if (path.equals(directory.resolve("empty"))) {
+                throw new ShardException(ShardException.Kind.DEVICE_ERROR, "Input/output error");
+              }
+              return operation == SimulatedDisk.Operation.READ
+                  && path.startsWith(
+                      SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-" + shardIndex))
+                  && path.toString().endsWith(".table");
+            });
+    var _ =
+        node.runCommand(
+            core -> core.getStore().createCheckpoint(shardIndex, LogPosition.ZERO, directory));
+    simulation.runUntil(
+        () -> node.getStatus().orElseThrow().phase() == JoinStatus.Phase.COPYING, TIMEOUT);
+    node.getDisk().clearErrors();
+    assertThat(simulation.getCounts()).containsKey("ioErrors.READ");
+  }
+
+  /** Includes the table files in the shard's spare directory. */
+  private static List<Path> listTableNames(SimulatedNode node, int shardIndex) {
+    Path directory = SimulatedNode.DATA_DIRECTORY.resolve("shards");
+    return node.getDisk().listNonEmptyFiles(directory).stream()
+        .filter(
+            path ->
+                path.startsWith(directory.resolve("shard-" + shardIndex))
+                    || path.startsWith(directory.resolve("spare-" + shardIndex)))
+        .filter(path -> path.toString().endsWith(".table"))
+        .map(Path::getFileName)
+        .toList();
+  }
+
+  private static List<Path> listDownloads(SimulatedNode node) {
+    return node.getDisk().listDirectory(SimulatedNode.DATA_DIRECTORY.resolve("incoming"));
+  }
+
+  private void restartNode(SimulatedNode node) {
+    node.killProcess();
+    node.startProcess();
+    simulation.runFor(TIMEOUT);
   }
 
   /** Returns the last {@code survivorCount} nodes. */
