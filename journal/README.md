@@ -438,7 +438,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Reverse scans stepped through a dropped relation](bug-index-commit-stalls.md)
 - [A large transaction's `COMMIT` never ended](bug-heartbeat-starves-staged-commit.md)
 - [Repeated loads kept a commit with slow reads from ending](bug-loads-starve-slow-commit.md)
-- [The floor of `SerializabilityTest` failed by chance](serializability-test-floor.md)
+- [The floor of `SerializabilityTest` failed after a change to staging](serializability-test-floor.md)
 - [After an outage, other nodes deleted a live origin's stages](bug-stages-taken-over-after-outage.md)
 - [A staged write ignored row locks](bug-staged-write-ignores-row-locks.md)
 - [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)

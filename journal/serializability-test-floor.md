@@ -1,16 +1,18 @@
-# The floor of `SerializabilityTest` failed by chance
+# The floor of `SerializabilityTest` failed after a change to staging
 
 Found by running the module's tests after [a change to staging](bug-loads-starve-slow-commit.md).
 
 **How it showed.** Two of the 84 fixed seeds committed 12 of 48 transactions, and the test required more than a quarter. Both histories were serializable.
 
-**Cause.** Its clients give up at random, and any change of the messages draws new histories. For staged transactions with a hot counter, the mean was 21.7 commits before the change and 21.6 after it, over 200 seeds.
+**Cause.** Chance is likely, but a regression is not excluded. Its clients give up at random, and any change of the messages draws new histories. For staged transactions with a hot counter, the mean was 21.7 commits before the change and 21.6 after it, over 200 seeds.
 The floor failed in one of them before, and in five after. Twice as many transactions did not help: the spread grew with them.
 
-**Fix.** Every third transaction is retried until it commits, within the same timeout. More than a third of the others must commit, counted over all seeds of a workload.
+**Outcome.** The test is unchanged, and the change to staging is undone. Two reviews (by models) found the following replacement less strict.
+
+**Rejected replacement.** Every third transaction is retried until it commits, within the same timeout. More than a third of the others must commit, counted over all seeds of a workload.
 An independent tester (a model) showed that this alone misses spurious conflicts in a few seeds, so the floor for each seed remains, except with both staging and a hot counter.
 
-**What the new test shows beyond its fixed seeds.** With staging and a hot counter, 5 of 200 seeds fail, and 1 of 200 did before staged transactions waited for row locks. No history was wrong.
+**What the replacement showed beyond its fixed seeds.** With staging and a hot counter, 5 of 200 seeds fail, and 1 of 200 did before staged transactions waited for row locks. No history was wrong.
 Without failovers those runs take 6.6 s of simulated time instead of 4.8 s.
 
 - In one, four transactions aborted each other for the whole minute, while a failover every 0.2 s removed their table locks.

@@ -16,10 +16,8 @@ import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +25,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -66,20 +62,12 @@ final class SerializabilityTest {
     private final List<Step> steps = new ArrayList<>();
     private final List<String> observations = new ArrayList<>();
     private boolean shouldPrefetchReadIndex;
-    private boolean mustCommit;
-    private Supplier<CompletableFuture<Transaction>> starter;
     private long positionAtBegin;
     private long positionAtEnd;
     private LogKey logKey;
     private Transaction.Savepoint savepoint;
     private LogPosition commitPosition;
   }
-
-  /**
-   * For each workload, whether the transactions with limited retries committed (1) or not (0). The
-   * share in a single seed with staging and a hot counter varies too much to have a lower limit.
-   */
-  private static final Map<Integer, IntSummaryStatistics> OUTCOMES_BY_WORKLOAD = new HashMap<>();
 
   private final List<Execution> executions = new ArrayList<>();
   private TestCluster cluster;
@@ -120,29 +108,11 @@ final class SerializabilityTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
     checkHistory();
-    IntSummaryStatistics outcomes =
-        executions.stream()
-            .filter(execution -> !execution.mustCommit)
-            .mapToInt(execution -> execution.commitPosition == null ? 0 : 1)
-            .summaryStatistics();
-    if (!(shouldStage && hasHotCounter)) {
-      assertThat(outcomes.getAverage()).isGreaterThan(0.25);
-    }
-    synchronized (OUTCOMES_BY_WORKLOAD) {
-      OUTCOMES_BY_WORKLOAD
-          .computeIfAbsent(seed % 7, _ -> new IntSummaryStatistics())
-          .combine(outcomes);
-    }
+    assertThat(executions.stream().filter(execution -> execution.commitPosition != null).count())
+        .isGreaterThan(executions.size() / 4);
     cluster.simulation.runUntil(
         () -> cluster.nodes.stream().allMatch(node -> node.replica.getOpenViewCount() == 0),
         Duration.ofSeconds(1));
-  }
-
-  @AfterAll
-  static void checkCommittedShares() {
-    OUTCOMES_BY_WORKLOAD.forEach(
-        (workload, outcomes) ->
-            assertThat(outcomes.getAverage()).as("workload=%d", workload).isGreaterThan(1.0 / 3));
   }
 
   private void scheduleFailover() {
@@ -161,8 +131,6 @@ final class SerializabilityTest {
     }
     var execution = new Execution();
     executions.add(execution);
-    // Its client finishes only after the commit, so a third of each history commits in time.
-    execution.mustCommit = executions.size() % 3 == 0;
     boolean isReadOnly = random.nextInt(3) == 0;
     if (hasHotCounter) {
       execution.steps.add(new Step.Increment(createKey(3, 0)));
@@ -183,9 +151,10 @@ final class SerializabilityTest {
           execution.positionAtEnd = cluster.getCommittedCursor().position().value();
           runClient(history, remainingCount - 1);
         };
-    Origin origin = cluster.nodes.get(random.nextInt(NODE_COUNT)).origin;
-    execution.starter = () -> origin.begin(freshness, history);
-    runAttempt(execution.starter.get(), execution, next);
+    runAttempt(
+        cluster.nodes.get(random.nextInt(NODE_COUNT)).origin.begin(freshness, history),
+        execution,
+        next);
   }
 
   private void runAttempt(
@@ -219,10 +188,9 @@ final class SerializabilityTest {
                 assertThat(failure).isInstanceOf(TransactionException.class);
                 Reason reason = ((TransactionException) failure).getReason();
                 assertThat(reason).isIn(Reason.CONFLICT, Reason.DEADLOCK);
-                if (reason == Reason.CONFLICT && (execution.mustCommit || random.nextInt(4) > 0)) {
+                if (reason == Reason.CONFLICT && random.nextInt(4) > 0) {
+
                   runAttempt(transaction.retry(), execution, next);
-                } else if (execution.mustCommit) {
-                  runAttempt(execution.starter.get(), execution, next);
                 } else {
                   next.run();
                 }

@@ -120,7 +120,7 @@ public final class StageService {
                 if (waitCount == MAX_WAIT_COUNT) {
                   takeOverPublishedStages(plan, stage.relationId());
                 }
-                plan.invalidateWriters(stage.relationId());
+                plan.invalidateRelation(stage.relationId());
               }
               plan.updateDirectory(current -> current.withLast(stages));
             })
