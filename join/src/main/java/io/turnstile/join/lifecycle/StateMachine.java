@@ -26,6 +26,7 @@ final class StateMachine {
 
   private State state = new State.ResolvingIdentity();
   private boolean hasLog;
+  private boolean hasStartedLog;
   private boolean isTailLost;
   private boolean hasUnverifiedShards;
 
@@ -53,6 +54,7 @@ final class StateMachine {
           case Event.LogStarted _ -> {
             checkState(State.StartingLog.class, event);
             hasLog = true;
+            hasStartedLog = true;
             isTailLost = false;
             obsoleteShardIndexes.clear();
             yield Optional.of(planRepair());
@@ -116,6 +118,7 @@ final class StateMachine {
   boolean isJoining() {
     return !hasLog
         || isTailLost
+        || (hasStartedLog && state instanceof State.OpeningStore)
         || hasUnverifiedShards
         || state.getPhase() == Phase.CHECKING_DIGESTS;
   }

@@ -42,6 +42,17 @@ class StateMachineTest {
   }
 
   @Test
+  void newNodeIsJoiningWhileItsStoreOpens() {
+    assertThat(
+            applyEvents(
+                new Event.IdentityResolved(false, false),
+                new Event.Registered(),
+                new Event.LogStarted()))
+        .endsWith(new State.OpeningStore());
+    assertThat(machine.isJoining()).isTrue();
+  }
+
+  @Test
   void restartNeedsOnlyTheTail() {
     assertThat(restart(false))
         .containsExactly(
