@@ -220,6 +220,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A recovery test's setup failed with one seed in ten](bug-former-leader-test-setup.md)
 - [A voter skipped its log although its replacement was down](bug-skip-beside-dead-replica.md)
 - [A voter skipped its log although its replacement had a full disk or damaged shards](bug-skip-beside-faulty-replica.md)
+- [Three serving nodes had one voter while a joiner from another zone copied](bug-only-voter-waited-for-zone.md)
 - [A lagging replica blocked the replacement of dead voters](bug-lagging-learner-blocks-replacement.md)
 - [A voter skipped purged batches although no other could take its place](bug-skip-counted-paused-voter.md)
 - [Faulty replicas kept a healthy one from becoming a voter](bug-faulty-candidates-starve-healthy.md)
@@ -331,7 +332,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Catalog queries on a large schema exhausted the heap](bug-catalog-scan-memory.md)
 - [Many connections exhausted a small heap](bug-connections-in-small-heap.md)
 - [`COPY` did not name the column of a value that was too long](bug-copy-error-without-column.md)
-- [The dashboard made five false statements](bug-dashboard-statements.md)
+- [The dashboard made false statements](bug-dashboard-statements.md)
 - [`EXECUTE` converted any argument, and changed its result type silently](bug-execute-conversions.md)
 - [`--never-vote` made a node vote if its options file also had it](bug-flag-inverts-configured-value.md)
 - [A client without a password ended a node through its HTTP port](bug-http-responses-without-limit.md)

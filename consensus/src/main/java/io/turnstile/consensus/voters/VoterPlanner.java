@@ -112,7 +112,10 @@ final class VoterPlanner {
                 .isPresent();
     Optional<Node> addition = Optional.empty();
     if (staying.size() < targetCount && voters.size() <= MAX_VOTER_COUNT) {
-      boolean canWait = staying.size() == voters.size() && voters.size() % 2 == 1;
+      boolean canWait =
+          staying.size() == voters.size()
+              && voters.size() % 2 == 1
+              && voters.size() >= MIN_REDUNDANT_VOTER_COUNT;
       addition =
           candidates.stream()
               .filter(node -> !canWait || !hasBetterJoiner(staying, node, pool))

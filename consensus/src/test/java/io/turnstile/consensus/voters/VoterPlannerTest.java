@@ -57,6 +57,12 @@ final class VoterPlannerTest {
   }
 
   @Test
+  void onlyVoterWaitsForNoJoinerInAnotherZone() {
+    var pool = new Pool(createNodes(2, "a", "a"), Set.of(), Set.of("b"), List.of());
+    assertThat(VoterPlanner.planChange(1, createNodes(1, "a"), pool)).contains(new Change.Add(2));
+  }
+
+  @Test
   void replacementOrdersCandidatesByLastTimeoutBeforeZone() {
     List<Node> voters = new ArrayList<>(createNodes(1, "a", "b"));
     voters.add(new Node(3, "c", Condition.FAILED, false));
