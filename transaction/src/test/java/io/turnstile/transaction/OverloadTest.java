@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -221,6 +222,38 @@ final class OverloadTest {
 
     assertThat(commit).isDone();
     cluster.assertFails(commit, TransactionException.Reason.NOT_SERVING);
+  }
+
+  @Test
+  void refusedCommitOutlastsManyLostSessionsOfOneTerm() {
+    assertCommitsAfterRefusals(_ -> cluster.simulation.runFor(Duration.ofSeconds(15)));
+  }
+
+  @Test
+  void refusedCommitOutlastsManyShortFailovers() {
+    assertCommitsAfterRefusals(round -> cluster.electLeader(round % 2 == 0 ? 2 : 0, Duration.ZERO));
+  }
+
+  /** Each submission loses its session in {@code outage}, and the next session refuses it. */
+  private void assertCommitsAfterRefusals(IntConsumer outage) {
+    byte[] readKey = createKey(2, 1);
+    Transaction transaction = cluster.beginStrict(1);
+    for (int round = 0; round < 8; round++) {
+      transaction.get(readKey);
+      transaction.put(createKey(1, 1), new byte[1]);
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      cluster.links.isolateHost("node1");
+      CompletableFuture<LogPosition> commit = transaction.commit();
+      cluster.commitPut(2, readKey, round);
+      outage.accept(round);
+      cluster.links.unblockAll();
+
+      cluster.assertFails(commit, TransactionException.Reason.CONFLICT);
+      transaction = cluster.simulation.await(transaction.retry());
+    }
+
+    transaction.put(createKey(1, 1), new byte[1]);
+    cluster.simulation.await(transaction.commit());
   }
 
   @Test

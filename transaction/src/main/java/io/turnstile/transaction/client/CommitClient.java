@@ -63,8 +63,12 @@ public final class CommitClient implements SessionClient.Listener {
 
   /**
    * The lost sessions of a commit that was refused as stale, which its next submission inherits.
+   *
+   * @param elapsedNanos the time since the first loss, without the transmissions that got a reply
+   *     and the refreshes that followed them
    */
-  private record SessionLosses(int count, long firstLossNanos, long refusalNanos) {}
+  private record SessionLosses(
+      int count, long firstLossTerm, long elapsedNanos, long refusalNanos) {}
 
   private final OriginContext context;
   private final NodeStart nodeStart;
@@ -316,11 +320,11 @@ public final class CommitClient implements SessionClient.Listener {
 
   @Override
   public void onSessionLost() {
-    sendQueue.resetSession(context.getNowNanos());
+    sendQueue.resetSession(context.getNowNanos(), sessionTerm);
     List<PendingOperation> undecided = new ArrayList<>(quorumCommits.removeAll());
     undecided.addAll(awaitingReply.values());
     for (PendingOperation pending : undecided.reversed()) {
-      pending.recordSessionLoss(context.getNowNanos());
+      pending.recordSessionLoss(context.getNowNanos(), sessionTerm);
       if (pending.hasWrites()) {
         cloneDetector.recordUndecidedCommit(pending.getTransactionId());
         resolver.addFirst(pending);
@@ -459,13 +463,21 @@ public final class CommitClient implements SessionClient.Listener {
     sendQueue.removeMatching(this::hasExhaustedRetries).forEach(this::failExhausted);
   }
 
-  /** A new term can refuse a resent commit as stale, which must not reset its limit. */
+  /**
+   * A new term can refuse a resent commit as stale, which must not reset its limit: the commit's
+   * replication may end every term. A refusal without a change of the term resets it.
+   */
   private void saveSessionLosses(PendingOperation pending) {
-    if (pending.lostSessionCount > 0 && pending.hasWrites()) {
+    if (pending.lostSessionCount > 0
+        && pending.hasWrites()
+        && pending.firstSessionLossTerm != sessionTerm) {
       sessionLossesByTransactionId.put(
           pending.getTransactionId(),
           new SessionLosses(
-              pending.lostSessionCount, pending.firstSessionLossNanos, context.getNowNanos()));
+              pending.lostSessionCount,
+              pending.firstSessionLossTerm,
+              pending.waitingSinceNanos - pending.firstSessionLossNanos,
+              context.getNowNanos()));
     }
   }
 
@@ -474,7 +486,8 @@ public final class CommitClient implements SessionClient.Listener {
       SessionLosses losses = sessionLossesByTransactionId.remove(pending.getTransactionId());
       if (losses != null) {
         pending.lostSessionCount = losses.count();
-        pending.firstSessionLossNanos = losses.firstLossNanos();
+        pending.firstSessionLossTerm = losses.firstLossTerm();
+        pending.firstSessionLossNanos = pending.waitingSinceNanos - losses.elapsedNanos();
       }
     }
   }

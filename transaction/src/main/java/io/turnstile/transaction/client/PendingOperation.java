@@ -46,8 +46,11 @@ final class PendingOperation {
   /** The number of sessions that ended without its outcome, since it last waited for a lock. */
   int lostSessionCount;
 
-  /** The end of the first of those sessions. Unlike {@link #waitingSinceNanos}, it never resets. */
+  /** The end of the first of those sessions, plus the time of answered submissions since then. */
   long firstSessionLossNanos;
+
+  /** The term of the first of those sessions. */
+  long firstSessionLossTerm;
 
   PendingOperation(Operation operation, long recoveryCount, long nowNanos) {
     this.recoveryCount = recoveryCount;
@@ -80,10 +83,11 @@ final class PendingOperation {
     return ((Operation.Commit) operation).transactionId();
   }
 
-  void recordSessionLoss(long nowNanos) {
+  void recordSessionLoss(long nowNanos, long term) {
     waitingSinceNanos = nowNanos;
     if (lostSessionCount++ == 0) {
       firstSessionLossNanos = nowNanos;
+      firstSessionLossTerm = term;
     }
   }
 

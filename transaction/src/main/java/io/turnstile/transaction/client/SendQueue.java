@@ -98,13 +98,13 @@ final class SendQueue {
   }
 
   /** Prepares for the next session, for which the queued operations wait from {@code nowNanos}. */
-  void resetSession(long nowNanos) {
+  void resetSession(long nowNanos, long term) {
     sentBytes = CommitBytes.ZERO;
     credit = CommitProtocol.INITIAL_CREDIT;
     Stream.concat(smallOperations.stream(), bulkCommits.stream())
         .forEach(
             pending -> {
-              pending.recordSessionLoss(nowNanos);
+              pending.recordSessionLoss(nowNanos, term);
               pending.discardEncoding();
             });
   }
