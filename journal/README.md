@@ -442,6 +442,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The floor of `SerializabilityTest` failed after a change to staging](serializability-test-floor.md)
 - [After an outage, other nodes deleted a live origin's stages](bug-stages-taken-over-after-outage.md)
 - [A commit that a sequencer kept refusing as stale got `57P03`](bug-refused-commit-gets-57p03.md)
+- [Retries of large transactions aborted each other](bug-retry-loses-table-locks.md)
 - [A staged write ignored row locks](bug-staged-write-ignores-row-locks.md)
 - [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)
 - [A rolling restart stopped the cluster after a voter had copied its data](bug-ready-before-promotion.md)

@@ -52,6 +52,7 @@ final class AttemptLocks {
   private boolean areWriteLocksOptional;
 
   private boolean hasRequestedLocks;
+  private boolean hasRequestedRelationLocks;
   private boolean hasLocksBeforeSavepoint;
   private boolean hasKeptLocksAtDeadlock;
 
@@ -221,9 +222,12 @@ final class AttemptLocks {
     Set<Long> relationIds = new HashSet<>(remote.getLockedRelationIds());
     relationIds.addAll(requestedIds);
     relationIds.addAll(contention.chooseRelationsToLock());
-    if (relationIds.size() == remote.getLockedRelationIds().size()) {
+    // A retry requests its inherited locks again: a failover or a yield may have released them.
+    if (relationIds.isEmpty()
+        || (hasRequestedRelationLocks && relationIds.equals(remote.getLockedRelationIds()))) {
       return CompletableFuture.completedFuture(null);
     }
+    hasRequestedRelationLocks = true;
     attempt.lifecycle().limitDuration();
     attempt.writes().setLockedRelationIds(relationIds);
     return remote
