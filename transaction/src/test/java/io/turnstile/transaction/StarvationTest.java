@@ -116,6 +116,65 @@ final class StarvationTest {
     cluster.assertFails(earlierCommit, Reason.CONFLICT);
   }
 
+  @Test
+  void retryUnderATableLockWinsAgainstALoadThatWaitsForIt() {
+    Transaction loser = loseUnderTableLock();
+    Transaction earlier = cluster.beginStrict(2);
+    loadRows(earlier, () -> {});
+    CompletableFuture<LogPosition> earlierCommit = earlier.commit();
+    simulation.runFor(Duration.ofMillis(100));
+
+    Transaction retry = simulation.await(loser.retry());
+    simulation.await(retry.lockRelations(Set.of()));
+    loadRows(retry, () -> {});
+
+    simulation.await(retry.commit());
+    cluster.assertFails(earlierCommit, Reason.CONFLICT);
+  }
+
+  @Test
+  void retryLocksItsTablesAgainAfterAFailover() {
+    Transaction loser = loseUnderTableLock();
+    cluster.electLeader(2, Duration.ZERO);
+    startIncrements();
+    simulation.runUntil(() -> incrementCount > 0, Duration.ofSeconds(10));
+
+    Transaction retry = simulation.await(loser.retry());
+    simulation.await(retry.lockRelations(Set.of()));
+
+    assertThat(tryLoadAndIncrement(retry)).isTrue();
+  }
+
+  /** The node deletes the first attempt's stage only after it has moved the published one. */
+  @Test
+  void loadWinsAgainstItsRolledBackAttempt() {
+    Transaction published = cluster.beginStrict(1);
+    for (int i = 0; i < 50 * ROW_COUNT; i++) {
+      published.put(createKey(3, i), encodeValue(1));
+      simulation.await(published.stageWritesIfNeeded());
+    }
+    simulation.await(published.commit());
+    try (Transaction rolledBack = cluster.beginStrict(1)) {
+      loadRows(rolledBack, () -> {});
+    }
+
+    Transaction load = cluster.beginStrict(1);
+    loadRows(load, () -> {});
+    simulation.await(load.commit());
+
+    assertThat(TestKeys.countRows(cluster.beginStrict(2), 1)).isEqualTo(ROW_COUNT);
+  }
+
+  private Transaction loseUnderTableLock() {
+    Transaction loser = cluster.beginStrict(1);
+    simulation.await(loser.lockRelations(Set.of(1L, 2L)));
+    loser.get(createKey(3, 0));
+    loser.put(createKey(1, 0), encodeValue(1));
+    cluster.commitPut(2, createKey(3, 0), 1);
+    cluster.assertFails(loser.commit(), Reason.CONFLICT);
+    return loser;
+  }
+
   private boolean tryLoadAndIncrement(Transaction load) {
     try {
       loadRows(load, () -> load.get(PARENT_KEY));

@@ -169,11 +169,16 @@ final class StageFlush {
             .flatMap(stage -> directory.findStage(stage.stageId()).stream())
             .filter(stage -> stage.state() == Stage.State.OPEN)
             .toList();
-    if (openStages.stream().allMatch(stage -> lockedRelationIds.contains(stage.relationId()))) {
+    if (openStages.stream().allMatch(this::hasPriorityOver)) {
       plan.discardStages(openStages);
     } else {
       plan.discardStages(directory.requireOpenStages(ownStageIds));
     }
+  }
+
+  /** A released stage, such as that of the previous attempt, stays open until it is deleted. */
+  private boolean hasPriorityOver(Stage stage) {
+    return lockedRelationIds.contains(stage.relationId()) || services.stages().isReleased(stage);
   }
 
   private void requireOwnStagesOpen(StageDirectory directory) {

@@ -46,7 +46,11 @@ public final class StageService {
   /** Each deletion rewrites the directory, which can have thousands of stages. */
   private static final int MAX_STAGES_PER_STEP = 16;
 
-  private record Observation(long heartbeat, long sinceNanos) {}
+  /**
+   * @param connectedNanos how long this node has had a sequencer between its first observation of
+   *     {@code heartbeat} and {@code observedNanos}
+   */
+  private record Observation(long heartbeat, long observedNanos, long connectedNanos) {}
 
   private final OriginContext context;
   private final SnapshotSource snapshots;
@@ -99,6 +103,11 @@ public final class StageService {
     context.eventLoop().execute(this::startStepIfIdle);
   }
 
+  /** Returns whether this node owns the stage, and none of its transactions uses it. */
+  boolean isReleased(Stage stage) {
+    return stage.owner().equals(owner) && !liveStageIds.contains(stage.stageId());
+  }
+
   /** Adds {@code stages} to the directory, and returns a position that includes them. */
   CompletableFuture<Long> openStages(List<Stage> stages, long minimumPosition) {
     return openStages(stages, minimumPosition, 0);
@@ -120,7 +129,7 @@ public final class StageService {
                 if (waitCount == MAX_WAIT_COUNT) {
                   takeOverPublishedStages(plan, stage.relationId());
                 }
-                plan.invalidateRelation(stage.relationId());
+                plan.invalidateWriters(stage.relationId());
               }
               plan.updateDirectory(current -> current.withLast(stages));
             })
@@ -252,15 +261,18 @@ public final class StageService {
         return true;
       }
       Observation observation = observations.get(stage.stageId());
-      if (observation == null || observation.heartbeat() != stage.heartbeat()) {
-        observations.put(
-            stage.stageId(), new Observation(stage.heartbeat(), context.getNowNanos()));
-        return false;
+      long nowNanos = context.getNowNanos();
+      long connectedNanos = 0;
+      if (observation != null && observation.heartbeat() == stage.heartbeat()) {
+        // No owner can commit a heartbeat during an outage.
+        connectedNanos =
+            observation.connectedNanos()
+                + Math.min(
+                    nowNanos - observation.observedNanos(), connectedDuration.get().toNanos());
       }
-      // No owner can commit a heartbeat during an outage.
-      return Math.min(
-              context.getNowNanos() - observation.sinceNanos(), connectedDuration.get().toNanos())
-          > takeoverTimeoutNanos;
+      observations.put(
+          stage.stageId(), new Observation(stage.heartbeat(), nowNanos, connectedNanos));
+      return connectedNanos > takeoverTimeoutNanos;
     }
 
     /**
