@@ -9,6 +9,8 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,11 +67,7 @@ final class SlowRefreshTest {
       }
     }
 
-    if (loadedRelationId == 1) {
-      assertThat(commit).isCompleted();
-    } else {
-      KnownIssue.expectFailure(() -> assertThat(commit).isCompleted());
-    }
+    assertThat(commit).isCompleted();
   }
 
   @Test
@@ -131,6 +129,67 @@ final class SlowRefreshTest {
     runUntilDone(commit, 120, false);
 
     assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void updatesOfAParentRowAwaitNoComparisonOfManyExistenceReads() {
+    int parentCount = 5000;
+    cluster.simulation.await(
+        cluster.runWithRetries(
+            1,
+            writer -> {
+              for (int i = 0; i < parentCount; i++) {
+                writer.put(createKey(4, i), TestKeys.encodeValue(1));
+              }
+            }));
+    Transaction load = cluster.beginStrict(1);
+    load.put(createKey(1, 1), new byte[2 << 20]);
+    cluster.simulation.await(load.stageWritesIfNeeded());
+    for (int i = 0; i < parentCount; i++) {
+      assertThat(load.containsKey(createKey(4, i))).isTrue();
+    }
+    cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofMillis(30));
+    CompletableFuture<LogPosition> commit = load.commit();
+    List<Boolean> wasUpdateBlocked = new ArrayList<>();
+
+    for (int i = 0; i < 120 && !commit.isDone(); i++) {
+      CompletableFuture<LogPosition> update =
+          cluster.runWithRetries(2, writer -> writer.put(PARENT_KEY, TestKeys.encodeValue(2)));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      wasUpdateBlocked.add(!update.isDone());
+    }
+
+    assertThat(commit).isCompleted();
+    KnownIssue.expectFailure(() -> assertThat(wasUpdateBlocked).containsOnly(false));
+  }
+
+  /** The mover rewrites the range with the values that its readers already see. */
+  @Test
+  void moverDoesNotAbortAProtectedRead() {
+    int rowCount = 100;
+    ClientHistory history = cluster.createStarvingClient(_ -> {});
+    Transaction load = cluster.beginStrict(2);
+    for (int i = 0; i < rowCount; i++) {
+      load.put(createKey(2, i), new byte[100_000]);
+      cluster.simulation.await(load.stageWritesIfNeeded());
+    }
+    cluster.simulation.await(load.commit());
+    cluster.nodes.get(2).environment.setWorkerDelay(() -> Duration.ofSeconds(1));
+    Transaction reader = cluster.beginStrict(1, history);
+    cluster.simulation.await(
+        cluster.runStatement(
+            reader, 1, () -> assertThat(TestKeys.countRows(reader, 2)).isEqualTo(rowCount)));
+    reader.put(createKey(1, 1), new byte[1]);
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofMillis(100));
+    long refreshCount = cluster.nodes.get(1).origin.getStatistics().refreshCount.sum();
+
+    CompletableFuture<LogPosition> commit = reader.commit();
+    runUntilDone(commit, 120, false);
+
+    assertThat(commit).isCompleted();
+    assertThat(cluster.nodes.get(1).origin.getStatistics().refreshCount.sum())
+        .isGreaterThan(refreshCount + 1);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -197,6 +198,32 @@ final class StagedLockingTest {
 
     KnownIssue.expectFailure(() -> assertBlocked(commit));
     assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void publicationWaitsForANinthSuccessiveProtectedRange() {
+    ClientHistory[] histories = new ClientHistory[9];
+    Arrays.setAll(histories, _ -> cluster.createStarvingClient(_ -> {}));
+    Transaction reader = protectRange(histories[0]);
+    CompletableFuture<?> commit = stageRows().commit();
+
+    for (int i = 1; i < histories.length; i++) {
+      assertBlocked(commit);
+      Transaction nextReader = protectRange(histories[i]);
+      reader.close();
+      reader = nextReader;
+    }
+
+    KnownIssue.expectFailure(() -> assertBlocked(commit));
+    assertThat(commit).isCompleted();
+    reader.put(createKey(2, 0), encodeValue(1));
+    cluster.assertFails(reader.commit(), Reason.CONFLICT);
+  }
+
+  private Transaction protectRange(ClientHistory history) {
+    Transaction reader = cluster.beginStrict(2, history);
+    cluster.simulation.await(cluster.runStatement(reader, 1, () -> scanRow(reader, LISTED_ROW)));
+    return reader;
   }
 
   private static void scanRow(Transaction reader, int row) {

@@ -1,5 +1,6 @@
 package io.turnstile.transaction.attempt;
 
+import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.protocol.KeyHashes;
@@ -27,6 +28,7 @@ public final class CommitPlan {
   private final LongStream.Builder pointHashes = LongStream.builder();
   private final List<KeyRange> ranges = new ArrayList<>();
   private final Set<Long> relationHashes = new HashSet<>();
+  private final Set<Long> writtenRelationIds = new HashSet<>();
   private @Nullable StageDirectory changedDirectory;
 
   public CommitPlan(Snapshot snapshot) {
@@ -66,6 +68,16 @@ public final class CommitPlan {
     mutations.add(Keys.createRangeDeletion(new KeyRange(start, start)));
   }
 
+  /** Like {@link #invalidateRelation}, for only the transactions that write to the relation. */
+  public void invalidateWriters(long relationId) {
+    invalidateRelation(getWriterRelationId(relationId));
+  }
+
+  /** Returns an empty relation that the writers of {@code relationId} count among their reads. */
+  private static long getWriterRelationId(long relationId) {
+    return -2 * relationId - 3;
+  }
+
   /** Adds a mutation of stored keys, regardless of stages. */
   public void addStoredWrite(Mutation mutation) {
     mutations.add(mutation);
@@ -78,12 +90,16 @@ public final class CommitPlan {
   void addLogicalWrite(Mutation mutation, Set<Long> ownStageIds) {
     mutations.add(mutation);
     addRelationRead(mutation.key());
+    long relationId = Keys.getRelationId(mutation.key());
+    if (writtenRelationIds.add(relationId)) {
+      addRelationRead(KeyLayout.startKey(getWriterRelationId(relationId)).toByteArray());
+    }
     if (mutation.kind() == Mutation.Kind.DELETE_RANGE) {
       deleteRangeInStages(new KeyRange(mutation.key(), mutation.value()), ownStageIds);
       return;
     }
     for (Stage stage : getDirectory().stages()) {
-      if (stage.relationId() != Keys.getRelationId(mutation.key())) {
+      if (stage.relationId() != relationId) {
         continue;
       }
       if (stage.state() == Stage.State.PUBLISHED) {
