@@ -11,6 +11,6 @@
 
 Two voters needed [another fix](bug-confirm-move-of-two-voters.md).
 
-**Cost.** Accepting the loss after a move takes a second `confirm-move`. A mark does not survive a reboot or a move to another machine, so only another node can then show the loss.
+**Cost.** Accepting the loss after a move takes a second `confirm-move`. A reboot or a move to another machine needed [a further fix](bug-confirm-move-after-reboot.md).
 
 **Test.** `OldImageSimulationTest.confirmationLosesNoMarkedCommitsBeforeTheirLossIsReported`.

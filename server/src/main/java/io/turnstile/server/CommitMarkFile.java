@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Machine}'s commit mark, in files that are never synced. The page cache keeps every write
- * until the next reboot, so a file counts only under the fingerprint that it had when it was
- * written.
+ * until the next reboot, so a file is exact only under the fingerprint that it had when it was
+ * written. Under any other it is a lower bound.
  *
  * <p>One file is in a memory file system, which no volume snapshot includes. A second one outlasts
  * a container, and is in the state directory unless that shares the data directory's device. Both
@@ -50,9 +50,17 @@ final class CommitMarkFile {
   /** Returns the highest valid mark. One that this process could not advance is not valid. */
   LogPosition readMark(UUID diskId) {
     return listPaths(diskId).stream()
-        .flatMap(path -> readFile(path).stream())
+        .flatMap(path -> readFile(path, /* isExactMarkRequired= */ true).stream())
         .max(Comparator.naturalOrder())
         .orElse(Machine.UNKNOWN_COMMIT_MARK);
+  }
+
+  /** See {@link Machine#readCommitLowerBound}. */
+  LogPosition readLowerBound(UUID diskId) {
+    return listPaths(diskId).stream()
+        .flatMap(path -> readFile(path, /* isExactMarkRequired= */ false).stream())
+        .max(Comparator.naturalOrder())
+        .orElse(LogPosition.ZERO);
   }
 
   /** Deletes each file that cannot take the mark, so that no earlier position stays valid. */
@@ -126,13 +134,15 @@ final class CommitMarkFile {
     }
   }
 
-  private static Optional<LogPosition> readFile(Path path) {
+  private static Optional<LogPosition> readFile(Path path, boolean isExactMarkRequired) {
     try {
       var stored = ByteBuffer.wrap(Files.readAllBytes(path));
       path.getFileSystem().provider().checkAccess(path, AccessMode.WRITE);
-      return stored.remaining() == SIZE_BYTES
-              && stored.getInt() == FORMAT_VERSION
-              && hashFingerprint(path).equals(Optional.of(stored.getInt()))
+      if (stored.remaining() != SIZE_BYTES || stored.getInt() != FORMAT_VERSION) {
+        return Optional.empty();
+      }
+      boolean isExact = hashFingerprint(path).equals(Optional.of(stored.getInt()));
+      return isExact || !isExactMarkRequired
           ? Optional.of(stored.getLong()).filter(value -> value >= 0).map(LogPosition::new)
           : Optional.empty();
     } catch (IOException absentFile) {

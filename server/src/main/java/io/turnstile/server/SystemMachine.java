@@ -111,6 +111,11 @@ record SystemMachine(
   }
 
   @Override
+  public LogPosition readCommitLowerBound(UUID diskId) {
+    return commitMark.readLowerBound(diskId);
+  }
+
+  @Override
   public void writeCommitMark(UUID diskId, LogPosition position) {
     commitMark.writeMark(diskId, position);
   }

@@ -74,6 +74,22 @@ final class CommitMarkFileTest {
   }
 
   @Test
+  void markWithAnotherFingerprintIsALowerBound() throws IOException {
+    new CommitMarkFile(volume, OTHER_DEVICE, memoryFileSystem)
+        .writeMark(DISK_ID, new LogPosition(7));
+    Files.delete(listFiles(memoryFileSystem).getFirst());
+    Path file = listFiles(volume).getFirst();
+    Files.move(Files.copy(file, volume.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
+    var mark = new CommitMarkFile(volume, OTHER_DEVICE, memoryFileSystem);
+
+    assertThat(mark.readMark(DISK_ID)).isEqualTo(UNKNOWN_COMMIT_MARK);
+    assertThat(mark.readLowerBound(DISK_ID)).isEqualTo(new LogPosition(7));
+
+    mark.writeMark(DISK_ID, UNKNOWN_COMMIT_MARK);
+    assertThat(mark.readLowerBound(DISK_ID)).isEqualTo(LogPosition.ZERO);
+  }
+
+  @Test
   void writesAgainAfterATruncation() throws IOException {
     CommitMarkFile mark = createMark("data");
     mark.writeMark(DISK_ID, new LogPosition(7));

@@ -16,6 +16,7 @@ final class SimulatedMachine implements Machine {
   private final Set<String> hosts = new HashSet<>();
   private String directoryFingerprint = "";
   private LogPosition commitMark = UNKNOWN_COMMIT_MARK;
+  private LogPosition commitLowerBound = LogPosition.ZERO;
   private Optional<PeerList> peerList = Optional.empty();
 
   SimulatedMachine(Simulation simulation, String host) {
@@ -38,6 +39,12 @@ final class SimulatedMachine implements Machine {
   }
 
   void changeFingerprint() {
+    commitLowerBound = LogPosition.ZERO;
+    rebootMachine();
+  }
+
+  /** Keeps the state directory, with every write of the commit mark. */
+  void rebootMachine() {
     commitMark = UNKNOWN_COMMIT_MARK;
     changeDirectoryFingerprint();
   }
@@ -85,5 +92,11 @@ final class SimulatedMachine implements Machine {
   @Override
   public void writeCommitMark(UUID diskId, LogPosition position) {
     commitMark = position;
+    commitLowerBound = position.equals(UNKNOWN_COMMIT_MARK) ? LogPosition.ZERO : position;
+  }
+
+  @Override
+  public LogPosition readCommitLowerBound(UUID diskId) {
+    return commitLowerBound;
   }
 }

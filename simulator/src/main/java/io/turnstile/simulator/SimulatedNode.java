@@ -253,6 +253,11 @@ final class SimulatedNode {
     machine.changeDirectoryFingerprint();
   }
 
+  /** See {@link SimulatedMachine#rebootMachine}. The process must have been killed. */
+  void rebootMachine() {
+    machine.rebootMachine();
+  }
+
   void moveToHost(String newHost, boolean isRebooted) {
     logger.info("Moving host={} to host={} with isRebooted={}", host, newHost, isRebooted);
     host = newHost;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -214,7 +213,59 @@ final class OldImageSimulationTest {
     simulation.runFor(OBSERVATION_TIME);
     assertThat(voter.getHeldNodeId()).isZero();
 
-    KnownIssue.expectFailure(() -> assertThatThrownBy(() -> confirmMove(voter)));
+    assertThatThrownBy(() -> confirmMove(voter)).hasMessageContaining("may have later commits");
+    assertThat(confirmMove(voter)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationBesideAMovedReplicaFailsOnlyIfThatHasLaterCommits(boolean isRestored) {
+    addNodes(2, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    SimulatedNode replica = cluster.getNodes().getLast();
+    voter.saveImage();
+    commitBarriers(voter, 20);
+    simulation.runFor(OBSERVATION_TIME);
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    if (isRestored) {
+      voter.restoreImage(/* isWholeMachine= */ false);
+    }
+    voter.moveToHost("moved-voter", /* isRebooted= */ true);
+    replica.moveToHost("moved-replica", /* isRebooted= */ true);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    simulation.runFor(OBSERVATION_TIME);
+
+    if (isRestored) {
+      assertThatThrownBy(() -> confirmMove(voter))
+          .hasMessageContaining("has commits that this directory lacks");
+    } else {
+      assertThat(confirmMove(voter)).isEqualTo(1);
+    }
+    assertThat(confirmMove(replica)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedSingleNodeWaitsOnlyIfItsStoredMarkIsBeyondItsLog(boolean isRestored) {
+    addNodes(1, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    voter.saveImage();
+    commitBarriers(voter, 20);
+    voter.killProcess();
+    if (isRestored) {
+      voter.restoreImage(/* isWholeMachine= */ false);
+    }
+    voter.rebootMachine();
+
+    voter.startProcess();
+
+    if (isRestored) {
+      simulation.runFor(OBSERVATION_TIME);
+      assertThat(voter.describeState()).contains("is an old image");
+      assertThat(confirmMove(voter)).isEqualTo(1);
+    } else {
+      assertThat(simulation.pollUntil(voter::isServing, OBSERVATION_TIME)).isTrue();
+    }
   }
 
   @Test

@@ -26,14 +26,14 @@ final class CommitMarkWriter {
   /** Compares the log with the previous process's mark. Blocks. */
   void loadMark(UUID diskId) {
     LogPosition mark = machine.readCommitMark(diskId);
-    isDirectoryCurrent = !log.getState().last().position().isBefore(mark);
-    unreachedMark =
-        isDirectoryCurrent || mark.equals(Machine.UNKNOWN_COMMIT_MARK)
-            ? Optional.empty()
-            : Optional.of(mark);
+    LogPosition logEnd = log.getState().last().position();
+    isDirectoryCurrent = !logEnd.isBefore(mark);
+    LogPosition lowerBound =
+        mark.equals(Machine.UNKNOWN_COMMIT_MARK) ? machine.readCommitLowerBound(diskId) : mark;
+    unreachedMark = Optional.of(lowerBound).filter(logEnd::isBefore);
   }
 
-  /** Returns the previous process's mark, if it is valid and beyond the end of the log. */
+  /** Returns an earlier process's mark, if it is beyond the end of the log. */
   Optional<LogPosition> getUnreachedMark() {
     return unreachedMark;
   }

@@ -39,6 +39,14 @@ public interface Machine {
   LogPosition readCommitMark(UUID diskId);
 
   /**
+   * Returns the highest stored mark of {@code diskId}, even if a later one may have been lost, or
+   * zero. It can prove that a log lacks commits, but never that it has all. Blocks.
+   */
+  default LogPosition readCommitLowerBound(UUID diskId) {
+    return LogPosition.ZERO;
+  }
+
+  /**
    * Records that {@code diskId} has committed nothing after {@code position}. The mark survives the
    * process, and is not synced. All calls of one process have the same {@code diskId}.
    */

@@ -5,6 +5,7 @@ import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
+import io.turnstile.membership.identity.SurveyProtocol.Description;
 import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.transport.Address;
 import java.util.Comparator;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
  * @param view the newest known view
  * @param isDirectoryCurrent whether the machine's commit mark shows that {@code log} has not been
  *     rolled back
- * @param unreachedMark a valid commit mark beyond the end of {@code log}
+ * @param unreachedMark a commit mark beyond the end of {@code log}
  */
 record RollbackCheck(
     int nodeId,
@@ -51,17 +52,51 @@ record RollbackCheck(
   }
 
   /**
-   * Returns the wait reason if a start could lose commits that the mark proves. The log of the
-   * other of two voters counts only once it is known, because nothing compares the mark after the
-   * start.
+   * Returns the wait reason if a start could lose commits that the mark proves, or that a member
+   * may have. The log of the other of two voters counts only once it is known, because nothing
+   * compares the mark after the start.
    */
   Optional<String> describeCommitLoss(Survey survey) {
+    if (isUnprovenVoter() && unreachedMark.isEmpty() && canMemberHaveLaterCommits(survey)) {
+      return findPossiblyNewerPeers(survey);
+    }
     if (unreachedMark.isEmpty()
         || !isUnprovenVoter()
         || (listVoterNodeIds().size() > 1 && findMissingCommits(survey).isEmpty())) {
       return Optional.empty();
     }
     return findPossiblyNewerPeers(survey).or(() -> findMissingCommits(survey));
+  }
+
+  /**
+   * A member that has moved too is silent at its registered address, and reports no node ID before
+   * its own confirmation. So each such process of this cluster stands for one missing member.
+   */
+  private boolean canMemberHaveLaterCommits(Survey survey) {
+    Set<Integer> answeringNodeIds =
+        survey.listPeers().stream()
+            .flatMap(peer -> peer.getAssignment().stream())
+            .map(NodeIdAssignment::nodeId)
+            .collect(Collectors.toSet());
+    long missingCount =
+        view.members().stream()
+            .filter(this::isOtherMemberWithData)
+            .filter(member -> !answeringNodeIds.contains(member.nodeId()))
+            .count();
+    return hasNewerUnassignedPeer(survey)
+        || listUnassignedPeers(survey).map(Description::processId).distinct().count()
+            < missingCount;
+  }
+
+  private boolean hasNewerUnassignedPeer(Survey survey) {
+    return listUnassignedPeers(survey).anyMatch(peer -> peer.committed().isAfter(getOwnPosition()));
+  }
+
+  private Stream<Description> listUnassignedPeers(Survey survey) {
+    return survey.listPeers().stream()
+        .map(Survey.Peer::description)
+        .filter(peer -> peer.assignment().isEmpty())
+        .filter(peer -> peer.clusterId().equals(Optional.of(view.clusterId())));
   }
 
   /**
@@ -136,11 +171,11 @@ record RollbackCheck(
         : Optional.of(
             "this data directory may be an old image, and these nodes may have later commits: "
                 + String.join("; ", possiblyNewerPeers)
-                + ". Start those nodes. "
-                + describeConfirmation());
+                + ". Start those nodes, and confirm their moves first, if any. "
+                + describeConfirmation(survey));
   }
 
-  private String describeConfirmation() {
+  private String describeConfirmation(Survey survey) {
     String command = "'turnstile node confirm-move --endpoints HOST:HTTP_PORT'";
     return unreachedMark
         .map(
@@ -148,9 +183,12 @@ record RollbackCheck(
                 "The directory's log ends at position=%s, but this node had committed position=%s. To continue without those commits, run %s"
                     .formatted(log.last().position(), mark, command))
         .orElse(
-            "If the directory has not been restored from an image, run "
-                + command
-                + "; that loses nothing");
+            hasNewerUnassignedPeer(survey)
+                ? "One of them has commits that this directory lacks. To continue without those commits, run "
+                    + command
+                : "If the directory has not been restored from an image or damaged, run "
+                    + command
+                    + "; that loses nothing");
   }
 
   /**
@@ -180,13 +218,11 @@ record RollbackCheck(
   }
 
   private Stream<Address> listMembersWithData() {
-    return view.members().stream()
-        .filter(
-            member ->
-                member.nodeId() != nodeId
-                    && member.servingSince().isPresent()
-                    && !member.isDisplaced())
-        .map(Member::getPeerAddress);
+    return view.members().stream().filter(this::isOtherMemberWithData).map(Member::getPeerAddress);
+  }
+
+  private boolean isOtherMemberWithData(Member member) {
+    return member.nodeId() != nodeId && member.servingSince().isPresent() && !member.isDisplaced();
   }
 
   private boolean isUnprovenVoter() {

@@ -328,7 +328,7 @@ record StartPolicy(
   /** See {@link RollbackCheck#describeCommitLoss}. */
   Optional<String> describeCommitLoss(Survey survey) {
     return identity
-        .filter(stored -> stored.nodeId() != 0 && log.unreachedMark().isPresent())
+        .filter(stored -> stored.nodeId() != 0)
         .flatMap(_ -> findNewestView(survey))
         .flatMap(view -> createRollbackCheck(view).describeCommitLoss(survey));
   }
@@ -400,7 +400,7 @@ record StartPolicy(
                       mark ->
                           ". The directory's log ends at position=%s, but this node had committed position=%s; that command can lose the later commits"
                               .formatted(log.state().last().position(), mark))
-                  .orElse("; that loses nothing");
+                  .orElse("; that loses nothing, unless the directory is an old image or damaged");
       return isNamedByJoin(survey, view)
           ? new Decision.BecomeReplica(
               view,
