@@ -10,6 +10,6 @@ The outage lasted because of the recovery gate's documented rule: of three voter
 
 **Fix.** The node waits while the voters that are not displaced would have no majority after one stop.
 
-**Cost.** It is ready up to 10 s later. The wait still ends then, and a replacement at another address displaces no voter, so it does not wait.
+**Cost.** It is ready up to 10 s later. That timeout, and a replacement at another address, needed [a further fix](bug-ready-with-one-voter.md).
 
 **Tests.** `PromotionMonitorTest.waitsUntilItHasReplacedADisplacedThirdVoter` and `waitsBesideADisplacedVoterOnlyIfAStopWouldLoseTheMajority`.

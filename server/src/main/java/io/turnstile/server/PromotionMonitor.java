@@ -1,51 +1,79 @@
 package io.turnstile.server;
 
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.log.VoterEligibility;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Delays the readiness of a node that has begun to serve beside two voters, as after a demotion for
- * a copy, until it votes: stopping either of them would stop the cluster. After a start on an empty
- * disk, the node's former ID is a displaced voter, which cannot acknowledge a commit. Thread-safe.
+ * Delays the readiness of a node that has begun to serve, while the voters would lose their
+ * majority by one stop and a promotion is due that ends this: as the third node, after a demotion
+ * for a copy, or beside a voter that is down or displaced. Thread-safe.
  */
 final class PromotionMonitor {
-  /** Only the sequencer knows whether it will promote the node. */
+  /**
+   * Bounds the waits that depend on another node's progress: that of a voter, and that beside a
+   * joiner for whose zone the sequencer delays the growth from one voter.
+   */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private OptionalLong servingStartNanos = OptionalLong.empty();
+  private OptionalLong timeoutStartNanos = OptionalLong.empty();
+  private boolean hasWaitedAsCandidate;
   private boolean hasWaitEnded;
 
   synchronized void recordNotServing() {
-    servingStartNanos = OptionalLong.empty();
+    timeoutStartNanos = OptionalLong.empty();
+    hasWaitedAsCandidate = false;
     hasWaitEnded = false;
   }
 
   /** The serving node waits at most once, so a later change of voters never makes it unready. */
-  synchronized Optional<String> findWaitReason(int nodeId, List<Member> members, long nowNanos) {
-    long startNanos = servingStartNanos.orElse(nowNanos);
-    servingStartNanos = OptionalLong.of(startNanos);
-    hasWaitEnded |=
-        nowNanos - startNanos >= TIMEOUT.toNanos() || !isPromotionRequired(nodeId, members);
+  synchronized Optional<String> findWaitReason(int nodeId, Membership view, long nowNanos) {
+    if (!hasWaitEnded) {
+      Member member = view.findMember(nodeId).orElse(null);
+      hasWaitEnded = member == null || !continueWait(member, view, nowNanos);
+    }
     return hasWaitEnded
         ? Optional.empty()
         : Optional.of("waiting for this node's promotion to a voter");
   }
 
-  private static boolean isPromotionRequired(int nodeId, List<Member> members) {
-    List<Member> voters = members.stream().filter(Member::isVoter).toList();
-    long displacedCount = voters.stream().filter(Member::isDisplaced).count();
-    boolean hasMajorityAfterStop = 2 * (voters.size() - displacedCount - 1) > voters.size();
-    return voters.size() > 1
-        && !hasMajorityAfterStop
-        && members.stream()
-            .filter(member -> member.nodeId() == nodeId)
-            .anyMatch(member -> isCandidate(member) || (member.isVoter() && displacedCount > 0));
-  }
-
-  private static boolean isCandidate(Member member) {
-    return !member.isVoter() && !member.isLeaving() && member.descriptor().voterProfile().canVote();
+  /** Returns whether {@code member} must still wait. */
+  private boolean continueWait(Member member, Membership view, long nowNanos) {
+    List<Member> voters = view.members().stream().filter(Member::isVoter).toList();
+    if (2 * (voters.stream().filter(Member::isLive).count() - 1) > voters.size()) {
+      return false;
+    }
+    long startNanos = timeoutStartNanos.orElse(nowNanos);
+    timeoutStartNanos = OptionalLong.of(startNanos);
+    boolean hasTimedOut = nowNanos - startNanos >= TIMEOUT.toNanos();
+    if (member.isVoter()) {
+      // Growth adds two voters, and a replacement ends with a removal.
+      return !hasTimedOut
+          && (hasWaitedAsCandidate || voters.stream().anyMatch(Member::isDisplaced));
+    }
+    List<Member> eligibleMembers =
+        view.members().stream()
+            .filter(other -> !other.isVoter() && other.isLive() && !other.isLeaving())
+            .filter(other -> VoterEligibility.findRestriction(view, other).isEmpty())
+            .toList();
+    List<Member> others = eligibleMembers.stream().filter(other -> !other.equals(member)).toList();
+    if (voters.isEmpty()
+        || !eligibleMembers.contains(member)
+        || (voters.size() == 1 && others.stream().noneMatch(Member::isServing))) {
+      return false;
+    }
+    hasWaitedAsCandidate = true;
+    String voterZone = voters.getFirst().descriptor().zone();
+    if (voters.size() == 1
+        && others.stream()
+            .anyMatch(other -> other.isJoining() && !other.descriptor().zone().equals(voterZone))) {
+      return !hasTimedOut;
+    }
+    timeoutStartNanos = OptionalLong.empty();
+    return true;
   }
 }

@@ -118,10 +118,10 @@ public final class StatusService {
       promotionMonitor.recordNotServing();
       return Optional.empty();
     }
-    return promotionMonitor.findWaitReason(
-        core.getLifecycle().getStatus().nodeId(),
-        core.getMembershipView().getMembership().map(Membership::members).orElse(List.of()),
-        clock.getMonotonicNanos());
+    int nodeId = core.getLifecycle().getStatus().nodeId();
+    return core.getMembershipView()
+        .getMembership()
+        .flatMap(view -> promotionMonitor.findWaitReason(nodeId, view, clock.getMonotonicNanos()));
   }
 
   public NodeStatus getStatus(boolean includesMembers) {

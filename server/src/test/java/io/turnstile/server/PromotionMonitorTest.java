@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.transport.Address;
 import java.time.Duration;
@@ -29,15 +30,69 @@ final class PromotionMonitorTest {
   }
 
   @Test
-  void stopsWaitingAfterTheTimeout() {
+  void candidateWaitsWithoutATimeout() {
     assertThat(isWaiting(2, true, 0)).isTrue();
-    assertThat(isWaiting(2, true, 10)).isFalse();
+    assertThat(isWaiting(2, true, 100)).isTrue();
+  }
+
+  @Test
+  void thirdNodeWaitsUntilThreeNodesVote() {
+    assertThat(isWaiting(1, true, 0)).isTrue();
+    assertThat(isWaiting(2, true, 1)).isTrue();
+    assertThat(isWaiting(3, true, 2)).isFalse();
+  }
+
+  @Test
+  void secondVoterWaitsForTheThirdOnlyUntilTheTimeout() {
+    assertThat(isWaiting(2, createMembers(3, 1, true), 0)).isTrue();
+    assertThat(isWaiting(2, createMembers(3, 2, true), 20)).isTrue();
+    assertThat(isWaiting(2, createMembers(3, 2, true), 30)).isFalse();
+  }
+
+  @Test
+  void restartedVoterDoesNotWaitForACandidate() {
+    assertThat(isWaiting(2, createMembers(3, 2, true), 0)).isFalse();
+  }
+
+  @Test
+  void waitsUntilAnyNodeHasReplacedAThirdVoterThatIsDown() {
+    var members = new ArrayList<>(createMembers(5, 3, true));
+    members.set(0, members.getFirst().withLiveness(Member.Liveness.DOWN));
+    assertThat(isWaiting(5, members, 0)).isTrue();
+    assertThat(isWaiting(5, members, 15)).isTrue();
+
+    members.set(3, members.get(3).withVoter(true));
+    members.set(0, members.getFirst().withVoter(false));
+    assertThat(isWaiting(5, members, 16)).isFalse();
+  }
+
+  @Test
+  void smallNodeDoesNotWait() {
+    var members = new ArrayList<>(createMembers(3, 2, true));
+    members.replaceAll(
+        member -> member.withDescriptor(createDescriptor("", true, member.isVoter() ? 8 : 1)));
+
+    assertThat(isWaiting(3, members, 0)).isFalse();
+  }
+
+  @Test
+  void waitsForAJoinerOfAnotherZoneOnlyUntilTheTimeout() {
+    var members = new ArrayList<>(createMembers(4, 1, true));
+    members.set(
+        3,
+        members
+            .getLast()
+            .withDescriptor(createDescriptor("b", true, 0))
+            .withServingSince(Optional.empty()));
+
+    assertThat(isWaiting(3, members, 0)).isTrue();
+    assertThat(isWaiting(3, members, 10)).isFalse();
   }
 
   @Test
   void staysReadyWhileTheVotersGrow() {
-    assertThat(isWaiting(1, true, 0)).isFalse();
-    assertThat(isWaiting(2, true, 1)).isFalse();
+    assertThat(isWaiting(2, createMembers(2, 1, true), 0)).isFalse();
+    assertThat(isWaiting(2, createMembers(3, 1, true), 1)).isFalse();
   }
 
   @Test
@@ -49,13 +104,13 @@ final class PromotionMonitorTest {
   void waitsUntilItHasReplacedADisplacedThirdVoter() {
     var members = new ArrayList<>(createMembers(4, 3, true));
     members.set(0, members.getFirst().withLiveness(Member.Liveness.DISPLACED));
-    assertThat(monitor.findWaitReason(4, members, 0)).isPresent();
+    assertThat(monitor.findWaitReason(4, createView(members), 0)).isPresent();
 
     members.set(3, members.getLast().withVoter(true));
-    assertThat(monitor.findWaitReason(4, members, 1)).isPresent();
+    assertThat(monitor.findWaitReason(4, createView(members), 1)).isPresent();
 
     members.set(0, members.getFirst().withVoter(false));
-    assertThat(monitor.findWaitReason(4, members, 2)).isEmpty();
+    assertThat(monitor.findWaitReason(4, createView(members), 2)).isEmpty();
   }
 
   @ParameterizedTest
@@ -65,19 +120,35 @@ final class PromotionMonitorTest {
     var members = new ArrayList<>(createMembers(voterCount + 1, voterCount, true));
     members.set(0, members.getFirst().withLiveness(Member.Liveness.DISPLACED));
 
-    assertThat(monitor.findWaitReason(voterCount + 1, members, 0).isPresent())
+    assertThat(monitor.findWaitReason(voterCount + 1, createView(members), 0).isPresent())
         .isEqualTo(isWaitExpected);
   }
 
   private boolean isWaiting(int voterCount, boolean canVote, int second) {
     List<Member> members = createMembers(3, voterCount, canVote);
-    return monitor.findWaitReason(3, members, Duration.ofSeconds(second).toNanos()).isPresent();
+    return monitor
+        .findWaitReason(3, createView(members), Duration.ofSeconds(second).toNanos())
+        .isPresent();
+  }
+
+  private boolean isWaiting(int nodeId, List<Member> members, int second) {
+    return monitor
+        .findWaitReason(nodeId, createView(members), Duration.ofSeconds(second).toNanos())
+        .isPresent();
+  }
+
+  private static Membership createView(List<Member> members) {
+    return new Membership(new UUID(0, 1), LogPosition.ZERO, 1, 1, 1, members.size() + 1, members);
+  }
+
+  private static NodeDescriptor createDescriptor(String zone, boolean canVote, int machineSize) {
+    var address = Address.parse("node:1");
+    var profile = new NodeDescriptor.VoterProfile(canVote, machineSize, machineSize);
+    return new NodeDescriptor(new UUID(0, 0), address, address, address, zone, 0, profile);
   }
 
   private static List<Member> createMembers(int memberCount, int voterCount, boolean canVote) {
-    var address = Address.parse("node:1");
-    var profile = new NodeDescriptor.VoterProfile(canVote, 0, 0);
-    var descriptor = new NodeDescriptor(new UUID(0, 0), address, address, address, "", 0, profile);
+    NodeDescriptor descriptor = createDescriptor("", canVote, 0);
     return IntStream.rangeClosed(1, memberCount)
         .mapToObj(
             nodeId ->
