@@ -432,6 +432,24 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     return cursor.position().isBefore(end) ? Optional.empty() : Optional.of(end);
   }
 
+  /**
+   * Returns the status of the segment file that continues {@code position}, or empty if that file
+   * is missing or has known damage. Blocks.
+   */
+  public Optional<Disk.FileStatus> findSegmentStatusAfter(LogPosition position) {
+    try {
+      Optional<Cursor> damagedStart =
+          findDamage().flatMap(damage -> writer.findSegment(damage.position())).map(Segment::start);
+      return writer
+          .findSegment(position)
+          .map(Segment::start)
+          .filter(start -> !damagedStart.equals(Optional.of(start)))
+          .map(start -> disk.getStatus(SegmentFile.getPath(directory, start)));
+    } catch (UncheckedIOException unreadableFile) {
+      return Optional.empty();
+    }
+  }
+
   @Override
   public Optional<Cursor> findDamage() {
     return Optional.ofNullable(reader.getDamage()).map(SegmentReader.Location::cursor);

@@ -109,6 +109,17 @@ class SegmentedChangeLogTest {
   }
 
   @Test
+  void segmentWithKnownDamageHasNoStatus() {
+    createLogWithDamageInSecondEntry(20);
+    assertThat(log.verifySegmentAfter(LogPosition.ZERO)).isEmpty();
+    assertThat(log.findSegmentStatusAfter(LogPosition.ZERO)).isEmpty();
+
+    log.repair(chain.subList(1, 2), List.of());
+
+    assertThat(log.findSegmentStatusAfter(LogPosition.ZERO)).isPresent();
+  }
+
+  @Test
   void repairWritesNoBatchOfAnotherHistory() {
     for (int forkIndex = 1; forkIndex <= 3; forkIndex++) {
       createLogWithDamageInSecondEntry(20);

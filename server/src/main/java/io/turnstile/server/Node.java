@@ -95,7 +95,8 @@ public final class Node {
             network,
             archives::getRetainedLog,
             core.getChangeLog()::getRecoveryCount,
-            core.getChangeLog()::verifySegmentAfter);
+            core.getChangeLog()::verifySegmentAfter,
+            core.getChangeLog()::findSegmentStatusAfter);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.turnstile.server.backup;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.Disk.FileStatus;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
@@ -109,7 +110,7 @@ public final class RemovalGuard {
   private final Map<UUID, Long> removalStartNanos = new HashMap<>();
 
   /**
-   * Registers the handlers that answer for this node, which has {@code retainedLog}. The last two
+   * Registers the handlers that answer for this node, which has {@code retainedLog}. The last three
    * parameters are the methods of its change log.
    */
   public RemovalGuard(
@@ -117,14 +118,16 @@ public final class RemovalGuard {
       Network network,
       Supplier<RetainedLog> retainedLog,
       LongSupplier recoveryCount,
-      Function<LogPosition, Optional<LogPosition>> verifySegmentAfter) {
+      Function<LogPosition, Optional<LogPosition>> verifySegmentAfter,
+      Function<LogPosition, Optional<FileStatus>> findSegmentStatusAfter) {
     this.recoveryCount = recoveryCount;
     this.environment = environment;
     this.network = network;
     this.retainedLog = retainedLog;
     clock = environment.getClock();
     eventLoop = environment.createEventLoop("removal-guard");
-    var verifier = new UnreadLogVerifier(clock, recoveryCount, verifySegmentAfter);
+    var verifier =
+        new UnreadLogVerifier(clock, recoveryCount, verifySegmentAfter, findSegmentStatusAfter);
     Executor worker = environment.createWorkerPool("removal-log-verifier", 1);
     network.register(
         VERIFY_RANGE,

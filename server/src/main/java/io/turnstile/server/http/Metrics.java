@@ -49,6 +49,7 @@ final class Metrics {
       int sqlConnectionCount) {
     var metrics = new Metrics();
     metrics.addNodeMetrics(status);
+    metrics.addMemberAddresses(status);
     metrics.addJoinMetrics(status);
     metrics.addDiskMetrics(core);
     metrics.addErrorCounts();
@@ -121,6 +122,25 @@ final class Metrics {
         "process_heap_used_bytes",
         "Java heap in use.",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+  }
+
+  private void addMemberAddresses(NodeStatus status) {
+    var gauge =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "cluster_member_address")
+            .help("1 for the HTTP address of each member that is not displaced.");
+    status.members().stream()
+        .filter(member -> member.liveness() != Liveness.DISPLACED)
+        .map(MemberStatus::httpAddress)
+        .distinct()
+        .forEach(
+            address ->
+                gauge.dataPoint(
+                    GaugeDataPointSnapshot.builder()
+                        .labels(Labels.of("address", address))
+                        .value(1)
+                        .build()));
+    snapshots.metricSnapshot(gauge.build());
   }
 
   private void addDiskMetrics(NodeCore core) {

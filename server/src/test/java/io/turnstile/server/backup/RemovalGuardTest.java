@@ -179,7 +179,8 @@ final class RemovalGuardTest {
               new SimulatedNetwork(simulation, links, host, process),
               () -> retainedLogs.get(nodeIndex),
               () -> recoveredIndexes.contains(nodeIndex) ? 1 : 0,
-              position -> verifySegmentAfter(nodeIndex, position)));
+              position -> verifySegmentAfter(nodeIndex, position),
+              _ -> Optional.empty()));
     }
   }
 
