@@ -2,7 +2,18 @@ groups:
   - name: turnstile
     rules:
       - alert: TurnstileNodeDown
-        expr: up{job="turnstile"} == 0
+        # Prometheus keeps the last targets of a discovery URL that no longer answers, removed nodes included. So a
+        # target that no node lists as a member is ignored, provided that the listed addresses are the instance labels.
+        expr: |
+          up{job="turnstile"} == 0 unless (
+            (
+              up{job="turnstile"}
+              unless on (instance) label_replace(max by (address) (turnstile_cluster_member_address), "instance", "$1", "address", "(.*)")
+            ) and on () (
+              up{job="turnstile"}
+              and on (instance) label_replace(max by (address) (turnstile_cluster_member_address), "instance", "$1", "address", "(.*)")
+            )
+          )
         for: 30s
         annotations:
           summary: "{{ $labels.instance }} does not answer"

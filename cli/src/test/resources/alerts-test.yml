@@ -18,6 +18,32 @@ tests:
           - {labels: '{alertname="TurnstileNoSequencer"}', value: 1}
       - {eval_time: 150s, expr: 'count(ALERTS)', exp_samples: []}
 
+  - name: a member is down, and a stale discovery list has a removed node
+    interval: 5s
+    input_series:
+      - {series: 'up{job="turnstile", instance="db1"}', values: 1x20}
+      - {series: 'up{job="turnstile", instance="db2"}', values: 0x20}
+      - {series: 'up{job="turnstile", instance="removed"}', values: 0x20}
+      - {series: 'turnstile_cluster_member_address{instance="db1", address="db1"}', values: 1x20}
+      - {series: 'turnstile_cluster_member_address{instance="db1", address="db2"}', values: 1x20}
+      - {series: 'turnstile_cluster_member_address{instance="db3", address="db2"}', values: 1x20}
+    promql_expr_test:
+      - eval_time: 65s
+        expr: count by (instance) (ALERTS{alertname="TurnstileNodeDown", alertstate="firing"})
+        exp_samples: [{labels: '{instance="db2"}', value: 1}]
+
+  - name: a member is down, and the instance labels are not the members' addresses
+    interval: 5s
+    input_series:
+      - {series: 'up{job="turnstile", instance="pod1"}', values: 1x20}
+      - {series: 'up{job="turnstile", instance="pod2"}', values: 0x20}
+      - {series: 'turnstile_cluster_member_address{instance="pod1", address="db1"}', values: 1x20}
+      - {series: 'turnstile_cluster_member_address{instance="pod1", address="db2"}', values: 1x20}
+    promql_expr_test:
+      - eval_time: 65s
+        expr: count by (instance) (ALERTS{alertname="TurnstileNodeDown", alertstate="firing"})
+        exp_samples: [{labels: '{instance="pod2"}', value: 1}]
+
   - name: one node has every other problem, and a healthy joiner has none
     interval: 5s
     input_series:
