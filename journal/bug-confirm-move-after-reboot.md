@@ -9,11 +9,13 @@
 - The confirmation of the move also ended the wait for the members that can have later commits, which no message had named.
 - A mark from before a reboot counted as absent. It is never synced, so it can be too low, but it is never too high.
 
-**Fix.** The first confirmation fails while a member with data is silent, or an unconfirmed process of the cluster has later commits. A member that has moved too
+**Fix.** The first confirmation of a move fails while a member with data is silent, or an unconfirmed process of the cluster has later commits. A member that has moved too
 counts as present, so a move of a whole intact cluster still takes one command. A mark with another fingerprint is a lower bound: it can prove a log old, never current.
 
 **What cannot be fixed.** Take a single node whose directory is rolled back, and whose state directory is lost or rolled back too. Every input of its start equals
 that after a power loss at the time of the image, and that start must serve.
+
+**Failed attempt.** The same report without a move also refused a confirmation during the first survey, which `HistorySimulationTest` showed.
 
 **Not built.** A synced mark would cover a power loss, but needs a second fsync before each acknowledgment. A mark on the data's device would cover the restore of only the data directory,
 but adds a write to that device for each batch.

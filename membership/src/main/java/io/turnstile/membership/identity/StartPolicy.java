@@ -325,10 +325,18 @@ record StartPolicy(
         .orElseGet(() -> new Decision.Resume(view, moveCount, check.findRequiredPosition(survey)));
   }
 
-  /** See {@link RollbackCheck#describeCommitLoss}. */
+  /**
+   * See {@link RollbackCheck#describeCommitLoss}. Without a move or a mark, a confirmation can only
+   * refer to the wait for other members, so it needs no report.
+   */
   Optional<String> describeCommitLoss(Survey survey) {
+    boolean hasMoved =
+        identity
+            .flatMap(Identity::location)
+            .filter(last -> !last.peerAddress().equals(ownAddress))
+            .isPresent();
     return identity
-        .filter(stored -> stored.nodeId() != 0)
+        .filter(stored -> stored.nodeId() != 0 && (hasMoved || log.unreachedMark().isPresent()))
         .flatMap(_ -> findNewestView(survey))
         .flatMap(view -> createRollbackCheck(view).describeCommitLoss(survey));
   }
