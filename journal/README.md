@@ -175,6 +175,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`node remove` counted on a damaged or discarded log](bug-removal-counted-unusable-log.md)
 - [`node remove` of many replicas timed out beside an intact log](bug-removal-repeated-log-reads.md)
 - [`node remove` accepted the intact log of another removed node](bug-removal-verified-a-removed-copy.md)
+- [`node remove` reused a verification from before the damage](bug-removal-reused-outdated-read.md)
 - [`backup` of many shards runs out of file descriptors (open)](bug-backup-descriptors-per-shard.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
@@ -196,6 +197,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A lagging replica ended the wait of a rolled-back only voter](bug-only-voter-ignores-higher-mark.md)
 - [`node confirm-move` lost commits after promising to lose nothing](bug-confirm-move-loses-marked-commits.md)
 - [`node confirm-move` on two voters lost marked commits without a report](bug-confirm-move-of-two-voters.md)
+- [`node confirm-move` reported no lost commits after a reboot](bug-confirm-move-after-reboot.md)
 - [Two races left a commit to the sequencer although its origin could count the majority](bug-origin-quorum-races.md)
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
 - [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
@@ -280,6 +282,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A source that sent no chunk was never replaced](bug-source-sends-no-chunks.md)
 - [A joiner waited for a source that had failed as a relay](bug-suspended-relay-as-source.md)
 - [After `verify`, wrong nodes served without an alert](bug-verify-alerts.md)
+- [`TurnstileNodeDown` fired for a removed node](bug-alert-for-removed-node.md)
 - [A lateral subquery reused volatile results](bug-volatile-lateral-join.md)
 - [A start deleted an operator's `warm-up` directory](bug-warm-up-deletes-operator-files.md)
 
@@ -449,6 +452,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)
 - [A rolling restart stopped the cluster after a voter had copied its data](bug-ready-before-promotion.md)
 - [A voter with an empty disk was ready before its promotion](bug-wiped-voter-ready-before-promotion.md)
+- [Three ready nodes did not tolerate the loss of one](bug-ready-with-one-voter.md)
 - [Lock waiters failed at the fourth failover](bug-lock-waiters-fail-after-failovers.md)
 - [A retry with an advisory lock waited for its own read protection](bug-retry-waits-for-own-protection.md)
 - [Advisory releases delayed errors in an outage, and were late in a query string](bug-late-advisory-release.md)

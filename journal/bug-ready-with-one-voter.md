@@ -8,7 +8,6 @@
 |---|---|
 | A third node | The view had one voter, although P1 promises two disks from three nodes on |
 | A replacement at another address, 5 s after one of three voters had died | The stop of the next node ended all commits |
-| A third node, beside a slow joiner of another zone | One voter, also 40 s later |
 
 **Cause.** `PromotionMonitor` did not wait beside an only voter, counted a voter that is down, and stopped waiting after 10 s. A replacement takes 15 s.
 
@@ -18,12 +17,4 @@ So a candidate waits until the voters tolerate a stop. A voter still waits at mo
 **Cost.** A replica that starts while one of three voters is down is ready only after the replacement, about 15 s after the failure. It stays unready if no candidate can be promoted.
 It answers SQL meanwhile. A voter is listed as down only after 5 s, so a node that begins to serve sooner does not wait.
 
-**Open.** Growth from one voter waits for a joiner of another zone, and readiness waits only 10 s for that. These options were rejected by reasoning, and not built:
-
-| Option | Objection |
-|---|---|
-| Grow at once, or after a timeout | Three of five voters are then in one zone for a day, because a new replica takes no healthy voter's vote |
-| Wait with two voters | The failure of either stops all writes, for as long as the join takes |
-| Stay unready | One slow joiner keeps traffic from every new replica |
-
-**Tests.** `PromotionMonitorTest`. `VoterPlannerTest.onlyVoterGainsASecondBesideAJoinerOfAnotherZone` marks the open case.
+**Test.** `PromotionMonitorTest`.

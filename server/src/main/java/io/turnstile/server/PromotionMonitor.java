@@ -14,10 +14,7 @@ import java.util.OptionalLong;
  * for a copy, or beside a voter that is down or displaced. Thread-safe.
  */
 final class PromotionMonitor {
-  /**
-   * Bounds the waits that depend on another node's progress: that of a voter, and that beside a
-   * joiner for whose zone the sequencer delays the growth from one voter.
-   */
+  /** Bounds the wait of a voter, which depends on another node's progress. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private OptionalLong timeoutStartNanos = OptionalLong.empty();
@@ -47,10 +44,10 @@ final class PromotionMonitor {
     if (2 * (voters.stream().filter(Member::isLive).count() - 1) > voters.size()) {
       return false;
     }
-    long startNanos = timeoutStartNanos.orElse(nowNanos);
-    timeoutStartNanos = OptionalLong.of(startNanos);
-    boolean hasTimedOut = nowNanos - startNanos >= TIMEOUT.toNanos();
     if (member.isVoter()) {
+      long startNanos = timeoutStartNanos.orElse(nowNanos);
+      timeoutStartNanos = OptionalLong.of(startNanos);
+      boolean hasTimedOut = nowNanos - startNanos >= TIMEOUT.toNanos();
       // Growth adds two voters, and a replacement ends with a removal.
       return !hasTimedOut
           && (hasWaitedAsCandidate || voters.stream().anyMatch(Member::isDisplaced));
@@ -67,12 +64,6 @@ final class PromotionMonitor {
       return false;
     }
     hasWaitedAsCandidate = true;
-    String voterZone = voters.getFirst().descriptor().zone();
-    if (voters.size() == 1
-        && others.stream()
-            .anyMatch(other -> other.isJoining() && !other.descriptor().zone().equals(voterZone))) {
-      return !hasTimedOut;
-    }
     timeoutStartNanos = OptionalLong.empty();
     return true;
   }

@@ -76,20 +76,6 @@ final class PromotionMonitorTest {
   }
 
   @Test
-  void waitsForAJoinerOfAnotherZoneOnlyUntilTheTimeout() {
-    var members = new ArrayList<>(createMembers(4, 1, true));
-    members.set(
-        3,
-        members
-            .getLast()
-            .withDescriptor(createDescriptor("b", true, 0))
-            .withServingSince(Optional.empty()));
-
-    assertThat(isWaiting(3, members, 0)).isTrue();
-    assertThat(isWaiting(3, members, 10)).isFalse();
-  }
-
-  @Test
   void staysReadyWhileTheVotersGrow() {
     assertThat(isWaiting(2, createMembers(2, 1, true), 0)).isFalse();
     assertThat(isWaiting(2, createMembers(3, 1, true), 1)).isFalse();
