@@ -260,8 +260,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 
 - [A node that caught up filled its disk with log](bug-backlog-fills-disk.md)
 - [A backlog of compressible rows ended a restarted node or a joiner](bug-compressible-backlog.md)
-- [A repair deletes a shard's table files before it has a replacement (open)](bug-repair-deletes-files-before-replacement.md)
-- [Without a sequencer, an intact shard is not reopened after `EIO` (open)](bug-shard-not-reopened-without-sequencer.md)
+- [A repair deletes a shard's table files before it has a replacement](bug-repair-deletes-files-before-replacement.md)
+- [Without a sequencer, an intact shard is not reopened after `EIO`](bug-shard-not-reopened-without-sequencer.md)
 - [A damaged backlog stalled a returning replica](bug-damaged-backlog-stalls-replica.md)
 - [Damage that the page cache hid blocked every join](bug-damage-below-page-cache.md)
 - [Joiners took the last descriptors of the voters](bug-joiners-exhaust-descriptors.md)

@@ -1,4 +1,4 @@
-# A repair deletes a shard's table files before it has a replacement (open)
+# A repair deletes a shard's table files before it has a replacement
 
 Found by an independent tester (a model), on real processes.
 
@@ -9,17 +9,34 @@ Found by an independent tester (a model), on real processes.
   while it opened a snapshot. All SQL stopped, also after a restart, and `recover --skip-table-check` reported "nothing to recover".
   [join.md](../docs/join.md#when-something-fails) promises that such nodes serve again. With one intact node, the repair succeeds.
 
-**Cause.** `ShardedStore.linkReusableFiles` retires the shard, which forbids its reopening, as soon as a source's manifest arrives. `SpareFiles.linkFiles` then deletes every table
-file that is not byte-identical with one of the source, regardless of free space. A manifest proves neither that the source's files are intact nor that they will arrive.
+**Cause.** `ShardedStore.linkReusableFiles` retired the shard as soon as a source's manifest arrived, and `SpareFiles.linkFiles` deleted every table
+file that the source lacked. A manifest proves neither that the source's files are intact nor that they will arrive. Reading found a second window:
+an installed copy was unverified until a peer had confirmed its digest, and could be ahead of the node's log, so `recover` could not use it either.
 
-**No fix has been attempted.** A sketch, untested:
+**Fix.**
 
-1. Close the old shard, but keep its whole directory until `installShard` has made a verified replacement durable. Link the reusable files from there.
-2. If no source remains, let `tryReopenShard` open that directory, also after a restart, and restore its verification status. Keep the log from its cursor until then.
-   A shard that was discarded as stale or for a digest mismatch must stay retired.
-3. This needs disk space for both copies. Without it, wait and alert, because the old files can be the last copy.
+- A verified shard that is open or can be reopened stays in place during the download, with its log. If no source delivers, `ShardCopy` returns to it.
+- The installation waits until the log is durable through the copy's cursor. `DigestReplay` advances the earlier of the two digests through the log. If they match, the copy keeps the
+  old shard's verification status. A peer's digests are still compared if one answers.
+- The old directory is `shard-INDEX.old` until the copy has opened. A failure or a crash restores it.
+- Repairs that do not all fit on the disk run one at a time.
+- A failed repair backs off, because each attempt makes its source find its own damage and start a repair.
 
-`FileReuseTest.deletesOldFilesThatAreNotNeededBeforeTheFetch` asserts the early deletion, and would have to change.
+**A failed attempt.** That was not enough for the three damaged voters on real processes. Each snapshot flushes its source, so a compaction soon read the damaged block
+and closed the shard for good. Such a shard now reopens without compaction if no node delivers a copy. Stopping compaction at the scrub's report was rejected: it would degrade a large shard whose damaged file no compaction reads.
 
-**Tests**, marked as expected failures: `DamagedSurvivorTest.intactShardSurvivesTheLossOfItsSourceDuringARepair` and `votersWithDamageInTheSameShardServeAgain`.
-The second shows only that the two voters that retired the shard do not serve again. Its third voter keeps serving, so no test reproduces the stop of all SQL.
+**Cost.** A repair needs space for the files that differ, and reads the log since its snapshot twice. A restart drops its download if the old shard opens, and the node serves
+until it finds the damage again. The backoff delays the next repair of an open shard by up to 16 minutes.
+
+**Tests.** `DamagedSurvivorTest`: `intactShardSurvivesTheLossOfItsSourceDuringARepair`, `shardSurvivesAPowerLossAndTheLossOfItsSourceAtEachStepOfARepair`,
+`installedReplacementSurvivesTheLossOfItsSourceBeforeTheDigestCheck`, `votersWithDamageInTheSameShardServeAgain` and `repairsShardByShardIfTheDiskHoldsOnlyOneMore`.
+`FileReuseTest`: `keepsTheOldShardDuringTheFetchAndAfterAFailedInstallation` and `reopensWithoutCompactionAShardWhoseCompactionReadsADamagedBlock`.
+`deletesOldFilesThatAreNotNeededBeforeTheFetch` asserted the bug for an open shard. Its assertions now apply to a discarded and to a stale shard.
+
+## Limits
+
+- If the disk cannot hold one shard twice, the old one is discarded after 10 s, provided that the source still answers. Waiting instead would never repair such a node.
+- A node that is behind the log retention still discards its shards with its log, once other members have a current copy of each. They lack acknowledged commits, and are usable only all
+  together and with the old log, so keeping them would need twice the data's space.
+- A copy is unverified until a peer confirms it, if the old shard's digest differs or is unreadable, or if the log lacks the batches between the two.
+- A block that a client's read has found damaged keeps its shard closed until a restart, which must then precede `recover --skip-table-check`.

@@ -1,14 +1,15 @@
-# Without a sequencer, an intact shard is not reopened after `EIO` (open)
+# Without a sequencer, an intact shard is not reopened after `EIO`
 
 Found by an independent tester (a model), on real processes (2 of 2 runs). The other nodes were lost, and a `max_staleness` read on the survivor got `EIO` for under a second.
 75 s later, `recover` still reported "no complete and verified copy" and advised restoring a backup. After a restart of the node, it kept all 600 rows.
 [join.md](../docs/join.md#when-something-fails) promises a reopening every 5 s while no node offers the shard.
 
-**Cause**, from reading. `NodeLifecycle.copyShards` first waits for `withdrawForRepair`, which needs a sequencer. The only call of `tryReopenShard`, in
-`ShardCopy.reopenIfNoSource`, follows that step.
+**Cause**, from reading. `NodeLifecycle.copyShards` first waited for `withdrawForRepair`, which needs a sequencer. The only call of `tryReopenShard`, in
+`ShardCopy.reopenIfNoSource`, followed that step.
 
-**No fix has been attempted.** A sketch, untested: while the withdrawal is pending, call `tryReopenShard` every 5 s for each shard that a device error closed, so that
-`recover` can count it. Serving must still wait for the digest check and for an announcement that follows the pending withdrawal. A shard that was discarded as stale or
-for a digest mismatch must stay closed.
+**Fix.** If a copy has not started after 5 s and no node offers the shard, `NodeLifecycle` reopens it. Serving still needs a barrier, and an announcement that follows
+the pending withdrawal. A stale, outvoted or unverified shard stays missing.
 
-**Test**, marked as an expected failure: `DamagedSurvivorTest.reopensAnIntactShardWithoutASequencer`. It also checks that the recovery succeeds after a restart.
+**Cost.** None.
+
+**Test.** `DamagedSurvivorTest.reopensAnIntactShardWithoutASequencer`.

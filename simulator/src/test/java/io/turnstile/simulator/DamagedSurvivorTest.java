@@ -11,6 +11,7 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.snapshot.CopyContext;
 import io.turnstile.storage.ShardException;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
@@ -19,13 +20,18 @@ import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced recovery from survivors with damaged files. Barriers stand for transactions. */
 final class DamagedSurvivorTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
   private static final int SHARD_COUNT = 3;
+  private static final int LARGE_ROW_BYTES = 1 << 20;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
@@ -215,8 +221,9 @@ final class DamagedSurvivorTest {
     damaged.checkContents();
   }
 
-  @Test
-  void intactShardSurvivesTheLossOfItsSourceDuringARepair() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intactShardSurvivesTheLossOfItsSourceDuringARepair(boolean shouldRestart) {
     SimulatedNode survivor = startIdleSurvivorWithTableFiles();
     List<Path> tableNames = listTableNames(survivor, 1);
     assertThat(tableNames).isNotEmpty();
@@ -225,12 +232,82 @@ final class DamagedSurvivorTest {
     simulation.runUntil(() -> !oldDownloads.containsAll(listDownloads(survivor)), TIMEOUT);
     nodes.getFirst().killProcess();
     simulation.runFor(TIMEOUT);
-    List<Path> remainingNames = listTableNames(survivor, 1);
+    assertThat(listTableNames(survivor, 1)).containsAll(tableNames);
+    if (shouldRestart) {
+      restartNode(survivor);
+    }
+
+    recoverAndCheckContents(List.of(survivor));
+  }
+
+  /** The counts span the download, the exchange of the directories and the digest check. */
+  @ParameterizedTest
+  @MethodSource("listDiskChangeCounts")
+  void shardSurvivesAPowerLossAndTheLossOfItsSourceAtEachStepOfARepair(int diskChangeCount) {
+    SimulatedNode survivor = startIdleSurvivorWithTableFiles();
+    failShardWithTransientReadErrors(survivor, 1);
+    var process = survivor.getProcess();
+    process.crashAfterDiskChanges(
+        diskChangeCount, () -> survivor.restartAfterExit(process, /* losesPower= */ true));
+    simulation.runUntil(() -> !process.isAlive() || survivor.isServing(), TIMEOUT);
+    nodes.getFirst().killProcess();
+    simulation.runFor(TIMEOUT);
+
+    recoverAndCheckContents(List.of(survivor));
+  }
+
+  static IntStream listDiskChangeCounts() {
+    return IntStream.rangeClosed(1, 100);
+  }
+
+  @Test
+  void installedReplacementSurvivesTheLossOfItsSourceBeforeTheDigestCheck() {
+    SimulatedNode survivor = startIdleSurvivorWithTableFiles();
+    failShardWithTransientReadErrors(survivor, 1);
+    simulation.runUntil(() -> getStatus(survivor).phase() == JoinStatus.Phase.CATCHING_UP, TIMEOUT);
+    nodes.getFirst().killProcess();
+    simulation.runFor(TIMEOUT);
+
+    recoverAndCheckContents(List.of(survivor));
+  }
+
+  @Test
+  void repairsShardByShardIfTheDiskHoldsOnlyOneMore() {
+    SimulatedNode survivor = startRepairOfLargeShards(SHARD_COUNT, LARGE_ROW_BYTES * 3 / 2);
+
+    simulation.runUntil(
+        () -> {
+          assertThat(survivor.getDisk().listDirectory(getShardsDirectory(), "shard-\\d+(\\.old)?"))
+              .hasSizeGreaterThanOrEqualTo(SHARD_COUNT);
+          return survivor.isServing();
+        },
+        TIMEOUT);
+
+    assertThat(getStatus(survivor).snapshotBytesReceived())
+        .isGreaterThan((long) SHARD_COUNT * LARGE_ROW_BYTES);
+    survivor.checkContents();
+  }
+
+  @Test
+  void repairsAShardThatTheDiskCannotHoldTwice() {
+    SimulatedNode survivor = startRepairOfLargeShards(1, LARGE_ROW_BYTES / 2);
+
+    simulation.runUntil(survivor::isServing, TIMEOUT);
+
+    assertThat(getStatus(survivor).snapshotBytesReceived()).isGreaterThan(LARGE_ROW_BYTES);
+    survivor.checkContents();
+  }
+
+  @Test
+  void shardThatTheDiskCannotHoldTwiceSurvivesTheLossOfItsSource() {
+    SimulatedNode survivor = startRepairOfLargeShards(1, LARGE_ROW_BYTES / 2);
+    simulation.runUntil(
+        () -> getStatus(survivor).snapshotBytesReceived() > LARGE_ROW_BYTES * 3 / 4, TIMEOUT);
+    nodes.getFirst().killProcess();
     restartNode(survivor);
 
     Throwable failure = catchThrowable(() -> planRecovery(survivor));
 
-    KnownIssue.expectFailure(() -> assertThat(remainingNames).containsAll(tableNames));
     KnownIssue.expectFailure(() -> assertThat(failure).isNull());
     assertThat(failure).hasMessageContaining("no complete and verified copy");
   }
@@ -261,7 +338,15 @@ final class DamagedSurvivorTest {
     boolean areAllServing =
         simulation.pollUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing), TIMEOUT);
 
-    KnownIssue.expectFailure(() -> assertThat(areAllServing).isTrue());
+    assertThat(areAllServing).isTrue();
+    // The scrub repeats its reports each minute, but the repairs back off.
+    simulation.runFor(TIMEOUT.multipliedBy(8));
+    int servingSeconds = 0;
+    for (int i = 0; i < 360; i++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      servingSeconds += nodes.stream().allMatch(SimulatedNode::isServing) ? 1 : 0;
+    }
+    assertThat(servingSeconds).isGreaterThan(320);
   }
 
   @Test
@@ -271,13 +356,53 @@ final class DamagedSurvivorTest {
     failShardWithTransientReadErrors(survivor, 1);
     simulation.runFor(TIMEOUT.multipliedBy(3));
 
-    Throwable failure = catchThrowable(() -> planRecovery(survivor));
-
-    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContaining("no complete and verified copy");
-    // The read errors have changed no file, so a restart opens the shard.
-    restartNode(survivor);
+    assertThat(survivor.isServing()).isFalse();
     recoverAndCheckContents(List.of(survivor));
+  }
+
+  /** Reports damage on a replica that has {@code freeBytes} beside its reserve. */
+  private SimulatedNode startRepairOfLargeShards(int damagedShardCount, long freeBytes) {
+    SimulatedNode survivor = startNodes(1).getFirst();
+    stopNodes();
+    for (SimulatedNode node : nodes) {
+      for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+        // No view includes a key that starts with 0xFF. The sizes differ, so no file is reused.
+        byte[] value = new byte[LARGE_ROW_BYTES + nodes.indexOf(node)];
+        UnloggedRows.putRow(simulation, node, shardIndex, new byte[] {(byte) 0xFF}, value);
+      }
+      node.startProcess();
+    }
+    new Operator(cluster).waitForAll(SimulatedNode::isServing, "serve");
+    simulation.runFor(TIMEOUT);
+    SimulatedDisk disk = survivor.getDisk();
+    disk.setCapacityBytes(
+        CopyContext.computeReservedBytes(0) + (long) SHARD_COUNT * LARGE_ROW_BYTES + freeBytes);
+    Path directory = Path.of("/failed-checkpoints");
+    disk.injectErrors(
+        (_, path) -> {
+          if (path.startsWith(directory) && path.endsWith("empty")) {
+            throw new ShardException(ShardException.Kind.DAMAGED, "a file is unreadable");
+          }
+          return false;
+        });
+    for (int shardIndex : IntStream.range(0, damagedShardCount).toArray()) {
+      Path path = directory.resolve(String.valueOf(shardIndex));
+      var _ =
+          survivor.runCommand(
+              core -> core.getStore().createCheckpoint(shardIndex, LogPosition.ZERO, path));
+    }
+    simulation.runUntil(
+        () -> getStatus(survivor).installedShardCount() == SHARD_COUNT - damagedShardCount,
+        TIMEOUT);
+    return survivor;
+  }
+
+  private static JoinStatus getStatus(SimulatedNode node) {
+    return node.getStatus().orElseThrow();
+  }
+
+  private static Path getShardsDirectory() {
+    return SimulatedNode.DATA_DIRECTORY.resolve("shards");
   }
 
   private SimulatedNode startIdleSurvivorWithTableFiles() {

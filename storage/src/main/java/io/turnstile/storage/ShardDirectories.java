@@ -14,6 +14,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>{@code shard-INDEX} is always complete, because it appears and disappears by a rename.
  *   <li>{@code shard-INDEX.tmp} is a shard that is being created.
+ *   <li>{@code shard-INDEX.old} is a shard that is being replaced. It is restored if {@code
+ *       shard-INDEX} is absent, and deleted otherwise.
  *   <li>{@code spare-INDEX} has a subdirectory of old files for each discarded shard or abandoned
  *       download, until the shard is installed again.
  *   <li>{@code outvoted-INDEX-UUID} is a shard that differed in {@code verify}. Only the operator
@@ -58,10 +60,49 @@ final class ShardDirectories {
     moveIntoPlace(temporaryDirectory, state.shardIndex());
   }
 
-  /** Deletes what an interrupted creation left behind, and returns whether the shard exists. */
+  /** Returns the result of {@link #recoverShard} without changing any directory. */
+  boolean hasShard(int shardIndex) {
+    return disk.exists(getDirectory(shardIndex)) || disk.exists(getReplacedDirectory(shardIndex));
+  }
+
+  /**
+   * Cleans up after an interrupted creation or replacement, and returns whether the shard exists.
+   */
   boolean recoverShard(int shardIndex) {
     disk.deleteRecursively(getTemporaryDirectory(shardIndex));
+    endReplacement(shardIndex);
     return disk.exists(getDirectory(shardIndex));
+  }
+
+  /** Frees a closed shard's name for {@link #moveIntoPlace}, until {@link #endReplacement}. */
+  void beginReplacement(int shardIndex) {
+    if (recoverShard(shardIndex)) {
+      disk.rename(getDirectory(shardIndex), getReplacedDirectory(shardIndex));
+      disk.syncDirectory(rootDirectory);
+    }
+  }
+
+  /** Deletes the replaced shard if its replacement is in place, and restores it otherwise. */
+  void endReplacement(int shardIndex) {
+    Path replacedDirectory = getReplacedDirectory(shardIndex);
+    if (disk.exists(replacedDirectory)) {
+      // The rename of the replacement, or its reversal, may not be durable yet.
+      disk.syncDirectory(rootDirectory);
+      if (disk.exists(getDirectory(shardIndex))) {
+        removeDirectory(replacedDirectory);
+      } else {
+        disk.rename(replacedDirectory, getDirectory(shardIndex));
+        disk.syncDirectory(rootDirectory);
+      }
+    }
+  }
+
+  /** Deletes the replacement, if it is in place, and restores the replaced shard. */
+  void abortReplacement(int shardIndex) {
+    if (disk.exists(getDirectory(shardIndex))) {
+      deleteShard(shardIndex);
+    }
+    endReplacement(shardIndex);
   }
 
   /** Durably renames {@code source} to an absent shard's directory. */
@@ -110,26 +151,28 @@ final class ShardDirectories {
     deleteSpareFiles(shardIndex);
   }
 
-  /** Durably deletes a closed shard. This works on a full disk. */
-  void deleteShard(int shardIndex) {
-    if (recoverShard(shardIndex)) {
-      Path temporaryDirectory = getTemporaryDirectory(shardIndex);
-      disk.rename(getDirectory(shardIndex), temporaryDirectory);
-      disk.syncDirectory(rootDirectory);
-      disk.deleteRecursively(temporaryDirectory);
-    }
+  /** Durably deletes an existing, closed shard. This works on a full disk. */
+  private void deleteShard(int shardIndex) {
+    Path temporaryDirectory = getTemporaryDirectory(shardIndex);
+    disk.rename(getDirectory(shardIndex), temporaryDirectory);
+    disk.syncDirectory(rootDirectory);
+    disk.deleteRecursively(temporaryDirectory);
   }
 
   /** Durably removes a shard's spare files, and frees their space in the background. */
   void deleteSpareFiles(int shardIndex) {
     Path spareRoot = getSpareRoot(shardIndex);
     if (disk.exists(spareRoot)) {
-      Path deletedDirectory =
-          rootDirectory.resolve("deleted-" + context.environment().generateUuid());
-      disk.rename(spareRoot, deletedDirectory);
-      disk.syncDirectory(rootDirectory);
-      deleteInBackground(List.of(deletedDirectory));
+      removeDirectory(spareRoot);
     }
+  }
+
+  private void removeDirectory(Path directory) {
+    Path deletedDirectory =
+        rootDirectory.resolve("deleted-" + context.environment().generateUuid());
+    disk.rename(directory, deletedDirectory);
+    disk.syncDirectory(rootDirectory);
+    deleteInBackground(List.of(deletedDirectory));
   }
 
   /** Continues the deletions that a restart interrupted. */
@@ -169,6 +212,10 @@ final class ShardDirectories {
 
   private Path getSpareRoot(int shardIndex) {
     return rootDirectory.resolve("spare-" + shardIndex);
+  }
+
+  private Path getReplacedDirectory(int shardIndex) {
+    return rootDirectory.resolve("shard-" + shardIndex + ".old");
   }
 
   private Path getTemporaryDirectory(int shardIndex) {

@@ -25,6 +25,11 @@ public interface ShardEngine extends AutoCloseable {
     /** Opens an engine's or a checkpoint's {@code directory}, not in serving mode. */
     ShardEngine openEngine(Path directory);
 
+    /** Like {@link #openEngine}, but the engine never reads a table file in order to rewrite it. */
+    default ShardEngine openEngineWithoutCompaction(Path directory) {
+      return openEngine(directory);
+    }
+
     /** While shards replay a backlog, their flushes may take every processor. */
     default void setReplaying(boolean isReplaying) {}
 
@@ -85,6 +90,11 @@ public interface ShardEngine extends AutoCloseable {
 
   /** Starts housekeeping, or throws a background failure. It is called about once a second. */
   default void runMaintenance() {}
+
+  /** Returns whether a background compaction or flush has failed since the engine was opened. */
+  default boolean hasBackgroundError() {
+    return false;
+  }
 
   /** Reads the stored rows of a few recently written keys, so that their blocks are cached. */
   default void warmCache() {}

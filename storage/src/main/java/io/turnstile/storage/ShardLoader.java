@@ -11,6 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Opens the shards on disk and installs copied ones, reading only the files that are in doubt.
@@ -20,24 +23,53 @@ final class ShardLoader {
   /** A shard's cursor and live table files. */
   record Contents(Cursor cursor, FileInventory inventory, List<String> tableNames) {}
 
+  private static final Logger logger = LoggerFactory.getLogger(ShardLoader.class);
+
   private final FileContext context;
   private final ChangeLog changeLog;
   private final ShardDirectories directories;
-  private final SpareFiles spareFiles;
 
-  ShardLoader(
-      FileContext context,
-      ChangeLog changeLog,
-      ShardDirectories directories,
-      SpareFiles spareFiles) {
+  ShardLoader(FileContext context, ChangeLog changeLog, ShardDirectories directories) {
     this.context = context;
     this.changeLog = changeLog;
     this.directories = directories;
-    this.spareFiles = spareFiles;
   }
 
   /** Returns empty if the shard is absent. {@code shouldVerify} is as in {@link Store#open}. */
   Optional<Shard> recoverShard(int shardIndex, int shardCount, boolean shouldVerify) {
+    return openStoredShard(
+        shardIndex, shardCount, shouldVerify, context.engineFactory()::openEngine);
+  }
+
+  /**
+   * Like {@link #recoverShard} with verification, for a shard whose compaction has read a damaged
+   * block. If the damage remains, the shard opens as at a restart, but without compaction, which
+   * would close it again. Block checksums still fail every read of that block.
+   */
+  Optional<Shard> recoverAfterFailedCompaction(int shardIndex, int shardCount) {
+    try {
+      return recoverShard(shardIndex, shardCount, /* shouldVerify= */ true);
+    } catch (ShardException e) {
+      if (e.getKind() != ShardException.Kind.DAMAGED) {
+        throw e;
+      }
+      logger.error(
+          "Opening shardIndex={} without compaction, because no node offers an intact copy; restore a backup: {}",
+          shardIndex,
+          e.getMessage());
+      return openStoredShard(
+          shardIndex,
+          shardCount,
+          /* shouldVerify= */ false,
+          context.engineFactory()::openEngineWithoutCompaction);
+    }
+  }
+
+  private Optional<Shard> openStoredShard(
+      int shardIndex,
+      int shardCount,
+      boolean shouldVerify,
+      Function<Path, ShardEngine> openEngine) {
     Path directory = directories.getDirectory(shardIndex);
     try {
       if (!directories.recoverShard(shardIndex)) {
@@ -51,6 +83,7 @@ final class ShardLoader {
                 shardIndex,
                 shardCount,
                 inventory,
+                openEngine,
                 engine -> checkFiles(engine, inventory, shouldVerify)));
       } catch (ShardException e) {
         // A damaged inventory stays on disk, so that the next attempt verifies every file too.
@@ -72,7 +105,7 @@ final class ShardLoader {
   Contents readContents(int shardIndex, int shardCount, Set<String> suspectedNames) {
     Path directory = directories.getDirectory(shardIndex);
     try {
-      if (!context.disk().exists(directory)) {
+      if (!directories.recoverShard(shardIndex)) {
         throw new ShardException(
             ShardException.Kind.CLOSED, "directory=" + directory + " is missing");
       }
@@ -92,28 +125,67 @@ final class ShardLoader {
     }
   }
 
-  /** See {@link Store#installShard}. The shard is absent. */
+  /**
+   * See {@link Store#installShard}. Follows {@link #prepareCheckpoint}. The shard is closed or
+   * absent.
+   */
   Shard installShard(int shardIndex, int shardCount, Store.Checkpoint checkpoint) {
+    directories.beginReplacement(shardIndex);
+    Shard shard;
     try {
-      prepareCheckpoint(shardIndex, shardCount, checkpoint);
-      try {
-        directories.moveIntoPlace(checkpoint.directory(), shardIndex);
-        var inventory = new FileInventory(context, directories.getDirectory(shardIndex));
-        return openShard(shardIndex, shardCount, inventory, _ -> {});
-      } catch (RuntimeException e) {
-        directories.deleteShard(shardIndex);
-        throw e;
-      }
-    } catch (ShardException e) {
-      if (e.getKind().requiresClose()) {
-        // A reused file can be the cause, and would fail every later attempt too.
-        spareFiles.suspectFiles(shardIndex);
-      }
+      directories.moveIntoPlace(checkpoint.directory(), shardIndex);
+      var inventory = new FileInventory(context, directories.getDirectory(shardIndex));
+      shard =
+          openShard(
+              shardIndex, shardCount, inventory, context.engineFactory()::openEngine, _ -> {});
+    } catch (RuntimeException e) {
+      directories.abortReplacement(shardIndex);
       throw e;
     }
+    try {
+      directories.endReplacement(shardIndex);
+    } catch (UncheckedIOException e) {
+      logger.warn(
+          "Cannot delete the old files of shardIndex={} until the next start: {}",
+          shardIndex,
+          e.toString());
+    }
+    return shard;
   }
 
-  private void prepareCheckpoint(int shardIndex, int shardCount, Store.Checkpoint checkpoint) {
+  /**
+   * See {@link Store#compareReplacement}.
+   *
+   * @param knownState the old shard's last state; if empty, it is read from the closed shard
+   */
+  boolean compareReplacement(
+      int shardIndex, Optional<ShardState> knownState, Store.Checkpoint checkpoint) {
+    ShardState state = readState(checkpoint.directory());
+    if (state.cursor().position().isAfter(changeLog.getLastBounds().end().position())) {
+      return false;
+    }
+    if (changeLog.read(state.cursor(), 0) instanceof ChangeLog.ReadResult.Diverged) {
+      throw new ShardException(
+          ShardException.Kind.STALE,
+          "the change log contradicts the checkpoint's cursor=" + state.cursor());
+    }
+    syncLog(state);
+    ShardState oldState;
+    try {
+      oldState = knownState.orElseGet(() -> readState(directories.getDirectory(shardIndex)));
+    } catch (ShardException | UncheckedIOException e) {
+      logger.info("Cannot read the old digest of shardIndex={}: {}", shardIndex, e.getMessage());
+      return false;
+    }
+    return DigestReplay.areConsistent(changeLog, oldState, state);
+  }
+
+  private ShardState readState(Path directory) {
+    return ShardState.decode(context.engineFactory().readCheckpointState(directory), directory);
+  }
+
+  /** Verifies {@code checkpoint} and writes its inventory. The shard can be open. */
+  void prepareCheckpoint(int shardIndex, int shardCount, Store.Checkpoint checkpoint) {
     Path directory = checkpoint.directory();
     context.disk().deleteRecursively(directory.resolve(FileInventory.FILE_NAME));
     var inventory = new FileInventory(context, directory);
@@ -142,9 +214,13 @@ final class ShardLoader {
   }
 
   private Shard openShard(
-      int shardIndex, int shardCount, FileInventory inventory, Consumer<ShardEngine> checkFiles) {
+      int shardIndex,
+      int shardCount,
+      FileInventory inventory,
+      Function<Path, ShardEngine> openEngine,
+      Consumer<ShardEngine> checkFiles) {
     Path directory = inventory.getDirectory();
-    ShardEngine engine = context.engineFactory().openEngine(directory);
+    ShardEngine engine = openEngine.apply(directory);
     try {
       ShardState state = ShardState.decode(engine.getDurableState(), directory);
       UUID clusterId = changeLog.getLastBounds().end().clusterId();

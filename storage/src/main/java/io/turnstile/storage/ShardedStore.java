@@ -5,6 +5,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,13 +47,29 @@ public final class ShardedStore implements Store, AutoCloseable {
 
   private record OpenArguments(int shardCount, Listener listener) {}
 
-  /** {@code pin} keeps the log from which the shard continues, should its errors end. */
-  private record LostShard(ChangeLog.Pin pin, long lastAttemptNanos) {}
+  /**
+   * {@code pin} keeps the log from which the shard continues, should its errors end. {@code
+   * lastState} is empty if the shard was lost while it was being opened.
+   */
+  private record LostShard(
+      ChangeLog.Pin pin,
+      Optional<ShardState> lastState,
+      boolean hasCompactionFailed,
+      long lastAttemptNanos) {}
 
   private record FailedShard(Shard shard, ShardException failure) {
     void close() {
       shard.getInventory().suspectCauses(failure);
       shard.close();
+    }
+
+    boolean hasCompactionFailed() {
+      try {
+        return failure.getKind() == ShardException.Kind.DAMAGED
+            && shard.getEngine().hasBackgroundError();
+      } catch (ShardException e) {
+        return false;
+      }
     }
   }
 
@@ -104,7 +121,7 @@ public final class ShardedStore implements Store, AutoCloseable {
     var context = new FileContext(environment, engineFactory, tuning);
     directories = new ShardDirectories(context, shardsDirectory);
     spareFiles = new SpareFiles(context, directories);
-    loader = new ShardLoader(context, changeLog, directories, spareFiles);
+    loader = new ShardLoader(context, changeLog, directories);
     checkpoints = new Checkpoints(context);
     tableFileChecker = new TableFileChecker(context);
     applier =
@@ -152,11 +169,7 @@ public final class ShardedStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<List<Integer>> listStoredShards(int shardCount) {
     return CompletableFuture.supplyAsync(
-        () ->
-            IntStream.range(0, shardCount)
-                .filter(index -> environment.getDisk().exists(directories.getDirectory(index)))
-                .boxed()
-                .toList(),
+        () -> IntStream.range(0, shardCount).filter(directories::hasShard).boxed().toList(),
         workers);
   }
 
@@ -204,10 +217,7 @@ public final class ShardedStore implements Store, AutoCloseable {
                     // Its engine is open until the next operation.
                     return CompletableFuture.failedFuture(failedShard.failure());
                   }
-                  Optional<Shard> openShard =
-                      applier.getShards().stream()
-                          .filter(shard -> shard.getIndex() == shardIndex)
-                          .findAny();
+                  Optional<Shard> openShard = findOpenShard(shardIndex);
                   return CompletableFuture.supplyAsync(
                       () ->
                           openShard
@@ -293,11 +303,40 @@ public final class ShardedStore implements Store, AutoCloseable {
         () ->
             enqueueOperation(
                 shardIndex,
-                () ->
-                    retireShard(shardIndex)
-                        .thenApplyAsync(
-                            _ -> spareFiles.linkFiles(shardIndex, neededFiles, targetDirectory),
-                            workers)));
+                () -> {
+                  FailedShard failedShard = failedShards.get(shardIndex);
+                  if (failedShard != null) {
+                    // Only the next operation records which of its files are suspected.
+                    return CompletableFuture.failedFuture(failedShard.failure());
+                  }
+                  Optional<Shard> openShard = findOpenShard(shardIndex);
+                  return (isRecoverable(shardIndex)
+                          ? CompletableFuture.allOf()
+                          : retireShard(shardIndex))
+                      .thenApplyAsync(
+                          _ ->
+                              spareFiles.linkFiles(
+                                  shardIndex, openShard, neededFiles, targetDirectory),
+                          workers);
+                }));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> compareReplacement(int shardIndex, Checkpoint checkpoint) {
+    return callOnEventLoop(
+        () ->
+            enqueueOperation(
+                shardIndex,
+                () -> {
+                  if (!isRecoverable(shardIndex)) {
+                    return CompletableFuture.completedFuture(false);
+                  }
+                  Optional<ShardState> state = findLastState(shardIndex);
+                  return suspectFilesOnFailure(
+                      shardIndex,
+                      CompletableFuture.supplyAsync(
+                          () -> loader.compareReplacement(shardIndex, state, checkpoint), workers));
+                }));
   }
 
   @Override
@@ -322,12 +361,41 @@ public final class ShardedStore implements Store, AutoCloseable {
           return enqueueOperation(
                   shardIndex,
                   () ->
-                      retireShard(shardIndex)
-                          .thenApplyAsync(
-                              _ -> loader.installShard(shardIndex, shardCount, checkpoint), workers)
+                      suspectFilesOnFailure(
+                              shardIndex, replaceShard(shardIndex, shardCount, checkpoint))
                           .thenAcceptAsync(this::attachShard, eventLoop))
               .whenComplete((_, _) -> pin.cancel());
         });
+  }
+
+  private CompletableFuture<Shard> replaceShard(
+      int shardIndex, int shardCount, Checkpoint checkpoint) {
+    return runOnWorker(() -> loader.prepareCheckpoint(shardIndex, shardCount, checkpoint))
+        .thenComposeAsync(
+            _ -> {
+              if (!isRecoverable(shardIndex)) {
+                return retireShard(shardIndex);
+              }
+              // A failed installation restores the old directory.
+              allowReopen(shardIndex);
+              return closeShard(shardIndex, () -> {});
+            },
+            eventLoop)
+        .thenApplyAsync(_ -> loader.installShard(shardIndex, shardCount, checkpoint), workers);
+  }
+
+  /** A reused file can be what fails {@code operation}, and would fail every later attempt too. */
+  private <T> CompletableFuture<T> suspectFilesOnFailure(
+      int shardIndex, CompletableFuture<T> operation) {
+    return operation.exceptionallyComposeAsync(
+        failure -> {
+          if (Futures.unwrapFailure(failure) instanceof ShardException shardFailure
+              && shardFailure.getKind().requiresClose()) {
+            spareFiles.suspectFiles(shardIndex, findInventory(shardIndex));
+          }
+          return CompletableFuture.failedFuture(failure);
+        },
+        workers);
   }
 
   @Override
@@ -352,12 +420,20 @@ public final class ShardedStore implements Store, AutoCloseable {
         () ->
             enqueueOperation(
                 shardIndex,
-                () -> closeShard(shardIndex, () -> directories.quarantineShard(shardIndex))));
+                () -> removeShard(shardIndex, () -> directories.quarantineShard(shardIndex))));
   }
 
   @Override
   public CompletableFuture<Boolean> tryReopenShard(int shardIndex) {
     return callOnEventLoop(() -> enqueueOperation(shardIndex, () -> reopenLostShard(shardIndex)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isShardRecoverable(int shardIndex) {
+    return callOnEventLoop(
+        () ->
+            enqueueOperation(
+                shardIndex, () -> CompletableFuture.completedFuture(isRecoverable(shardIndex))));
   }
 
   @Override
@@ -509,13 +585,36 @@ public final class ShardedStore implements Store, AutoCloseable {
 
   private void allowReopen(int shardIndex, ShardException failure) {
     if (failure.getKind() != ShardException.Kind.STALE) {
-      lostShards.computeIfAbsent(
-          shardIndex,
-          _ ->
-              new LostShard(
-                  changeLog.createPin(LogPosition.ZERO),
-                  environment.getClock().getMonotonicNanos()));
+      allowReopen(shardIndex);
     }
+  }
+
+  private void allowReopen(int shardIndex) {
+    lostShards.computeIfAbsent(
+        shardIndex,
+        _ ->
+            new LostShard(
+                changeLog.createPin(LogPosition.ZERO),
+                findLastState(shardIndex),
+                Optional.ofNullable(failedShards.get(shardIndex))
+                    .filter(FailedShard::hasCompactionFailed)
+                    .isPresent(),
+                environment.getClock().getMonotonicNanos()));
+  }
+
+  /** Returns whether the shard is open or may be reopened, so that a copy must keep its files. */
+  private boolean isRecoverable(int shardIndex) {
+    FailedShard failedShard = failedShards.get(shardIndex);
+    return failedShard != null
+        ? failedShard.failure().getKind() != ShardException.Kind.STALE
+        : lostShards.containsKey(shardIndex) || findOpenShard(shardIndex).isPresent();
+  }
+
+  private Optional<ShardState> findLastState(int shardIndex) {
+    return findOpenShard(shardIndex)
+        .or(() -> Optional.ofNullable(failedShards.get(shardIndex)).map(FailedShard::shard))
+        .map(Shard::getState)
+        .or(() -> Optional.ofNullable(lostShards.get(shardIndex)).flatMap(LostShard::lastState));
   }
 
   private void forbidReopen(int shardIndex) {
@@ -524,17 +623,24 @@ public final class ShardedStore implements Store, AutoCloseable {
 
   private CompletableFuture<Boolean> reopenLostShard(int shardIndex) {
     if (findShardCursor(shardIndex).isPresent()) {
-      return CompletableFuture.completedFuture(true);
+      // As after an open, the files of abandoned downloads are obsolete.
+      return runOnWorker(() -> directories.deleteSpareFiles(shardIndex)).handle((_, _) -> true);
     }
     LostShard lost = lostShards.get(shardIndex);
     long nowNanos = environment.getClock().getMonotonicNanos();
     if (lost == null || nowNanos - lost.lastAttemptNanos() < LOST_SHARD_RETRY_INTERVAL.toNanos()) {
       return CompletableFuture.completedFuture(false);
     }
-    lostShards.put(shardIndex, new LostShard(lost.pin(), nowNanos));
+    lostShards.put(
+        shardIndex,
+        new LostShard(lost.pin(), lost.lastState(), lost.hasCompactionFailed(), nowNanos));
     int shardCount = getOpenArguments().shardCount();
     return CompletableFuture.supplyAsync(
-            () -> loader.recoverShard(shardIndex, shardCount, /* shouldVerify= */ true), workers)
+            () ->
+                lost.hasCompactionFailed()
+                    ? loader.recoverAfterFailedCompaction(shardIndex, shardCount)
+                    : loader.recoverShard(shardIndex, shardCount, /* shouldVerify= */ true),
+            workers)
         .exceptionally(
             failure -> {
               logger.warn("shardIndex={} cannot be reopened: {}", shardIndex, failure.getMessage());
@@ -555,20 +661,24 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   private CompletableFuture<Void> retireShard(int shardIndex) {
-    return closeShard(shardIndex, () -> directories.retireShard(shardIndex));
+    return removeShard(shardIndex, () -> directories.retireShard(shardIndex));
   }
 
   /** {@code moveDirectory} makes the closed shard absent, on a worker. */
-  private CompletableFuture<Void> closeShard(int shardIndex, Runnable moveDirectory) {
+  private CompletableFuture<Void> removeShard(int shardIndex, Runnable moveDirectory) {
+    forbidReopen(shardIndex);
+    return closeShard(shardIndex, moveDirectory);
+  }
+
+  private CompletableFuture<Void> closeShard(int shardIndex, Runnable onClosed) {
     Optional<Shard> shard = applier.detachShard(shardIndex);
     Optional<FailedShard> failedShard = Optional.ofNullable(failedShards.remove(shardIndex));
     applier.resetPublishedPosition();
-    forbidReopen(shardIndex);
     return runOnWorker(
         () -> {
           shard.ifPresent(Shard::close);
           failedShard.ifPresent(FailedShard::close);
-          moveDirectory.run();
+          onClosed.run();
         });
   }
 
@@ -650,10 +760,11 @@ public final class ShardedStore implements Store, AutoCloseable {
 
   /** Returns the inventory of an open shard. Any thread may call it. */
   private Optional<FileInventory> findInventory(int shardIndex) {
-    return applier.getShards().stream()
-        .filter(shard -> shard.getIndex() == shardIndex)
-        .findAny()
-        .map(Shard::getInventory);
+    return findOpenShard(shardIndex).map(Shard::getInventory);
+  }
+
+  private Optional<Shard> findOpenShard(int shardIndex) {
+    return applier.getShards().stream().filter(shard -> shard.getIndex() == shardIndex).findAny();
   }
 
   private CompletableFuture<Void> runForEachShard(

@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The table files of discarded shards and abandoned downloads, which a copy links instead of
- * fetching. Only an equal {@link ContentHash} makes a file reusable. Methods block; calls for one
- * shard are serial.
+ * The table files of old shards and abandoned downloads, which a copy links instead of fetching.
+ * Only an equal {@link ContentHash} makes a file reusable. Methods block; calls for one shard are
+ * serial.
  */
 final class SpareFiles {
   private static final Logger logger = LoggerFactory.getLogger(SpareFiles.class);
@@ -57,7 +57,11 @@ final class SpareFiles {
   }
 
   /** See {@link Store#linkReusableFiles}. */
-  Set<String> linkFiles(int shardIndex, List<CheckpointFile> neededFiles, Path targetDirectory) {
+  Set<String> linkFiles(
+      int shardIndex,
+      Optional<Shard> openShard,
+      List<CheckpointFile> neededFiles,
+      Path targetDirectory) {
     Map<ContentHash, CheckpointFile> missingByHash = new HashMap<>();
     Map<Long, Integer> missingCountBySize = new HashMap<>();
     for (CheckpointFile file : neededFiles) {
@@ -68,6 +72,16 @@ final class SpareFiles {
     }
     List<FileInventory> inventories = loadInventories(shardIndex);
     List<SpareFile> files = listFiles(inventories);
+    Path shardDirectory = directories.getDirectory(shardIndex);
+    if (openShard.isPresent()) {
+      // The directory of an open shard also has files that are still being written.
+      files.addAll(
+          listFiles(openShard.get().getInventory(), openShard.get().getEngine()::listTableFiles));
+    } else {
+      List<FileInventory> shardInventories = loadInventory(shardDirectory).stream().toList();
+      files.addAll(listFiles(shardInventories));
+      inventories.addAll(shardInventories);
+    }
     // The trusted files come first, so that fewer of the others need to be read.
     files.sort(Comparator.comparing(file -> file.findTrustedHash().isEmpty()));
     Set<String> linkedNames = new TreeSet<>();
@@ -86,12 +100,17 @@ final class SpareFiles {
         missingByHash.remove(needed.digest().orElseThrow().hash());
         missingCountBySize.merge(needed.sizeBytes(), -1, Integer::sum);
         linkedNames.add(needed.name());
-      } else {
+      } else if (!file.inventory().getDirectory().equals(shardDirectory)) {
         unusedPaths.add(file.getPath());
       }
     }
     directories.deleteInBackground(unusedPaths);
-    inventories.forEach(FileInventory::trySave);
+    // A shard's damaged inventory stays on disk, so that its reopening verifies every file.
+    inventories.stream()
+        .filter(
+            inventory ->
+                !inventory.wasDamaged() || !inventory.getDirectory().equals(shardDirectory))
+        .forEach(FileInventory::trySave);
     return linkedNames;
   }
 
@@ -118,9 +137,16 @@ final class SpareFiles {
     inventory.save();
   }
 
-  /** Makes the next copy read each of a shard's spare files before it reuses the file. */
-  void suspectFiles(int shardIndex) {
-    for (FileInventory inventory : loadInventories(shardIndex)) {
+  /** Makes the next copy read each of a shard's old files before it reuses the file. */
+  void suspectFiles(int shardIndex, Optional<FileInventory> openInventory) {
+    List<FileInventory> inventories = loadInventories(shardIndex);
+    openInventory
+        .or(
+            () ->
+                loadInventory(directories.getDirectory(shardIndex))
+                    .filter(inventory -> !inventory.wasDamaged()))
+        .ifPresent(inventories::add);
+    for (FileInventory inventory : inventories) {
       inventory.suspectFiles(_ -> true);
       inventory.save();
     }
@@ -141,11 +167,17 @@ final class SpareFiles {
   private List<SpareFile> listFiles(List<FileInventory> inventories) {
     List<SpareFile> files = new ArrayList<>();
     for (FileInventory inventory : inventories) {
-      for (String name :
-          tryOperation(() -> context.listTableFiles(inventory.getDirectory())).orElse(List.of())) {
-        tryOperation(() -> new SpareFile(inventory, name, inventory.readStatus(name)))
-            .ifPresent(files::add);
-      }
+      files.addAll(listFiles(inventory, () -> context.listTableFiles(inventory.getDirectory())));
+    }
+    return files;
+  }
+
+  private static List<SpareFile> listFiles(
+      FileInventory inventory, Supplier<List<String>> listNames) {
+    List<SpareFile> files = new ArrayList<>();
+    for (String name : tryOperation(listNames).orElse(List.of())) {
+      tryOperation(() -> new SpareFile(inventory, name, inventory.readStatus(name)))
+          .ifPresent(files::add);
     }
     return files;
   }

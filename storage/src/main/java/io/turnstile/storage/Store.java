@@ -94,10 +94,13 @@ public interface Store {
   CompletableFuture<Long> estimateSharedBytes(int shardIndex, FileSample sample);
 
   /**
-   * Discards the shard, and links into the existing {@code targetDirectory} those of {@code
-   * neededFiles} whose hash is among the shard's old files. The links are synced files that must
-   * not be written. An old file that may have changed is hashed again; those that are not needed
-   * are deleted in the background. Returns the names of the links.
+   * Links into the existing {@code targetDirectory} those of {@code neededFiles} whose hash is
+   * among the shard's old files. The links are synced files that must not be written. An old file
+   * that may have changed is hashed again. Returns the names of the links.
+   *
+   * <p>A shard that is open, or that {@link #tryReopenShard} may open, stays complete, because it
+   * can become the last copy. Any other is discarded, and its unneeded files are deleted in the
+   * background.
    */
   CompletableFuture<Set<String>> linkReusableFiles(
       int shardIndex, List<CheckpointFile> neededFiles, Path targetDirectory);
@@ -110,9 +113,18 @@ public interface Store {
       int shardIndex, Path directory, List<CheckpointFile> completeFiles);
 
   /**
+   * Returns whether {@code checkpoint} has the digest that the old shard has at the same cursor,
+   * and the change log is durable through that cursor. False if the shard has been discarded, or
+   * its digest cannot be determined. Fails with {@link ShardException.Kind#STALE} if the log
+   * contradicts the cursor.
+   */
+  CompletableFuture<Boolean> compareReplacement(int shardIndex, Checkpoint checkpoint);
+
+  /**
    * Checks that {@code checkpoint} is shard {@code shardIndex} at its cursor, moves its directory
-   * into place durably, opens it, and deletes the shard's old files. On failure the shard stays
-   * absent. The shard then catches up without delaying the others.
+   * into place durably, opens it, and deletes the shard's old files. The shard then catches up
+   * without delaying the others. A failure or a crash leaves either the new shard or one that
+   * {@link #linkReusableFiles} would keep.
    *
    * <p>A table file that is listed with a digest is not read: the caller has compared it with that
    * digest, or has it from {@link #linkReusableFiles}. The blocks of all others are verified. The
@@ -132,6 +144,9 @@ public interface Store {
    * closed. Attempts are several seconds apart; an earlier call returns false.
    */
   CompletableFuture<Boolean> tryReopenShard(int shardIndex);
+
+  /** Returns whether the shard is open, or {@link #tryReopenShard} may open it. */
+  CompletableFuture<Boolean> isShardRecoverable(int shardIndex);
 
   /** Returns the cursors of the open shards that the change log has yet to reach. */
   List<Cursor> listUnconfirmedCursors();

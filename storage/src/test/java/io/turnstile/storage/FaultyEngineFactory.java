@@ -44,6 +44,11 @@ final class FaultyEngineFactory implements ShardEngine.Factory {
   }
 
   @Override
+  public ShardEngine openEngineWithoutCompaction(Path directory) {
+    return delegate.openEngineWithoutCompaction(directory);
+  }
+
+  @Override
   public byte[] readCheckpointState(Path directory) {
     return delegate.readCheckpointState(directory);
   }

@@ -177,11 +177,82 @@ final class FileReuseTest {
   }
 
   @Test
-  void deletesOldFilesThatAreNotNeededBeforeTheFetch() {
+  void deletesUnneededFilesOfADiscardedShardBeforeTheFetch() {
+    getResult(joiner.store.discardShard(0));
     Set<String> linkedNames =
         getResult(joiner.store.linkReusableFiles(0, createCheckpoint(1).files(), directory));
     assertThat(linkedNames).isEmpty();
     waitUntil(() -> getResult(joiner.store.sampleReusableFiles(0)).totalBytes() == 0);
+  }
+
+  @Test
+  void deletesUnneededFilesOfAStaleShardBeforeTheFetch() {
+    addRows();
+    joiner.changeLog.reset(history.getEndCursor());
+    waitUntil(() -> joiner.lostShards.containsKey(0));
+
+    assertThat(getResult(joiner.store.linkReusableFiles(0, createCheckpoint(1).files(), directory)))
+        .isEmpty();
+
+    waitUntil(() -> getResult(joiner.store.sampleReusableFiles(0)).totalBytes() == 0);
+    assertThat(getResult(joiner.store.isShardRecoverable(0))).isFalse();
+  }
+
+  @Test
+  void keepsTheOldShardDuringTheFetchAndAfterAFailedInstallation() {
+    joiner.checkContents(history);
+    assertThat(getResult(joiner.store.linkReusableFiles(0, createCheckpoint(1).files(), directory)))
+        .isEmpty();
+    assertThatThrownBy(() -> joiner.installShard(0, createCheckpoint(1)))
+        .hasMessageContaining("shardIndex=1");
+    assertThat(joiner.store.findShardCursor(0)).isPresent();
+    joiner.faults.setHook(
+        (_, method) -> {
+          if (method.equals("openEngine")) {
+            throw new ShardException(ShardException.Kind.DAMAGED, "the copy does not open");
+          }
+        });
+
+    assertThatThrownBy(() -> joiner.installShard(0, createCheckpoint(0)))
+        .hasMessageContaining("the copy does not open");
+
+    joiner.faults.setHook((_, _) -> {});
+    waitUntil(() -> getResult(joiner.store.tryReopenShard(0)));
+    joiner.checkContents(history);
+  }
+
+  @Test
+  void comparesAReplacementThatIsBehindOrAheadOfTheOldShard() {
+    Store.Checkpoint earlier = createCheckpoint(0);
+    history.addRandomBatches(100);
+    joiner.checkContents(history);
+    assertThat(getResult(joiner.store.compareReplacement(0, earlier))).isTrue();
+
+    joiner.faults.setHook(
+        (path, method) -> {
+          if (path.endsWith("shard-0") && method.equals("write")) {
+            throw new ShardException(ShardException.Kind.DAMAGED, "a block is damaged");
+          }
+        });
+    addRows();
+    history.addRandomBatches(100);
+    source.appendBatches(history);
+    Store.Checkpoint later = createCheckpoint(0);
+    assertThat(getResult(joiner.store.compareReplacement(0, later)))
+        .as("ahead of the log")
+        .isFalse();
+    joiner.appendBatches(history);
+    waitUntil(() -> joiner.lostShards.containsKey(0));
+    assertThat(getResult(joiner.store.compareReplacement(0, later))).isTrue();
+    assertThat(joiner.changeLog.getDurablePosition()).isEqualTo(later.cursor().position());
+
+    try (ShardEngine engine = source.faults.openEngine(later.directory())) {
+      engine.write(List.of(), new ShardState(0, SHARD_COUNT, later.cursor(), 1).encode());
+      engine.flush();
+    }
+    assertThat(getResult(joiner.store.compareReplacement(0, later))).as("another digest").isFalse();
+    getResult(joiner.store.discardShard(0));
+    assertThat(getResult(joiner.store.compareReplacement(0, earlier))).as("discarded").isFalse();
   }
 
   @Test
@@ -206,6 +277,27 @@ final class FileReuseTest {
     assertThat(reasons).containsOnlyKeys(0);
     assertThat(joiner.lostShards).isEmpty();
     assertThat(copyShard(0)).containsExactly(getName(table));
+    joiner.checkContents(history);
+  }
+
+  @Test
+  void reopensWithoutCompactionAShardWhoseCompactionReadsADamagedBlock() throws IOException {
+    flipBitSilently(findLargestTables(getShardDirectory()).getFirst());
+    waitUntil(
+        () -> {
+          var _ = getResult(addAndFlushRows().handle((_, _) -> true));
+          return joiner.lostShards.containsKey(0);
+        });
+
+    waitUntil(() -> getResult(joiner.store.tryReopenShard(0)));
+
+    joiner.lostShards.clear();
+    // More files than level 0 admits while compaction is enabled.
+    for (int i = 0; i < 70; i++) {
+      assertThat(getResult(addAndFlushRows()).cursor()).isEqualTo(history.getEndCursor());
+    }
+    assertThat(joiner.lostShards).isEmpty();
+    assertThat(copyShard(0)).isNotEmpty();
     joiner.checkContents(history);
   }
 
@@ -374,6 +466,14 @@ final class FileReuseTest {
         .listEntries()
         .forEach(entry -> inventory.putEntry(entry.withState(FileInventory.State.UNSYNCED)));
     inventory.save();
+  }
+
+  private CompletableFuture<Store.Checkpoint> addAndFlushRows() {
+    addRows();
+    joiner.appendBatches(history);
+    LogPosition position = history.getEndCursor().position();
+    return joiner.store.createCheckpoint(
+        0, position, directory.resolve("flush-" + position.value()));
   }
 
   private void addRows() {

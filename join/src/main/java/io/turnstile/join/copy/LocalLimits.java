@@ -4,7 +4,9 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.CopyProgress;
+import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -15,10 +17,19 @@ final class LocalLimits {
   /** For the connections to other joiners, and the files that are being sent and written. */
   private static final long MIN_FREE_DESCRIPTOR_COUNT = 128;
 
+  /** Covers the background deletion of replaced files, and the purging of the log. */
+  private static final Duration MIN_SPACE_SHORTAGE_DURATION = Duration.ofSeconds(10);
+
   private final CopyContext context;
 
   /** The size of each absent shard's old files, which its copy either reuses or deletes. */
   private final Map<Integer, Long> oldFileBytes = new TreeMap<>();
+
+  /** For each copy that runs beside its old shard, the size of that shard. */
+  private final Map<Integer, Long> replacementBytes = new TreeMap<>();
+
+  /** Since when the copy has lacked only space that old shards and their log take. */
+  private OptionalLong shortageStartNanos = OptionalLong.empty();
 
   private boolean isBlockedByLog;
 
@@ -32,26 +43,72 @@ final class LocalLimits {
   }
 
   boolean hasOldFiles(int shardIndex) {
-    return oldFileBytes.getOrDefault(shardIndex, 0L) > 0;
+    return getOldFileBytes(shardIndex) > 0;
+  }
+
+  long getOldFileBytes(int shardIndex) {
+    return oldFileBytes.getOrDefault(shardIndex, 0L);
+  }
+
+  /**
+   * Admits a copy beside an old shard of {@code sizeBytes}, if it is the only such copy or all of
+   * them fit.
+   */
+  boolean tryAddReplacement(int shardIndex, long sizeBytes) {
+    long totalBytes = context.transfer().progress().getSummary().totalBytes();
+    boolean isAdmitted =
+        replacementBytes.isEmpty()
+            || replacementBytes.containsKey(shardIndex)
+            || context.hasDiskSpace(
+                sumValues(replacementBytes)
+                    + sizeBytes
+                    + CopyContext.computeReservedBytes(totalBytes + sumValues(oldFileBytes)));
+    if (isAdmitted) {
+      addReplacement(shardIndex, sizeBytes);
+    }
+    return isAdmitted;
+  }
+
+  void addReplacement(int shardIndex, long sizeBytes) {
+    replacementBytes.put(shardIndex, sizeBytes);
+  }
+
+  void removeReplacement(int shardIndex) {
+    replacementBytes.remove(shardIndex);
+  }
+
+  /**
+   * Returns true once for each {@link #MIN_SPACE_SHORTAGE_DURATION} that old shards stop the copy.
+   */
+  boolean pollShortageByOldShards() {
+    boolean hasLasted =
+        shortageStartNanos.isPresent()
+            && context
+                .transfer()
+                .hasElapsed(MIN_SPACE_SHORTAGE_DURATION, shortageStartNanos.getAsLong());
+    if (hasLasted) {
+      shortageStartNanos = OptionalLong.empty();
+    }
+    return hasLasted;
   }
 
   /** Returns whether the copy can continue, and updates the reason in the node's status. */
   boolean checkLimits() {
     CopyProgress progress = context.transfer().progress();
     CopyProgress.Summary summary = progress.getSummary();
-    long missingBytes =
-        summary.totalBytes()
-            - summary.copiedBytes()
-            - oldFileBytes.values().stream().mapToLong(Long::longValue).sum();
+    long missingBytes = summary.totalBytes() - summary.copiedBytes() - sumValues(oldFileBytes);
     long reservedBytes = CopyContext.computeReservedBytes(summary.totalBytes());
     long requiredBytes = Math.max(0, missingBytes) + reservedBytes;
     long freeBytes = context.getFreeBytes();
     boolean hasSpace = context.hasDiskSpace(requiredBytes);
-    isBlockedByLog =
-        !hasSpace
-            && freeBytes
-                    + context.changeLog().getSegmentBytesThrough(new LogPosition(Long.MAX_VALUE))
-                >= requiredBytes;
+    long logBytes =
+        hasSpace ? 0 : context.changeLog().getSegmentBytesThrough(new LogPosition(Long.MAX_VALUE));
+    isBlockedByLog = !hasSpace && freeBytes + logBytes >= requiredBytes;
+    if (hasSpace || freeBytes + logBytes + sumValues(replacementBytes) < requiredBytes) {
+      shortageStartNanos = OptionalLong.empty();
+    } else if (shortageStartNanos.isEmpty()) {
+      shortageStartNanos = OptionalLong.of(context.transfer().getNowNanos());
+    }
     if (!hasSpace) {
       progress.setWaitReason(
           CopyLimit.DISK_SPACE,
@@ -78,7 +135,12 @@ final class LocalLimits {
     return isBlockedByLog;
   }
 
+  private static long sumValues(Map<Integer, Long> bytesByShard) {
+    return bytesByShard.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   void clearWaitReasons() {
+    shortageStartNanos = OptionalLong.empty();
     context.transfer().progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
     context.transfer().progress().clearWaitReason(CopyLimit.DISK_SPACE);
     context.transfer().progress().clearWaitReason(CopyLimit.FILE_DESCRIPTORS);

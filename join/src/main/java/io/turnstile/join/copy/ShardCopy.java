@@ -17,10 +17,12 @@ import io.turnstile.snapshot.fetch.Download;
 import io.turnstile.snapshot.fetch.FileReuse;
 import io.turnstile.snapshot.fetch.PartialSnapshot;
 import io.turnstile.storage.ShardException;
+import io.turnstile.storage.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * Copies one shard: opens a snapshot or resumes one, reuses the files that this node already holds,
  * downloads the rest, and installs it. A local error repeats a step and discards nothing. If the
  * snapshot cannot be finished, the copy starts again with another, and keeps the complete files.
+ *
+ * <p>A repair keeps the old shard until the installation, and returns to it if no source delivers.
  */
 final class ShardCopy {
   /** What the copies of all shards share. */
@@ -44,13 +48,14 @@ final class ShardCopy {
       ChunkScheduler scheduler,
       ChunkRelay relay,
       FileReuse reuse,
-      ShardVerification verification) {}
+      ShardVerification verification,
+      LocalLimits localLimits) {}
 
   private enum State {
     /** Opens a snapshot, and finds the local files. */
     PREPARING,
     DOWNLOADING,
-    /** The source does not answer, and a replacement is being sought. */
+    /** The source does not answer, or the log lacks its snapshot's cursor; sources are sought. */
     STALLED,
     INSTALLING,
     /** The store has lost the shard before its installation was reported. */
@@ -66,6 +71,12 @@ final class ShardCopy {
   /** A copy is preferred to the old files, so one failed call to a source does not revive them. */
   private static final Duration MIN_SOURCE_SEARCH_DURATION = Duration.ofSeconds(5);
 
+  /** After this many snapshots that their sources did not deliver, the old shard is tried. */
+  private static final int MAX_SOURCE_FAILURE_COUNT = 3;
+
+  /** A snapshot whose cursor the log does not reach in this time can be of a discarded history. */
+  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
+
   private final Services services;
   private final CopyContext context;
   private final TransferContext transfer;
@@ -73,6 +84,7 @@ final class ShardCopy {
   private final Runnable onInstalled;
   private final StepRunner steps;
   private final long createdNanos;
+  private final long oldFileBytes;
 
   /** Keeps the log that continues from the snapshot, or from any snapshot that may be offered. */
   private final ChangeLog.Pin pin;
@@ -89,6 +101,14 @@ final class ShardCopy {
   private LogPosition minimumPosition = LogPosition.ZERO;
 
   private int installationFailureCount;
+  private int sourceFailureCount;
+  private boolean wasInstalled;
+
+  /** Whether the store kept the old shard when it last linked files. */
+  private boolean hasOldShard;
+
+  private boolean needsSpaceOfOldShard;
+  private boolean wasLostSinceReopening;
   private boolean isCancelled;
   private State state = State.PREPARING;
 
@@ -99,6 +119,7 @@ final class ShardCopy {
     context = services.context();
     transfer = context.transfer();
     createdNanos = transfer.getNowNanos();
+    oldFileBytes = services.localLimits().getOldFileBytes(shardIndex);
     steps = new StepRunner(transfer.loop(), _ -> false);
     pin = context.changeLog().createPin(getLogStart().position());
   }
@@ -107,12 +128,52 @@ final class ShardCopy {
     long startNanos = transfer.getNowNanos();
     steps.runStep(
         "open a snapshot of shardIndex=" + shardIndex,
-        () ->
-            openSnapshot()
-                .thenApply(Optional::of)
-                .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop())
-                .whenComplete((_, failure) -> reportOpenResult(startNanos, failure)),
+        () -> {
+          if (oldFileBytes > 0
+              && shouldKeepOldShard()
+              && !services.localLimits().tryAddReplacement(shardIndex, oldFileBytes)) {
+            return CompletableFuture.<Optional<SnapshotManifest>>failedFuture(
+                new IllegalStateException("the copies of other shards need the free disk space"));
+          }
+          return openSnapshot()
+              .thenApply(Optional::of)
+              .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop())
+              .whenComplete((_, failure) -> reportOpenResult(startNanos, failure));
+        },
         manifest -> manifest.ifPresentOrElse(this::createSnapshot, this::finishReopening));
+  }
+
+  /** Returns whether the copy has ended with a new shard, instead of the old one. */
+  boolean wasInstalled() {
+    return wasInstalled;
+  }
+
+  boolean isDownloadingBesideOldShard() {
+    return hasOldShard && state == State.DOWNLOADING;
+  }
+
+  /** The disk cannot hold both. Discards the old shard if the source still has its snapshot. */
+  void discardOldShardForSpace() {
+    Download blocked = Objects.requireNonNull(download);
+    steps.runStep(
+        "check the lease",
+        () -> services.sources().hasLease(blocked.getManifest()),
+        hasLease -> {
+          if (hasLease && isDownloadingBesideOldShard()) {
+            logger.warn(
+                "Discarding the old files of shardIndex={}, because its copy from sourceNodeId={} needs their disk space",
+                shardIndex,
+                blocked.getManifest().sourceNodeId());
+            needsSpaceOfOldShard = true;
+            repeatDownload(blocked.getSnapshot());
+          }
+        });
+  }
+
+  /** An unverified shard, such as one whose digest differs, is unusable without a peer's copy. */
+  private boolean shouldKeepOldShard() {
+    return !needsSpaceOfOldShard
+        && services.verification().getStatus(shardIndex) != ShardVerification.Status.UNVERIFIED;
   }
 
   private void reportOpenResult(long startNanos, @Nullable Throwable failure) {
@@ -179,6 +240,7 @@ final class ShardCopy {
    * The store lost this shard, which can be the copy whose installation is about to be reported.
    */
   void handleShardLost() {
+    wasLostSinceReopening = true;
     if (state == State.INSTALLING) {
       state = State.LOST_WHILE_INSTALLING;
     }
@@ -189,10 +251,20 @@ final class ShardCopy {
     isCancelled = true;
     abandonSnapshot();
     pin.cancel();
+    services.localLimits().removeReplacement(shardIndex);
     return lastOperation.handle((_, _) -> true);
   }
 
   private CompletableFuture<SnapshotManifest> openSnapshot() {
+    if (hasOldShard
+        && sourceFailureCount >= MAX_SOURCE_FAILURE_COUNT
+        && transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, createdNanos)) {
+      sourceFailureCount = 0;
+      return lastOperation.handle(
+          (_, _) -> {
+            throw new SourceSelector.NoSourceException();
+          });
+    }
     // The choice of a source depends on the files that an abandoned snapshot leaves.
     return lastOperation
         .handle((_, _) -> true)
@@ -219,6 +291,9 @@ final class ShardCopy {
    * open again.
    */
   private CompletableFuture<Optional<SnapshotManifest>> reopenIfNoSource(Throwable failure) {
+    if (!isCancelled) {
+      services.localLimits().removeReplacement(shardIndex);
+    }
     if (isCancelled
         || !transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, createdNanos)
         || !(Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException)) {
@@ -245,8 +320,64 @@ final class ShardCopy {
     }
     logger.info(
         "Using the old files of shardIndex={} again, because no other node offers it", shardIndex);
+    if (hasOldShard) {
+      stopDownload();
+      Optional.ofNullable(snapshot)
+          .map(PartialSnapshot::getDirectory)
+          .ifPresent(transfer::deleteDirectory);
+      transfer
+          .progress()
+          .setShard(shardIndex, new CopyProgress.Shard(0, oldFileBytes, 0, 0, oldFileBytes));
+      transfer.progress().clearWaitReason(CopyLimit.DISK_ERROR);
+    }
     pin.cancel();
     onInstalled.run();
+  }
+
+  /**
+   * Repeats {@code search} in {@link State#STALLED}. If it keeps finding no source, the copy ends
+   * with the old shard instead.
+   */
+  private void runSourceSearch(
+      String description,
+      Supplier<CompletableFuture<Boolean>> search,
+      Consumer<Boolean> onSuccess) {
+    long startNanos = transfer.getNowNanos();
+    steps.runStep(
+        description,
+        () ->
+            search
+                .get()
+                .<Runnable>thenApply(result -> () -> onSuccess.accept(result))
+                .exceptionallyComposeAsync(
+                    failure ->
+                        tryReopenWhileStalled(failure, startNanos)
+                            .thenCompose(
+                                isOpen ->
+                                    isOpen
+                                        ? CompletableFuture.<Runnable>completedFuture(
+                                            this::finishReopeningWhileStalled)
+                                        : CompletableFuture.failedFuture(failure)),
+                    transfer.loop()),
+        Runnable::run);
+  }
+
+  private CompletableFuture<Boolean> tryReopenWhileStalled(Throwable failure, long startNanos) {
+    if (!hasOldShard
+        || state != State.STALLED
+        || !transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, startNanos)
+        || !(Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    wasLostSinceReopening = false;
+    CompletableFuture<Boolean> reopening = context.store().tryReopenShard(shardIndex);
+    lastOperation = reopening;
+    return reopening;
+  }
+
+  private void finishReopeningWhileStalled() {
+    state = wasLostSinceReopening ? State.LOST_WHILE_INSTALLING : State.INSTALLING;
+    finishReopening();
   }
 
   private void createSnapshot(SnapshotManifest manifest) {
@@ -273,10 +404,25 @@ final class ShardCopy {
   }
 
   private void collectContents(PartialSnapshot partial, Consumer<PartialSnapshot.Contents> next) {
+    boolean shouldKeep = shouldKeepOldShard();
     runLocalStep(
         "find the local files of shardIndex=" + shardIndex,
-        () -> services.reuse().collectContents(partial),
-        next);
+        () ->
+            (shouldKeep ? CompletableFuture.allOf() : context.store().discardShard(shardIndex))
+                .thenCompose(_ -> services.reuse().collectContents(partial)),
+        contents ->
+            runLocalStep(
+                "look up the old shardIndex=" + shardIndex,
+                () -> context.store().isShardRecoverable(shardIndex),
+                isRecoverable -> {
+                  hasOldShard = isRecoverable;
+                  if (isRecoverable) {
+                    services.localLimits().addReplacement(shardIndex, oldFileBytes);
+                  } else {
+                    services.localLimits().removeReplacement(shardIndex);
+                  }
+                  next.accept(contents);
+                }));
   }
 
   private void startDownload(PartialSnapshot partial, PartialSnapshot.Contents contents) {
@@ -293,7 +439,7 @@ final class ShardCopy {
         () -> captureFailure(started.getCompletion()),
         failure ->
             failure.ifPresentOrElse(
-                cause -> retryDownload(partial, cause), () -> install(started)));
+                cause -> retryDownload(partial, cause), () -> installOnceLogged(started)));
   }
 
   /**
@@ -310,7 +456,7 @@ final class ShardCopy {
       return;
     }
 
-    steps.runStep(
+    runSourceSearch(
         "replace the snapshot of shardIndex=" + shardIndex,
         () -> services.sources().findAvailableSource(shardIndex),
         _ ->
@@ -320,6 +466,7 @@ final class ShardCopy {
                 hasLease -> {
                   state = State.DOWNLOADING;
                   if (!hasLease) {
+                    sourceFailureCount++;
                     restart(
                         "sourceNodeId="
                             + stalled.sourceNodeId()
@@ -332,7 +479,7 @@ final class ShardCopy {
   private void replaceUndeliveringSource(Download stalled) {
     int sourceNodeId = stalled.getManifest().sourceNodeId();
     String reason = "sourceNodeId=" + sourceNodeId + " answers, but sends no intact chunk";
-    steps.runStep(
+    runSourceSearch(
         "replace the source of shardIndex=" + shardIndex,
         () -> {
           if (!stalled.isUndeliverable()) {
@@ -350,24 +497,66 @@ final class ShardCopy {
           transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
           if (hasOtherSource && stalled.isUndeliverable()) {
             services.sources().avoidUndeliveringSource(sourceNodeId);
+            sourceFailureCount++;
             restart(reason);
           }
         });
+  }
+
+  /** Without its sources, a copy that is ahead of the log is unusable, unlike the old shard. */
+  private void installOnceLogged(Download complete) {
+    LogPosition position = complete.getManifest().cursor().position();
+    if (!hasOldShard || !shouldWaitForLog(position)) {
+      install(complete);
+      return;
+    }
+    steps.cancelSteps();
+    state = State.STALLED;
+    long startNanos = transfer.getNowNanos();
+    LogPosition startPosition = context.changeLog().getLastBounds().end().position();
+    String reason = "the change log has not reached its snapshot's position=" + position;
+    runSourceSearch(
+        "install shardIndex=" + shardIndex,
+        () ->
+            shouldWaitForLog(position)
+                ? services
+                    .sources()
+                    .findAvailableSource(shardIndex)
+                    .thenCompose(
+                        _ ->
+                            transfer.hasElapsed(LOG_TIMEOUT, startNanos)
+                                ? CompletableFuture.completedFuture(false)
+                                : CompletableFuture.failedFuture(new IllegalStateException(reason)))
+                : CompletableFuture.completedFuture(true),
+        canInstall -> {
+          if (canInstall
+              || context.changeLog().getLastBounds().end().position().isAfter(startPosition)) {
+            installOnceLogged(complete);
+          } else {
+            sourceFailureCount++;
+            restart(reason);
+          }
+        });
+  }
+
+  /** Paused appends can depend on the installation, which releases the old shard's log. */
+  private boolean shouldWaitForLog(LogPosition position) {
+    return context.changeLog().getLastBounds().end().position().isBefore(position)
+        && context.changeLog().findAppendPause().isEmpty();
   }
 
   private void install(Download complete) {
     steps.cancelSteps();
     state = State.INSTALLING;
     SnapshotManifest manifest = complete.getManifest();
-    services.verification().markUnverified(List.of(shardIndex));
     CompletableFuture<Void> installation =
-        services
-            .verification()
-            .saveStatuses()
-            .thenApplyAsync(
-                _ -> complete.getSnapshot().prepareInstallation(), transfer.syncWorkers())
+        CompletableFuture.supplyAsync(
+                () -> complete.getSnapshot().prepareInstallation(), transfer.syncWorkers())
             .thenCompose(
-                checkpoint -> context.store().installShard(manifest.shardIndex(), checkpoint))
+                checkpoint ->
+                    saveVerificationStatus(checkpoint)
+                        .thenCompose(
+                            _ -> context.store().installShard(manifest.shardIndex(), checkpoint)))
             .thenRunAsync(complete.getSnapshot()::markInstalled, transfer.syncWorkers());
     lastOperation = installation;
     steps.runStep(
@@ -384,7 +573,20 @@ final class ShardCopy {
         });
   }
 
+  private CompletableFuture<Void> saveVerificationStatus(Store.Checkpoint checkpoint) {
+    return context
+        .store()
+        .compareReplacement(shardIndex, checkpoint)
+        .thenComposeAsync(
+            matchesOldShard -> {
+              services.verification().markCopied(shardIndex, matchesOldShard);
+              return services.verification().saveStatuses();
+            },
+            transfer.loop());
+  }
+
   private void finish(Download installed) {
+    wasInstalled = true;
     SnapshotManifest manifest = installed.getManifest();
     logger.info(
         "Installed shardIndex={} with sizeBytes={} at position={} from sourceNodeId={} copyLimit={}",
@@ -404,6 +606,12 @@ final class ShardCopy {
 
   /** The source is at fault only if every chunk on this disk still matches its checksum. */
   private void handleInstallationFailure(Download complete, Throwable failure) {
+    if (failure instanceof ShardException cause && cause.getKind() == ShardException.Kind.STALE) {
+      services.sources().rejectSnapshot(complete.getManifest());
+      sourceFailureCount++;
+      restart(String.valueOf(failure.getMessage()));
+      return;
+    }
     PartialSnapshot partial = complete.getSnapshot();
     boolean isDamage =
         failure instanceof ShardException shardFailure
@@ -430,6 +638,7 @@ final class ShardCopy {
             retryDownload(partial, failure);
           } else {
             services.sources().rejectSnapshot(partial.getManifest());
+            sourceFailureCount++;
             restart(
                 "the snapshot of sourceNodeId="
                     + partial.getManifest().sourceNodeId()
@@ -442,6 +651,10 @@ final class ShardCopy {
   /** Continues with the chunks that are intact after a local error. */
   private void retryDownload(PartialSnapshot partial, Throwable failure) {
     reportLocalError("store shardIndex=" + shardIndex, failure);
+    repeatDownload(partial);
+  }
+
+  private void repeatDownload(PartialSnapshot partial) {
     stopDownload();
     var delay = new CompletableFuture<Boolean>();
     transfer.loop().schedule(LOCAL_ERROR_DELAY, () -> delay.complete(true));

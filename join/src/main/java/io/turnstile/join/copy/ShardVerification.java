@@ -16,7 +16,8 @@ import java.util.concurrent.Future;
 /**
  * Which shards have had their digests compared since they were copied. While the identity has no
  * unverified shards, all have. Otherwise a file has the status of each; it is written before the
- * identity, and both before a copy is installed. Confined to the lifecycle's event loop.
+ * identity, and both before a copy is installed. A copy that has the digest of the shard that it
+ * replaces keeps that shard's status. Confined to the lifecycle's event loop.
  */
 public final class ShardVerification {
   /** The order of the constants is part of the format. */
@@ -40,6 +41,9 @@ public final class ShardVerification {
 
   /** Empty until the store is being opened. */
   private final List<Status> statuses = new ArrayList<>();
+
+  /** Whether this process has installed a copy since it last compared digests with a peer. */
+  private boolean hasNewCopy;
 
   private List<Status> writtenStatuses = List.of();
   private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
@@ -89,7 +93,12 @@ public final class ShardVerification {
     return statuses.get(shardIndex);
   }
 
-  public boolean areAllVerified() {
+  /** Returns whether the digests are to be compared with a peer's before the node serves. */
+  public boolean needsComparison() {
+    return hasNewCopy || !areAllVerified();
+  }
+
+  private boolean areAllVerified() {
     return statuses.stream().allMatch(Status.VERIFIED::equals);
   }
 
@@ -103,15 +112,24 @@ public final class ShardVerification {
     shardIndexes.forEach(shardIndex -> statuses.set(shardIndex, Status.UNVERIFIED));
   }
 
+  /** Precedes {@link #saveStatuses} and the installation of a copy. */
+  void markCopied(int shardIndex, boolean matchesOldShard) {
+    hasNewCopy = true;
+    if (!matchesOldShard) {
+      markUnverified(List.of(shardIndex));
+    }
+  }
+
   /** The caller makes this durable, by clearing the identity's flag. */
   public void markAllVerified() {
     Collections.fill(statuses, Status.VERIFIED);
+    hasNewCopy = false;
     writtenStatuses = List.of();
   }
 
   /** Completes when no shard that is unverified now can count as verified after a restart. */
   public CompletableFuture<Void> saveStatuses() {
-    if (areAllVerified()) {
+    if (!needsComparison()) {
       return CompletableFuture.allOf();
     }
     if (!statuses.equals(writtenStatuses) || lastWrite.state() == Future.State.FAILED) {

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -38,9 +39,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides which shards are in flight. The entry point of this package; used on the event loop. */
 public final class SnapshotCopier {
+  private record FailedRepair(long endNanos, Duration backoff) {}
+
+  private static final Logger logger = LoggerFactory.getLogger(SnapshotCopier.class);
+
   /**
    * Few shards are in flight, so that a lease and a shard's backlog last only a part of the copy.
    */
@@ -56,6 +63,15 @@ public final class SnapshotCopier {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
   private static final Duration RETENTION_PERIOD = Duration.ofSeconds(1);
 
+  /**
+   * After a repair has ended with the old shard, reports of damage in that open shard are ignored
+   * for this long, which doubles with each failure. Otherwise nodes that all have damage would keep
+   * starting each other's repairs.
+   */
+  private static final Duration MIN_REPAIR_BACKOFF = Duration.ofMinutes(1);
+
+  private static final Duration MAX_REPAIR_BACKOFF = Duration.ofMinutes(16);
+
   private final CopyContext context;
   private final TransferContext transfer;
   private final SnapshotSource source;
@@ -66,6 +82,7 @@ public final class SnapshotCopier {
   private final StepRunner steps;
   private final Deque<Integer> queuedShards = new ArrayDeque<>();
   private final Map<Integer, ShardCopy> copies = new TreeMap<>();
+  private final Map<Integer, FailedRepair> failedRepairs = new TreeMap<>();
 
   /** Keeps the whole log until the partial snapshots on disk are known and have their own pins. */
   private final ChangeLog.Pin startupPin;
@@ -116,13 +133,31 @@ public final class SnapshotCopier {
             new ChunkScheduler(transfer, new JoiningNode()),
             new ChunkRelay(context),
             new FileReuse(transfer, node.store()),
-            peerShards.getVerification());
+            peerShards.getVerification(),
+            localLimits);
     steps = new StepRunner(loop, _ -> false);
     startupPin = node.changeLog().createPin(LogPosition.ZERO);
     lastCheckNanos = transfer.getNowNanos() - CHECK_PERIOD.toNanos();
     lastRetentionNanos = transfer.getNowNanos() - RETENTION_PERIOD.toNanos();
-    source = new SnapshotSource(context, isReady, peerShards::canOfferShard, damageListener);
+    source =
+        new SnapshotSource(
+            context,
+            isReady,
+            peerShards::canOfferShard,
+            (shardIndex, reason) -> reportDamage(damageListener, shardIndex, reason));
     source.start();
+  }
+
+  private void reportDamage(Store.Listener damageListener, int shardIndex, String reason) {
+    FailedRepair repair = failedRepairs.get(shardIndex);
+    if (repair == null || transfer.hasElapsed(repair.backoff(), repair.endNanos())) {
+      damageListener.onShardLost(shardIndex, reason);
+    } else {
+      logger.error(
+          "shardIndex={} is damaged, and no node sent an intact copy in its last repair: {}",
+          shardIndex,
+          reason);
+    }
   }
 
   static Path getIncomingDirectory(CopyContext context) {
@@ -185,6 +220,39 @@ public final class SnapshotCopier {
                 this::resumeCopies);
           }
         });
+  }
+
+  /**
+   * Reopens a lost shard whose copy cannot start yet, if no node offers it. Completes with false if
+   * only a copy can restore the shard, or one has started. Fails if it can succeed later.
+   */
+  public CompletableFuture<Boolean> reopenUnofferedShard(int shardIndex) {
+    if (!canReopen(shardIndex)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return sources
+        .findAvailableSource(shardIndex)
+        .exceptionally(_ -> false)
+        .thenComposeAsync(
+            hasSource ->
+                hasSource || !canReopen(shardIndex)
+                    ? CompletableFuture.completedFuture(false)
+                    : context.store().tryReopenShard(shardIndex),
+            transfer.loop())
+        .thenApply(
+            isOpen -> {
+              if (!isOpen) {
+                throw new IllegalStateException("a node offers it, or its files do not open");
+              }
+              return true;
+            });
+  }
+
+  /** Returns whether no copy is responsible for the shard, and its old contents are trusted. */
+  public boolean canReopen(int shardIndex) {
+    return !copies.containsKey(shardIndex)
+        && !queuedShards.contains(shardIndex)
+        && services.verification().getStatus(shardIndex) != ShardVerification.Status.UNVERIFIED;
   }
 
   /** Abandons all copies, and completes when none of them touches the store any more. */
@@ -291,6 +359,11 @@ public final class SnapshotCopier {
       isLogReleaseDue = false;
       copies.values().forEach(ShardCopy::releasePinnedLog);
     }
+    copies.values().stream()
+        .filter(ShardCopy::isDownloadingBesideOldShard)
+        .findFirst()
+        .filter(_ -> localLimits.pollShortageByOldShards())
+        .ifPresent(ShardCopy::discardOldShardForSpace);
     startQueuedCopies();
   }
 
@@ -300,13 +373,28 @@ public final class SnapshotCopier {
             services,
             shardIndex,
             () -> {
-              copies.remove(shardIndex);
+              ShardCopy finished = copies.remove(shardIndex);
+              if (finished != null && finished.wasInstalled()) {
+                failedRepairs.remove(shardIndex);
+              } else {
+                recordFailedRepair(shardIndex);
+              }
+              localLimits.removeReplacement(shardIndex);
               localLimits.setOldFileBytes(shardIndex, 0);
               startQueuedCopies();
               onInstalled.accept(shardIndex);
             });
     copies.put(shardIndex, copy);
     return copy;
+  }
+
+  private void recordFailedRepair(int shardIndex) {
+    FailedRepair previous = failedRepairs.get(shardIndex);
+    Duration backoff =
+        previous == null
+            ? MIN_REPAIR_BACKOFF
+            : Collections.min(List.of(previous.backoff().multipliedBy(2), MAX_REPAIR_BACKOFF));
+    failedRepairs.put(shardIndex, new FailedRepair(transfer.getNowNanos(), backoff));
   }
 
   private final class JoiningNode implements ChunkScheduler.Receiver {

@@ -80,6 +80,9 @@ public final class NodeLifecycle {
   private static final Duration MAX_READY_LAG = Duration.ofMillis(500);
   private static final Duration DEMOTION_RETRY_INTERVAL = Duration.ofSeconds(10);
 
+  /** A copy is preferred to a lost shard's old files, unless it cannot start for this long. */
+  private static final Duration REOPEN_DELAY = Duration.ofSeconds(5);
+
   private final JoinDependencies node;
   private final Listener listener;
   private final EventLoop loop;
@@ -661,6 +664,35 @@ public final class NodeLifecycle {
         new Step(
             "receive the tail",
             () -> CompletableFuture.allOf(copiesStopped, waitUntilTailContinues())));
+    var delay = new CompletableFuture<Boolean>();
+    loop.schedule(REOPEN_DELAY, () -> delay.complete(true));
+    steps.runStep(
+        "wait for the start of the copy",
+        () -> delay,
+        _ -> machine.listMissingShardIndexes().forEach(this::reopenUnlessCopied));
+  }
+
+  /**
+   * The steps before a copy need a sequencer, and a forced recovery counts no missing shard.
+   * Serving still needs a barrier, and an announcement that follows the pending withdrawal.
+   */
+  private void reopenUnlessCopied(int shardIndex) {
+    steps.runStep(
+        "reopen shardIndex=" + shardIndex,
+        () ->
+            machine.listMissingShardIndexes().contains(shardIndex)
+                ? copier.reopenUnofferedShard(shardIndex)
+                : CompletableFuture.completedFuture(false),
+        isOpen -> {
+          if (isOpen
+              && copier.canReopen(shardIndex)
+              && machine.listMissingShardIndexes().contains(shardIndex)) {
+            logger.info(
+                "Using the old files of shardIndex={} again, because its copy cannot start",
+                shardIndex);
+            handleShardInstalled(shardIndex);
+          }
+        });
   }
 
   /** If no node can continue an old log, the shards that were copied meanwhile are discarded. */

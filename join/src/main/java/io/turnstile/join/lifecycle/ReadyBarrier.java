@@ -119,7 +119,7 @@ final class ReadyBarrier {
    * serving peer's, or else from a trusted copy's. Fails if no comparison was possible.
    */
   CompletableFuture<List<Integer>> findMismatchedShards(int nodeId) {
-    if (peerShards.getVerification().areAllVerified()) {
+    if (!peerShards.getVerification().needsComparison()) {
       // The lost shards were reopened, and none was copied.
       return CompletableFuture.completedFuture(List.of());
     }

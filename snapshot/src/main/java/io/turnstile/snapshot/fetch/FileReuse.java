@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 public record FileReuse(TransferContext context, Store store) {
   /**
    * Finds what is on disk for {@code snapshot}: the chunks of an earlier attempt, and the shard's
-   * old files with the same content. The store discards the shard and its other files.
+   * old files with the same content. See {@link Store#linkReusableFiles}.
    */
   public CompletableFuture<PartialSnapshot.Contents> collectContents(PartialSnapshot snapshot) {
     return CompletableFuture.supplyAsync(

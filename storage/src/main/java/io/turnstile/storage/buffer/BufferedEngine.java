@@ -131,6 +131,11 @@ final class BufferedEngine implements ShardEngine {
   }
 
   @Override
+  public boolean hasBackgroundError() {
+    return database.hasBackgroundError();
+  }
+
+  @Override
   public void warmCache() {
     Layers retained;
     synchronized (this) {

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class RocksDbEngine implements BaseEngine {
   static final String TABLE_SUFFIX = ".sst";
   static final String LIVE_BYTES_PROPERTY = "rocksdb.live-sst-files-size";
+  private static final String BACKGROUND_ERRORS_PROPERTY = "rocksdb.background-errors";
   private static final Logger logger = LoggerFactory.getLogger(RocksDbEngine.class);
   private static final byte[] STATE_KEY = {0, 's'};
 
@@ -231,18 +232,25 @@ final class RocksDbEngine implements BaseEngine {
         () -> {
           checkBackgroundErrors();
           admission.measureUsage();
-          reclaimer.compactIfAboveThreshold();
-          pacer.setBacklog(directory, readBacklog());
+          if (shardOptions.isCompactionEnabled()) {
+            reclaimer.compactIfAboveThreshold();
+            pacer.setBacklog(directory, readBacklog());
+          }
           shardOptions.updateOptions(database, database.getLongProperty(LIVE_BYTES_PROPERTY));
-          if (shardOptions.isServing()) {
+          if (shardOptions.isServing() && shardOptions.isCompactionEnabled()) {
             merger.mergeIfDue(shardOptions.getTableBytes());
           }
         });
   }
 
+  @Override
+  public boolean hasBackgroundError() {
+    return guard.call(() -> database.getLongProperty(BACKGROUND_ERRORS_PROPERTY) > 0);
+  }
+
   /** Only a write returns the error of a flush or compaction, if it is still in effect. */
   private void checkBackgroundErrors() throws RocksDBException {
-    if (database.getLongProperty("rocksdb.background-errors") > 0) {
+    if (database.getLongProperty(BACKGROUND_ERRORS_PROPERTY) > 0) {
       try (var emptyBatch = new WriteBatch()) {
         database.write(writeOptions, emptyBatch);
       } catch (RocksDBException e) {

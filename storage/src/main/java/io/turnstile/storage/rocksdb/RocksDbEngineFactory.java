@@ -92,6 +92,12 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
   }
 
   @Override
+  public ShardEngine openEngineWithoutCompaction(Path directory) {
+    return buffers.createEngine(
+        openDatabase(directory, /* shouldCreate= */ false, /* isCompactionEnabled= */ false));
+  }
+
+  @Override
   public byte[] readCheckpointState(Path directory) {
     return callWhileOpen(
         directory,
@@ -148,6 +154,11 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
 
   /** Returns an engine without write buffers. */
   RocksDbEngine openDatabase(Path directory, boolean shouldCreate) {
+    return openDatabase(directory, shouldCreate, /* isCompactionEnabled= */ true);
+  }
+
+  private RocksDbEngine openDatabase(
+      Path directory, boolean shouldCreate, boolean isCompactionEnabled) {
     return callWhileOpen(
         directory,
         () -> {
@@ -155,6 +166,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
           int openFileLimit = openFiles.getInitialLimit();
           try (var options = new Options(getOptions())) {
             options.setCreateIfMissing(shouldCreate).setMaxOpenFiles(openFileLimit);
+            options.setDisableAutoCompactions(!isCompactionEnabled);
             var engine =
                 new RocksDbEngine(
                     directory,
@@ -163,7 +175,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
                     readAhead,
                     settings.join().getPacer(),
                     settings.join().getCacheAdmission(),
-                    new ShardOptions(directory, openFiles, openFileLimit),
+                    new ShardOptions(directory, openFiles, openFileLimit, isCompactionEnabled),
                     openEngines::remove);
             openEngines.add(engine);
             return engine;

@@ -37,16 +37,23 @@ final class ShardOptions {
 
   private final Path directory;
   private final OpenFileBudget openFiles;
+  private final boolean isCompactionEnabled;
   private volatile boolean isServing;
   private int compactionTrigger = JOINING_FILE_COUNT;
   private long tableBytes = MIN_TABLE_BYTES;
   private int openFileLimit;
 
   /** The database was opened with the initial values of the fields, and {@code openFileLimit}. */
-  ShardOptions(Path directory, OpenFileBudget openFiles, int openFileLimit) {
+  ShardOptions(
+      Path directory, OpenFileBudget openFiles, int openFileLimit, boolean isCompactionEnabled) {
     this.directory = directory;
     this.openFiles = openFiles;
     this.openFileLimit = openFileLimit;
+    this.isCompactionEnabled = isCompactionEnabled;
+  }
+
+  boolean isCompactionEnabled() {
+    return isCompactionEnabled;
   }
 
   boolean isServing() {
