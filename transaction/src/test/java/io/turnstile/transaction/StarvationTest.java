@@ -44,6 +44,55 @@ final class StarvationTest {
   }
 
   @Test
+  void stagedUpdateOfAParentDoesNotAbortALoad() {
+    Transaction update = cluster.beginStrict(2);
+    incrementParent(update);
+    stageWrites(update);
+    Transaction load = cluster.beginStrict(1);
+
+    loadRows(load, () -> assertThat(load.containsKey(PARENT_KEY)).isTrue());
+
+    simulation.await(update.commit());
+    simulation.await(load.commit());
+    assertThat(decodeValue(cluster.beginStrict(0).get(PARENT_KEY))).isEqualTo(1);
+    assertThat(TestKeys.countRows(cluster.beginStrict(0), 1)).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void stagedDeletionOfAParentAbortsALaterLoad() {
+    Transaction deletion = cluster.beginStrict(2);
+    deletion.delete(PARENT_KEY);
+    stageWrites(deletion);
+    Transaction load = cluster.beginStrict(1);
+
+    assertThatThrownBy(() -> loadRows(load, () -> load.containsKey(PARENT_KEY)))
+        .hasMessageContaining("could not serialize");
+    simulation.await(deletion.commit());
+  }
+
+  @Test
+  void stagedDeletionThatReplacesAnUpdateOfAParentLosesAgainstALoad() {
+    Transaction change = cluster.beginStrict(2);
+    incrementParent(change);
+    stageWrites(change);
+    Transaction load = cluster.beginStrict(1);
+    assertThat(load.containsKey(PARENT_KEY)).isTrue();
+    loadRows(load, () -> {});
+
+    change.delete(PARENT_KEY);
+    stageWrites(change);
+
+    cluster.assertFails(change.commit(), Reason.CONFLICT);
+    simulation.await(load.commit());
+  }
+
+  private void stageWrites(Transaction transaction) {
+    transaction.put(createKey(3, 0), new byte[500]);
+    simulation.await(transaction.stageWritesIfNeeded());
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
   void deletionOfAParentAfterItsMarkerAbortsTheLoad() {
     Transaction load = cluster.beginStrict(1);
     assertThat(load.containsKey(PARENT_KEY)).isTrue();

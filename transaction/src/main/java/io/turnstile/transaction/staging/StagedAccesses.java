@@ -130,7 +130,7 @@ final class StagedAccesses {
 
   /**
    * Returns those of {@code openStages} that wrote a key which this flush wrote or read, or that
-   * read a key which it wrote.
+   * read a key which it wrote. Only a deletion conflicts with an existence read.
    */
   List<Stage> findOverlappingStages(Snapshot snapshot, List<Stage> openStages) {
     List<Stage> others =
@@ -142,17 +142,39 @@ final class StagedAccesses {
         new KeyProbes(
             Stream.concat(
                     writes.stream().map(write -> new Probe(write.key(), false)),
-                    markedReads.stream().map(read -> new Probe(read.prefix(), read.isRange())))
+                    markedReads.stream()
+                        .filter(read -> !read.isExistence())
+                        .map(read -> new Probe(read.prefix(), read.isRange())))
                 .toList());
+    List<byte[]> existenceKeys =
+        markedReads.stream()
+            .filter(ReadSet.PrefixRead::isExistence)
+            .map(ReadSet.PrefixRead::prefix)
+            .toList();
+    var existenceProbes =
+        new KeyProbes(existenceKeys.stream().map(key -> new Probe(key, false)).toList());
     List<KeyProbes> markerProbes = createMarkerProbes();
     return others.stream()
         .filter(
             other -> {
               var markers = new StoredKeys(snapshot, other.getMarkerRelationId());
-              return entryProbes.matchesAnyKey(new StoredKeys(snapshot, other.stageId()))
+              var entries = new StoredKeys(snapshot, other.stageId());
+              return entryProbes.matchesAnyKey(entries)
+                  || (existenceProbes.matchesAnyKey(entries)
+                      && hasStagedDeletion(snapshot, other, existenceKeys))
                   || markerProbes.stream().anyMatch(probes -> probes.matchesAnyKey(markers));
             })
         .toList();
+  }
+
+  private static boolean hasStagedDeletion(Snapshot snapshot, Stage other, List<byte[]> keys) {
+    for (byte[] key : keys) {
+      byte[] entry = snapshot.getStoredView().get(other.getEntryKey(key));
+      if (entry != null && Stage.decodeEntry(entry) == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
