@@ -13,3 +13,6 @@ the pending withdrawal. A stale, outvoted or unverified shard stays missing.
 **Cost.** None.
 
 **Test.** `DamagedSurvivorTest.reopensAnIntactShardWithoutASequencer`.
+
+**Damage in a checkpoint** had the same effect on a lone survivor, in the simulator: its view lists the dead members as serving, so it closed the shard for a copy.
+The reopening covers that too, which `DamagedSurvivorTest.recoversAfterACheckpointHasReportedDamage` tests.

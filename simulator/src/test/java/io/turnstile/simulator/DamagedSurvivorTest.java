@@ -121,6 +121,30 @@ final class DamagedSurvivorTest {
   }
 
   @Test
+  void recoversAfterACheckpointHasReportedDamage() {
+    SimulatedNode survivor = startIdleSurvivorWithTableFiles();
+    List<Path> tableNames = listTableNames(survivor, 1);
+    nodes.getFirst().killProcess();
+    Path directory = Path.of("/damaged-checkpoint");
+    survivor
+        .getDisk()
+        .injectErrors(
+            (_, path) -> {
+              if (path.equals(directory.resolve("empty"))) {
+                throw new ShardException(ShardException.Kind.DAMAGED, "a file is unreadable");
+              }
+              return false;
+            });
+    var _ =
+        survivor.runCommand(
+            core -> core.getStore().createCheckpoint(1, LogPosition.ZERO, directory));
+    simulation.runFor(TIMEOUT.multipliedBy(3));
+
+    assertThat(listTableNames(survivor, 1)).containsAll(tableNames);
+    recoverAndCheckContents(List.of(survivor));
+  }
+
+  @Test
   void recoversIfTheLogIsDamagedOnlyBeforeTheShards() {
     SimulatedNode survivor = startNodes(1).getFirst();
     long offset = commitBarriers(survivor);
