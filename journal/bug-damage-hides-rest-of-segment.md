@@ -8,8 +8,13 @@ Found by reading, and reproduced on real processes. One bit of an archived entry
 **Fix.** The reader searches the following bytes for an entry of this cluster. It indexes that entry only if intact ones chain from it to a known cursor at its known offset: the next
 indexed one, or the segment's end. The damage is still reported and repaired.
 
-**Rejected.** Trusting the damaged entry's length, or the first intact entry. A misplaced entry or one of another history would then be served, or make a peer's cursor look diverged.
+**Second fix.** The entries between two damaged ones chain to no known cursor. A read now returns them if they continue the requested cursor and reach the term of the next indexed,
+committed entry, because one term has one history. They are not indexed: a misplaced one would make a repair write at a wrong offset. On real processes, the archive then received the commit between the two.
 
-**Cost.** Finding damage reads the rest of the segment. After a restart, the entries between two damaged ones of a segment count as damaged until the first is repaired.
+**Rejected.** Matching the hashes in the damaged entry's header and trailer: a stale block of a discarded suffix matches too. Trusting the damaged entry's length, or the first intact entry. A misplaced entry or one of another history would then be served, or make a peer's cursor look diverged.
 
-**Tests.** `ArchiveTest.archivesTheEntriesAfterAnArchivedDamagedEntryAfterARestart`, `SegmentedChangeLogTest.readsAfterADamagedEntryAfterARestart` and `trustsNoEntryAfterDamageUnlessItChainsToTheSegmentEnd`.
+**Cost.** Finding damage reads the rest of the segment, and each read between two damaged entries searches it again.
+
+**Open.** If the second damaged entry ends the segment or borders a change of term, the reader has no entry that confirms the ones before it. They count as damaged until the first is repaired.
+
+**Tests.** `ArchiveTest.archivesTheEntriesAfterAnArchivedDamagedEntryAfterARestart`, `SegmentedChangeLogTest.readsAfterADamagedEntryAfterARestart`, the four `...BetweenTwoDamagedEntries...` tests and `trustsNoEntryAfterDamageUnlessItChainsToTheSegmentEnd`.

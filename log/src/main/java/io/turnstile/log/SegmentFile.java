@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +80,9 @@ final class SegmentFile {
      * Returns the first intact batch at or after {@code startOffset}, at any alignment, whose
      * previous cursor is after {@code after} and before {@code before}.
      */
-    @Nullable Batch findEntry(long startOffset, Cursor after, LogPosition before) {
-      long clusterIdPrefix = after.clusterId().getMostSignificantBits();
+    @Nullable Batch findEntry(
+        long startOffset, UUID clusterId, LogPosition after, LogPosition before) {
+      long clusterIdPrefix = clusterId.getMostSignificantBits();
       int prefixBytes = POSITION_OFFSET + Long.BYTES;
       for (long start = startOffset; start + prefixBytes < limitOffset; start += SEARCH_BYTES) {
         var window =
@@ -90,7 +92,7 @@ final class SegmentFile {
           if (window.getLong(i + CURSOR_OFFSET) == clusterIdPrefix) {
             var position = new LogPosition(window.getLong(i + POSITION_OFFSET));
             Batch batch =
-                position.isAfter(after.position()) && position.isBefore(before)
+                position.isAfter(after) && position.isBefore(before)
                     ? readAt(start + i, null)
                     : null;
             if (batch != null) {

@@ -75,10 +75,61 @@ final class SegmentReader {
     while (true) {
       Location start = findScanStart(segment, cursor);
       ChangeLog.ReadResult result = readFrom(segment, start, cursor, limit, maxBytes);
-      if (!(result instanceof ChangeLog.ReadResult.Damaged)
-          || findScanStart(segment, cursor).offset <= start.offset) {
+      if (!(result instanceof ChangeLog.ReadResult.Damaged)) {
         return result;
       }
+      if (findScanStart(segment, cursor).offset <= start.offset) {
+        List<Batch> batches = readBetweenDamagedEntries(segment, start, cursor, limit, maxBytes);
+        return batches.isEmpty() ? result : new ChangeLog.ReadResult.Batches(batches);
+      }
+    }
+  }
+
+  /**
+   * Returns the intact batches after {@code cursor}, if they chain to one with the term of the next
+   * indexed batch. A term has one sequencer and so one history, which that committed batch
+   * confirms. Their offsets stay unconfirmed, so they are not indexed, and no repair begins after
+   * them.
+   */
+  private List<Batch> readBetweenDamagedEntries(
+      Segment segment, Location start, Cursor cursor, LogPosition limit, long maxBytes) {
+    Location next = findNextIndexed(segment, cursor.position(), limit).orElse(null);
+    if (next == null || !start.cursor.position().isBefore(cursor.position())) {
+      return List.of();
+    }
+    Path path = SegmentFile.getPath(directory, segment.start());
+    try (var nextScanner = new SegmentFile.Scanner(disk, path, next.offset, segment.sizeBytes());
+        var scanner = new SegmentFile.Scanner(disk, path, start.offset, next.offset)) {
+      Batch nextBatch = nextScanner.readNext(next.cursor);
+      Batch batch =
+          scanner.findEntry(
+              start.offset,
+              start.cursor.clusterId(),
+              cursor.position().plus(-1),
+              cursor.position().plus(1));
+      if (nextBatch == null || batch == null || !batch.getPreviousCursor().equals(cursor)) {
+        return List.of();
+      }
+      List<Batch> batches = new ArrayList<>();
+      long totalBytes = 0;
+      boolean isConfirmed = false;
+      while (batch != null
+          && !batch.getEndCursor().position().isAfter(next.cursor.position())
+          && !(isConfirmed && totalBytes >= maxBytes)) {
+        totalBytes += batch.getBytes().length;
+        if (isConfirmed && batch.getTerm() != nextBatch.getTerm()) {
+          break;
+        }
+        isConfirmed = batch.getTerm() == nextBatch.getTerm();
+        if (batches.isEmpty() || totalBytes <= maxBytes) {
+          batches.add(batch);
+        }
+        batch = scanner.readNext(batch.getEndCursor());
+      }
+      return isConfirmed ? batches : List.of();
+    } catch (UncheckedIOException e) {
+      logger.debug("Cannot search path={}", path, e);
+      return List.of();
     }
   }
 
@@ -165,7 +216,12 @@ final class SegmentReader {
     Path path = SegmentFile.getPath(directory, segment.start());
     for (long offset = damaged.offset + 1; offset < target.offset; ) {
       try (var scanner = new SegmentFile.Scanner(disk, path, offset, target.offset)) {
-        Batch first = scanner.findEntry(offset, damaged.cursor, target.cursor.position());
+        Batch first =
+            scanner.findEntry(
+                offset,
+                damaged.cursor.clusterId(),
+                damaged.cursor.position(),
+                target.cursor.position());
         if (first == null) {
           return;
         }

@@ -224,16 +224,66 @@ class SegmentedChangeLogTest {
   @Test
   void readsBetweenTwoDamagedEntriesAfterARestart() {
     createLogWithDamageInSecondEntry(20);
-    disk.corruptByte(
-        SegmentFile.getPath(DIRECTORY, INITIAL),
-        chain.subList(0, 5).stream().mapToLong(SegmentFile::getEntryBytes).sum() + 20,
-        0x40);
+    corruptEntry(5);
+    corruptEntry(8);
     openLog();
 
-    assertReadable(6);
+    List.of(3, 2, 4, 6, 7, 9).forEach(this::assertReadable);
+    assertThat(((ReadResult.Batches) log.read(chain.get(2).getPreviousCursor(), 1 << 20)).batches())
+        .extracting(Batch::getEndCursor)
+        .isEqualTo(chain.subList(2, 5).stream().map(Batch::getEndCursor).toList());
+    assertDamaged(chain.get(5));
+    assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
+    assertThat(readAndRepair()).isPositive();
+    assertReadable(3);
+  }
+
+  @Test
+  void readsNoEntryOfAnotherTermBetweenTwoDamagedEntries() {
+    createLogWithDamageInSecondEntry(20);
+    List<Batch> otherHistory = createOtherHistory(2).subList(1, 4);
+    overwriteEntries(2, otherHistory);
+    corruptEntry(20);
+    openLog();
+
+    otherHistory.forEach(this::assertDamaged);
+    assertReadable(19);
+  }
+
+  @Test
+  void misplacedEntryBetweenTwoDamagedEntriesMovesNoRepair() {
+    createLogWithDamageInSecondEntry(20);
+    overwriteEntries(2, List.of(chain.get(15)));
+    corruptEntry(16);
+    openLog();
+
+    assertReadable(15);
+    assertDamaged(chain.get(16));
+    assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
+    assertThat(readAndRepair()).isPositive();
+    openLog();
+    assertThat(readAndRepair()).isZero();
+  }
+
+  @Test
+  void readsBetweenTwoDamagedEntriesIfTheSecondEndsTheSegment() {
+    createLogWithDamageInSecondEntry(20);
+    Path path = SegmentFile.getPath(DIRECTORY, INITIAL);
+    disk.corruptByte(path, disk.getStatus(path).sizeBytes() - 1, 0x40);
+    openLog();
+
     KnownIssue.expectFailure(() -> assertReadable(3));
     assertThat(readAndRepair()).isPositive();
     assertReadable(3);
+  }
+
+  private void corruptEntry(int index) {
+    long offset = chain.subList(0, index).stream().mapToLong(SegmentFile::getEntryBytes).sum();
+    disk.corruptByte(SegmentFile.getPath(DIRECTORY, INITIAL), offset + 20, 0x40);
+  }
+
+  private void assertDamaged(Batch batch) {
+    assertThat(log.read(batch.getPreviousCursor(), 1)).isInstanceOf(ReadResult.Damaged.class);
   }
 
   @Test
