@@ -176,7 +176,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`node remove` of many replicas timed out beside an intact log](bug-removal-repeated-log-reads.md)
 - [`node remove` accepted the intact log of another removed node](bug-removal-verified-a-removed-copy.md)
 - [`node remove` reused a verification from before the damage](bug-removal-reused-outdated-read.md)
-- [`backup` of many shards runs out of file descriptors (open)](bug-backup-descriptors-per-shard.md)
+- [`backup` of many shards ran out of file descriptors](bug-backup-descriptors-per-shard.md)
 - [A stopped node missed `log release`](bug-stopped-node-missed-release.md)
 
 ### Consensus, recovery and identity

@@ -1,4 +1,4 @@
-# `backup` of many shards runs out of file descriptors (open)
+# `backup` of many shards ran out of file descriptors
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,11 @@
 
 **Cause.** Every copied shard stays open, to apply the log until the end barrier. RocksDB holds six descriptors for each, besides its table files. The node itself held about 1,800.
 
-**Not fixed.** Closing shards would make the command keep the whole log of the copy, and replay it for each group of shards.
+**Fix.** With fewer than 128 free descriptors plus 16 for each shard, `BackupWriter` replaces each copied shard with a checkpoint, and keeps the log. After the end barrier it reopens one
+group of shards at a time, replays the log, and compares each digest. On real processes, 256 shards under load were backed up with `ulimit -n 1024`, also after SIGKILL and with `--base`, and restored.
 
-**Test.** `BackupTest.backsUpWithFourDescriptorsPerShard` is expected to fail.
+**Cost.** In that mode, the output needs room for the log of the whole copy, and each group reads it once.
+
+**Open.** A checkpoint needs hard links, so without them all shards stay open. `restore` also opens all shards, as does the node that starts on its output.
+
+**Tests.** `BackupTest.backsUpWithFourDescriptorsPerShard`. `backsUpWithoutHardLinksWithFourDescriptorsPerShard` is expected to fail.

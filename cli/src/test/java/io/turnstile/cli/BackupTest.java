@@ -64,7 +64,7 @@ class BackupTest {
   }
 
   /** Refuses hard links as FAT and many network file systems do. */
-  CommandResult runBackupWithoutHardLinks() throws Exception {
+  CommandResult runBackupWithoutHardLinks(String... commandPrefix) throws Exception {
     TestCluster.requireProgram("gcc --version");
     Path library = directory.resolve("no_links.so");
     Path source =
@@ -79,27 +79,54 @@ class BackupTest {
     ProcessBuilder backup =
         testCluster.createClientProcess("backup", "--output=" + directory.resolve("backup"));
     backup.environment().put("LD_PRELOAD", library.toString());
+    backup.command().addAll(0, List.of(commandPrefix));
     return TestCluster.runProcess(backup);
+  }
+
+  @Test
+  void backsUpWithoutHardLinksWithFourDescriptorsPerShard() throws Exception {
+    testCluster.startWithShards(64, 1);
+    CommandResult result =
+        runBackupWithoutHardLinks("bash", "-c", "ulimit -n 256; exec \"$@\"", "bash");
+
+    assertThat(result.output()).contains("Copied shard 1 of 64");
+    KnownIssue.expectFailure(() -> assertThat(result.exitCode()).isZero());
+    testCluster
+        .runClientCommand("backup", "--output=" + directory.resolve("backup"))
+        .assertSuccess();
   }
 
   @Test
   void backsUpWithFourDescriptorsPerShard() throws Exception {
     int shardCount = 64;
-    testCluster.startWithShards(shardCount, 1);
+    LocalCluster cluster = testCluster.startWithShards(shardCount, 1);
     ProcessBuilder backup =
         testCluster.createClientProcess("backup", "--output=" + directory.resolve("backup"));
     backup
         .command()
         .addAll(0, List.of("bash", "-c", "ulimit -n " + 4 * shardCount + "; exec \"$@\"", "bash"));
     Path outputFile = directory.resolve("backup.log");
-    int exitCode =
-        backup.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start().waitFor();
+    try (Connection connection = testCluster.connect(cluster.getNode(0))) {
+      Queries.execute(connection, "CREATE TABLE account (id int PRIMARY KEY, balance int)");
+      Queries.execute(connection, "INSERT INTO account SELECT generate_series(1, 200), 0");
+      Process process =
+          backup.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start();
+      try {
+        waitUntil(
+            "the backup exits",
+            () -> {
+              Queries.execute(connection, "UPDATE account SET balance = balance + 1");
+              return !process.isAlive();
+            });
+      } finally {
+        process.destroyForcibly().waitFor();
+      }
+      assertThat(process.exitValue()).as(Files.readString(outputFile)).isZero();
+    }
 
-    assertThat(outputFile).content().contains("Copied shard 1 of " + shardCount);
-    KnownIssue.expectFailure(() -> assertThat(exitCode).isZero());
-    testCluster
-        .runClientCommand("backup", "--output=" + directory.resolve("backup"))
-        .assertSuccess();
+    LocalNode replica = addReplicaFromBackup(cluster);
+    assertThat(testCluster.getStatus(replica).snapshotBytesReceived()).isZero();
+    assertThat(testCluster.runClientCommand("verify").output()).contains("2 of 2 nodes match");
   }
 
   CommandResult runRestore(Path dataDirectory, String mode) {

@@ -18,6 +18,7 @@ import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,10 +32,19 @@ import java.util.function.Consumer;
  * Takes a backup the way a node joins, without becoming a member: it follows the log from a start
  * barrier, copies and installs one shard at a time, and stops all shards at an end barrier. The
  * source therefore keeps one checkpoint and no extra log. Runs on the calling thread.
+ *
+ * <p>Without the file descriptors for all shards, it closes each copied shard, keeps the log
+ * itself, and replays it for one group of shards at a time.
  */
 final class BackupWriter {
 
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** RocksDB holds six descriptors, and up to ten table files even at its lowest limit. */
+  private static final int DESCRIPTORS_PER_SHARD = 16;
+
+  /** For connections, downloads, log segments and compactions. */
+  private static final int RESERVED_DESCRIPTOR_COUNT = 128;
 
   /** Holds an unfinished backup, which the next attempt continues. */
   static final String WORK_DIRECTORY_NAME = "incomplete";
@@ -99,10 +109,16 @@ final class BackupWriter {
       var writer = new BackupWriter(environment, source, sources, offline, workDirectory);
       writer.retainOldFiles(outputDirectory, baseDirectory);
       ChangeLog.Pin pin = offline.getChangeLog().createPin(start.position());
+      int groupSize = writer.chooseGroupSize(workDirectory);
+      boolean keepsShardsOpen = groupSize == source.shardCount;
+      List<Store.Checkpoint> checkpoints = new ArrayList<>();
       for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
         LogPosition position = writer.log.getEnd().position();
-        pin.moveTo(position);
+        pin.moveTo(keepsShardsOpen ? position : start.position());
         writer.await(writer.fetcher.fetchShard(shardIndex, position));
+        if (!keepsShardsOpen) {
+          checkpoints.add(writer.replaceWithCheckpoint(shardIndex, position, outputDirectory));
+        }
         CopyProgress.Summary summary = writer.fetcher.getProgress();
         progress.accept(
             "Copied shard %d of %d; %s fetched, %s reused"
@@ -112,7 +128,13 @@ final class BackupWriter {
                     Units.formatSize(summary.receivedBytes()),
                     Units.formatSize(summary.reusedBytes())));
       }
-      manifest = writer.exportShards(writer.applyThroughBarrier(), outputDirectory);
+      Store.Digests expected = writer.appendEndBarrier();
+      if (keepsShardsOpen) {
+        writer.exportOpenShards(expected, outputDirectory);
+      } else {
+        writer.exportInGroups(checkpoints, groupSize, expected, outputDirectory);
+      }
+      manifest = writer.describeShards(expected.cursor(), outputDirectory);
     }
     manifest.replaceWorkDirectory(disk, workDirectory);
     return manifest;
@@ -138,28 +160,101 @@ final class BackupWriter {
     offline.deleteSpareInventories();
   }
 
-  /** Brings every shard to a new barrier, and checks its digest against the source's. */
-  private Cursor applyThroughBarrier() {
+  /** Returns how many shards may be open at once. Only a checkpoint can close one. */
+  private int chooseGroupSize(Path workDirectory) {
+    long descriptorCount = disk.getFreeDescriptorCount() - RESERVED_DESCRIPTOR_COUNT;
+    int groupSize = Math.clamp(descriptorCount / DESCRIPTORS_PER_SHARD, 1, source.shardCount);
+    // The engine gives fewer shards more table files each, up to half of all descriptors.
+    return groupSize < source.shardCount && canCreateHardLinks(workDirectory)
+        ? Math.ceilDiv(groupSize, 2)
+        : source.shardCount;
+  }
+
+  /** A checkpoint needs hard links. */
+  private boolean canCreateHardLinks(Path workDirectory) {
+    Path directory = workDirectory.resolve("link-test");
+    disk.deleteRecursively(directory);
+    disk.createDirectories(directory);
+    disk.openForWriting(directory.resolve("file")).close();
+    try {
+      disk.createHardLink(directory.resolve("link"), directory.resolve("file"));
+      return true;
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  /** Closes a shard at or after {@code position}, and leaves its files in the output directory. */
+  private Store.Checkpoint replaceWithCheckpoint(
+      int shardIndex, LogPosition position, Path outputDirectory) {
+    Path directory = BackupManifest.getShardDirectory(outputDirectory, shardIndex);
+    Store.Checkpoint checkpoint =
+        await(offline.getStore().createCheckpoint(shardIndex, position, directory));
+    await(offline.getStore().deleteShard(shardIndex));
+    return checkpoint;
+  }
+
+  /** Ends the log at a new barrier, and returns the source's digests there. */
+  private Store.Digests appendEndBarrier() {
     Cursor barrier = appendBarrier(sources);
     lastLogProgressNanos = System.nanoTime();
     logLimit = barrier.position();
-    Store.Digests expected =
+    Store.Digests digests =
         await(
             sources.call(
                 BackupProtocol.GET_DIGESTS, barrier.position(), ClusterConnection.CALL_TIMEOUT));
+    if (!digests.cursor().equals(barrier)) {
+      throw new MalformedDataException(
+          "the source has digests at cursor=" + digests.cursor() + "; expected " + barrier);
+    }
+    return digests;
+  }
+
+  /** Brings every shard to the barrier, and checks its digest against the source's. */
+  private void exportOpenShards(Store.Digests expected, Path outputDirectory) {
+    Cursor barrier = expected.cursor();
     Optional<Store.Digests> actual = await(offline.getStore().getDigests(barrier.position()));
     if (!actual.equals(Optional.of(expected))) {
       throw new MalformedDataException(
           "the backup has digests=" + actual + "; the source has " + expected);
     }
-    return barrier;
+    for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
+      offline.exportShard(
+          shardIndex, barrier, BackupManifest.getShardDirectory(outputDirectory, shardIndex));
+    }
   }
 
-  private BackupManifest exportShards(Cursor barrier, Path outputDirectory) {
+  /** Like {@link #exportOpenShards}, for the closed shards in {@code checkpoints}. */
+  private void exportInGroups(
+      List<Store.Checkpoint> checkpoints,
+      int groupSize,
+      Store.Digests expected,
+      Path outputDirectory) {
+    Store store = offline.getStore();
+    Cursor barrier = expected.cursor();
+    for (int startIndex = 0; startIndex < source.shardCount; startIndex += groupSize) {
+      int endIndex = Math.min(startIndex + groupSize, source.shardCount);
+      for (int shardIndex = startIndex; shardIndex < endIndex; shardIndex++) {
+        await(store.installShard(shardIndex, checkpoints.get(shardIndex)));
+      }
+      for (int shardIndex = startIndex; shardIndex < endIndex; shardIndex++) {
+        Optional<Long> digest = await(store.getShardDigest(shardIndex, barrier));
+        Cursor cursor =
+            replaceWithCheckpoint(shardIndex, barrier.position(), outputDirectory).cursor();
+        if (!digest.equals(Optional.of(expected.shardDigests().get(shardIndex)))
+            || !cursor.equals(barrier)) {
+          throw new MalformedDataException(
+              "shardIndex=%d of the backup has digest=%s and cursor=%s; the source has %s"
+                  .formatted(shardIndex, digest, cursor, expected));
+        }
+      }
+    }
+  }
+
+  private BackupManifest describeShards(Cursor barrier, Path outputDirectory) {
     List<List<BackupManifest.StoredFile>> shards = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
       Path directory = BackupManifest.getShardDirectory(outputDirectory, shardIndex);
-      offline.exportShard(shardIndex, barrier, directory);
       List<Path> paths = disk.listDirectory(directory);
       for (Path path : paths) {
         try (DiskFile file = disk.openForWriting(path)) {
