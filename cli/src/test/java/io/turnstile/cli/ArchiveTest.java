@@ -255,6 +255,52 @@ final class ArchiveTest {
   }
 
   @Test
+  void dumpFromInsideAnOnlinePrimaryKeyReportsNoRows() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    for (String name : List.of("payments", "orders")) {
+      executeSql(node, "CREATE TABLE " + name + " (id int, token int UNIQUE)");
+      executeSql(node, "INSERT INTO " + name + " VALUES (1), (2), (3)");
+    }
+    long startPosition = testCluster.getStatus(node).appliedPosition() + 1;
+    executeSql(node, "ALTER TABLE payments ADD PRIMARY KEY (id)");
+    long endPosition = testCluster.getStatus(node).appliedPosition() + 1;
+    executeSql(node, "INSERT INTO payments VALUES (4), (5)");
+    executeSql(node, "BEGIN; TRUNCATE orders; ALTER TABLE orders ADD PRIMARY KEY (id); COMMIT");
+    archiveOnce("archive").assertSuccess();
+
+    for (long position = startPosition; position <= endPosition; position++) {
+      assertThat(
+              runCommand("log", "dump", "--archive=" + getPath("archive"), "--from=" + position)
+                  .assertSuccess())
+          .as("fromPosition=%d", position)
+          .contains("payments written=2", "orders cleared")
+          .doesNotContain("payments written=3", "payments cleared");
+    }
+  }
+
+  @Test
+  void dumpAndPruneExitWithMismatchOnADamagedArchive() throws Exception {
+    testCluster.start(1);
+    testCluster.runClientCommand("backup", "--output", getPath("backup")).assertSuccess();
+    archiveOnce("archive").assertSuccess();
+    Path segment = directory.resolve("archive/log-000001/00000000000000000000.log");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[20] ^= 1;
+    Files.write(segment, bytes);
+
+    String archive = "--archive=" + getPath("archive");
+    assertThat(
+            List.of(
+                runCommand("log", "dump", archive),
+                runCommand("log", "prune", archive, "--backup", getPath("backup"))))
+        .allSatisfy(
+            result -> {
+              assertThat(result.output()).contains("is damaged");
+              assertThat(result.exitCode()).isEqualTo(ExitCode.MISMATCH);
+            });
+  }
+
+  @Test
   void dumpCountsEachRowOfAStagedTransactionOnce() throws Exception {
     LocalNode node = testCluster.start(1).getNode(0);
     executeSql(node, "CREATE TABLE payments (id int PRIMARY KEY, note text)");

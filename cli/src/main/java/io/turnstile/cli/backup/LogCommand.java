@@ -6,6 +6,7 @@ import io.turnstile.cli.OptionDefaults;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Futures;
+import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.transport.RpcMethod;
@@ -114,8 +115,12 @@ public final class LogCommand {
     @Override
     public void run() {
       Cursor backup = BackupManifest.read(new SystemDisk(), backupDirectory).toCursor();
-      int segmentCount =
-          LogArchive.openExisting("--archive", archiveDirectory).deleteBefore(backup);
+      int segmentCount;
+      try {
+        segmentCount = LogArchive.openExisting("--archive", archiveDirectory).deleteBefore(backup);
+      } catch (MalformedDataException e) {
+        throw OutputDirectory.translateFailure(e);
+      }
       spec.commandLine()
           .getOut()
           .println("Deleted " + segmentCount + " segments before position " + backup.position());

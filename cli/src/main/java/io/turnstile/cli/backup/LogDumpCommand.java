@@ -10,6 +10,7 @@ import io.turnstile.log.LogRecord;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
+import io.turnstile.runtime.MalformedDataException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -112,6 +113,15 @@ public final class LogDumpCommand implements Callable<Integer> {
     Options.checkRange("--from", fromPosition, 0, Long.MAX_VALUE);
     Options.checkRange("--to", toPosition, fromPosition, Long.MAX_VALUE);
     Options.checkRange("--min-rows", minRowCount, 0, Long.MAX_VALUE);
+    try {
+      printRecords();
+    } catch (MalformedDataException e) {
+      throw OutputDirectory.translateFailure(e);
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private void printRecords() {
     LogArchive archive =
         source.archiveDirectory != null
             ? LogArchive.openExisting("--archive", source.archiveDirectory)
@@ -129,7 +139,7 @@ public final class LogDumpCommand implements Callable<Integer> {
                   "USER",
                   "DETAILS"));
     }
-    var counter = new RowCounter(new TableNames(archive.disk(), archive.getRootDirectory()));
+    var counter = new RowCounter(archive);
     archive.visitBatches(
         new LogPosition(fromPosition),
         new LogPosition(toPosition),
@@ -142,7 +152,6 @@ public final class LogDumpCommand implements Callable<Integer> {
               "warning: --table has excluded records of %s, whose table names are unknown. Give one of these as --table"
                   .formatted(String.join(", ", excludedRelations)));
     }
-    return ExitCode.SUCCESS;
   }
 
   /** Returns false once the output is closed. */

@@ -172,7 +172,7 @@ final class OutputDirectory {
         .toList();
   }
 
-  private static RuntimeException translateFailure(RuntimeException failure) {
+  static RuntimeException translateFailure(RuntimeException failure) {
     Throwable cause = Futures.unwrapFailure(failure);
     String message = String.valueOf(cause.getMessage());
     return switch (cause) {

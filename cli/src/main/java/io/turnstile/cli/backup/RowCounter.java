@@ -2,9 +2,11 @@ package io.turnstile.cli.backup;
 
 import io.turnstile.cli.backup.StagedRows.Change;
 import io.turnstile.log.Hashes;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.staging.Stage;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the rows that each commit changes in each table. It must see the commits in log order. */
 final class RowCounter {
@@ -80,7 +83,9 @@ final class RowCounter {
   /** Leaves room for many tables with open stages. */
   private static final long MAX_STAGE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
+  private final LogArchive archive;
   private final TableNames tableNames;
+  private @Nullable EarlierTables earlierTables;
 
   /** A large statement's rows precede its commit, in the records of a {@link Stage}. */
   private final Map<Long, StagedRows> rowsByStageId = new HashMap<>();
@@ -92,8 +97,9 @@ final class RowCounter {
   private final Map<Long, StagedKeys> keysByStageId = new HashMap<>();
   private StageDirectory version1Directory = StageDirectory.EMPTY;
 
-  RowCounter(TableNames tableNames) {
-    this.tableNames = tableNames;
+  RowCounter(LogArchive archive) {
+    this.archive = archive;
+    tableNames = new TableNames(archive.disk(), archive.getRootDirectory());
   }
 
   /**
@@ -137,8 +143,9 @@ final class RowCounter {
   Map<String, Counts> countRows(LogRecord.Commit commit, long position, boolean isInternal) {
     tableNames.addDumpedCommit(commit);
     Map<String, Counts> tables = new TreeMap<>();
-    Set<Long> copiedRelationIds = trackCopies(commit);
     Map<Long, StagedRows> publishedRows = trackStages(commit);
+    trackEarlierDeclarations(commit, position, publishedRows.keySet());
+    Set<Long> copiedRelationIds = trackCopies(commit);
     for (Mutation mutation : commit.mutations()) {
       long relationId = Keys.getRelationId(mutation.key());
       boolean isPut = mutation.kind() == Mutation.Kind.PUT;
@@ -161,6 +168,7 @@ final class RowCounter {
           Counts counts = getCounts(tables, relationId);
           counts.writtenRowCount += rows.getRowCount(Change.WRITE);
           counts.deletedRowCount += rows.getRowCount(Change.DELETION);
+          rows.releaseFile();
         });
     tables.remove("");
     for (Counts counts : tables.values()) {
@@ -176,6 +184,50 @@ final class RowCounter {
       unnamed.forEach(counts -> counts.possibleNames.addAll(changedNames));
     }
     return tables;
+  }
+
+  /**
+   * Finds the pending primary keys that {@code commit} uses, if they precede the dump. It reads the
+   * earlier log only for a relation that may be pending, or that a publication may have cleared.
+   */
+  private void trackEarlierDeclarations(
+      LogRecord.Commit commit, long position, Set<Long> stagedRelationIds) {
+    if (earlierTables == null) {
+      earlierTables = new EarlierTables(archive, new LogPosition(position - 1));
+    }
+    boolean addsIndexName =
+        TableNames.streamCatalogWrites(commit)
+            .anyMatch(value -> Catalog.decodeEntry(value) instanceof CatalogEntry.IndexName);
+    for (Mutation mutation : commit.mutations()) {
+      long relationId = Keys.getRelationId(mutation.key());
+      if ((addsIndexName && mutation.kind() == Mutation.Kind.DELETE_RANGE)
+          || tableNames.mayBePending(relationId, position)) {
+        trackEarlierDeclaration(earlierTables, relationId);
+      }
+    }
+    for (long relationId : stagedRelationIds) {
+      if (tableNames.mayBePending(relationId, position)) {
+        trackEarlierDeclaration(earlierTables, relationId);
+      }
+    }
+  }
+
+  private void trackEarlierDeclaration(EarlierTables tables, long relationId) {
+    if (!Catalog.isUserRelation(relationId) || tableNames.isDumped(relationId)) {
+      return;
+    }
+    tables
+        .findTable(relationId)
+        .ifPresent(
+            table -> {
+              if (table.getPrimaryIndex().relationId() == relationId) {
+                table
+                    .findPendingPrimaryKey()
+                    .ifPresent(key -> sourceIdsByCopyId.put(key.relationId(), relationId));
+              } else {
+                tableNames.addDumpedIndex(relationId);
+              }
+            });
   }
 
   /** Returns the relations that {@code commit} replaces with a copy of all their rows. */
@@ -231,6 +283,8 @@ final class RowCounter {
           stage.state() == Stage.State.OPEN ? null : rowsByStageId.remove(stage.stageId());
       if (rows != null && stage.state() == Stage.State.PUBLISHED) {
         rowsByRelationId.merge(stage.relationId(), rows, StagedRows::addChanges);
+      } else if (rows != null) {
+        rows.releaseFile();
       }
     }
     return rowsByRelationId;

@@ -107,6 +107,24 @@ final class TableNames {
     return entries.containsKey(relationId) || dumpedNames.containsKey(relationId);
   }
 
+  /** Returns whether a commit of the dump has defined the relation. */
+  boolean isDumped(long relationId) {
+    return dumpedNames.containsKey(relationId);
+  }
+
+  /** Returns whether the stored names, if any, allow a pending index at {@code position}. */
+  boolean mayBePending(long relationId, long position) {
+    Entry entry = entries.get(relationId);
+    return entry == null
+        ? !entries.isEmpty()
+        : !entry.name().isEmpty() && position < entry.firstPosition();
+  }
+
+  /** Treats the relation as an index until a commit of the dump defines it. */
+  void addDumpedIndex(long relationId) {
+    dumpedNames.put(relationId, "");
+  }
+
   /**
    * Returns the names that the relation has at {@code position} or later, except {@link #getName}.
    */

@@ -21,7 +21,7 @@ final class RowCounterTest {
 
   @Test
   void countsTheStagedRowsOfVersion1Once(@TempDir Path directory) {
-    var counter = new RowCounter(new TableNames(new SystemDisk(), directory));
+    var counter = new RowCounter(new LogArchive(new SystemDisk(), directory));
     var stage =
         new Stage(-4, RELATION_ID, Stage.State.PUBLISHED, new Stage.Owner(1, LogPosition.ZERO), 0);
     byte[] stagedKey = KeyLayout.startKey(RELATION_ID).toByteArray();

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.cli.backup.StagedRows.Change;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
-import io.turnstile.testing.KnownIssue;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class StagedRowsTest {
   @Test
@@ -42,7 +43,21 @@ final class StagedRowsTest {
     assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(1000);
 
     changeRows(rows, 1000, Change.WRITE);
-    KnownIssue.expectFailure(() -> assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(1000));
+    assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(1000);
+
+    var later = new StagedRows(1024);
+    changeRows(later, 100_000, Change.WRITE);
+    changeRows(later, 700, Change.DELETION);
+    rows = rows.addChanges(later);
+    assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(99_300);
+    assertThat(rows.getRowCount(Change.DELETION)).isEqualTo(700);
+  }
+
+  @Test
+  void countsDistinctKeysWithoutATemporaryDirectory(@TempDir Path directory) {
+    var rows = new StagedRows(1024, directory.resolve("missing"));
+    changeRows(rows, 1000, Change.WRITE);
+    assertThat(rows.getRowCount(Change.WRITE)).isEqualTo(1000);
   }
 
   private static void changeRows(StagedRows rows, int rowCount, Change change) {
