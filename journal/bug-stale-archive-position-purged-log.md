@@ -14,6 +14,9 @@ again. It now releases the latest position that it has seen on a peer since its 
 cannot be told from a resumed archive, so the log is kept and the release must be repeated. That case is open:
 `ArchiveRegistryTest.aPeerThatAloneSawTheLastRunDoesNotUndoARelease`.
 
+**Rejected.** Releasing every position through the log's end at the time of the release. An archiver that resumed afterwards, reached only one node and
+stopped before that position would lose its unread log. A report has nothing that orders it against a release on another node.
+
 **Cost.** After a real gap, nodes keep their log within the disk limit until `log release`. `node remove` can refuse for a second after a node's return.
 
 **Test.** `ArchiveRegistryTest.keepsLogIfItsPositionOfTheArchivePrecedesTheLog`, `adoptsAndStoresALaterPositionIfItsOwnPrecedesTheLog`,
