@@ -17,9 +17,10 @@ On real processes, the node serves every row after SIGTERM and a restart. That n
 
 Never closing the database was rejected: RocksDB keeps its lock by path, so the process could not install that shard again.
 
-**Limit.** After a crash within that close, the copy's files are intact, but `CURRENT` names the wrong `MANIFEST`.
+**A crash within that close** left a `CURRENT` that named the wrong `MANIFEST`. The guard now first syncs the copy's name to `CURRENT.saved`. The next open restores it,
+unless the present `CURRENT` names a complete database, and deletes the file.
 
-**Cost.** One read of 16 bytes for each check.
+**Cost.** One read of 16 bytes for each check, and one path lookup for each open.
 
 **Tests.** `ManifestGuardTest.rewritesACurrentFileThatNamesAnEarlierManifest`, `rewritesADeletedCurrentFile` and `keepsTheManifestOfAnOlderCopyThatReplacedTheDirectory`.
-For the close, `olderCopyThatReplacedTheDirectorySurvivesAClose`, `closeKeepsTheTableFilesThatOnlyTheCopyHas` and `FileReuseTest.openDurablyDropsTheEntriesOfNamesThatTheEngineWillReuse`.
+For the close, `olderCopyThatReplacedTheDirectorySurvivesAClose`, `olderCopyThatReplacedTheDirectorySurvivesAnInterruptedClose`, `closeKeepsTheTableFilesThatOnlyTheCopyHas` and `FileReuseTest.openDurablyDropsTheEntriesOfNamesThatTheEngineWillReuse`.

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableDBOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -36,6 +37,9 @@ final class ManifestGuard {
   private static final String NAME_PREFIX = "/MANIFEST-";
   private static final Pattern CURRENT_PATTERN = Pattern.compile("MANIFEST-[0-9]{1,18}\n");
   private static final byte[] UNUSED_KEY = {0, 'm'};
+
+  /** Holds a copy's CURRENT while RocksDB's close can overwrite that. */
+  private static final String SAVED_CURRENT_NAME = "CURRENT.saved";
 
   /** RocksDB's default for {@code max_manifest_space_amp_pct}. */
   private static final int DEFAULT_AMPLIFICATION_PERCENT = 500;
@@ -99,6 +103,10 @@ final class ManifestGuard {
       if (isUnlinked() && findMissingTableFile().isPresent()) {
         disableDeletions();
         copyCurrent = Optional.of(readCurrentFile());
+        Path savedPath = directory.resolve(SAVED_CURRENT_NAME);
+        Files.writeString(savedPath, copyCurrent.get(), StandardCharsets.ISO_8859_1);
+        syncPath(savedPath);
+        syncPath(directory);
       }
     } catch (IOException | RocksDBException e) {
       logger.warn(
@@ -113,19 +121,61 @@ final class ManifestGuard {
 
   private void restoreCurrentFile(String expected) {
     try {
-      if (readCurrentFile().equals(expected)
-          || !CURRENT_PATTERN.matcher(expected).matches()
-          || !new SystemDisk().exists(directory.resolve(expected.strip()))) {
-        return;
+      if (!readCurrentFile().equals(expected)) {
+        writeCurrentFileIfValid(directory, expected);
       }
-      Path temporaryPath = directory.resolve("CURRENT.tmp");
-      Files.writeString(temporaryPath, expected, StandardCharsets.ISO_8859_1);
-      syncPath(temporaryPath);
-      Files.move(temporaryPath, directory.resolve("CURRENT"), StandardCopyOption.ATOMIC_MOVE);
-      syncPath(directory);
+      Files.deleteIfExists(directory.resolve(SAVED_CURRENT_NAME));
     } catch (IOException | UncheckedIOException e) {
       logger.error(
           "Cannot restore CURRENT in directory={} to manifest={}", directory, expected.strip(), e);
+    }
+  }
+
+  /**
+   * Opens a database. After an interrupted {@link #closeDatabase}, it first restores the saved
+   * CURRENT, unless the present one names a complete database.
+   */
+  static RocksDB openDatabase(Options options, Path directory) throws RocksDBException {
+    Path savedPath = directory.resolve(SAVED_CURRENT_NAME);
+    try {
+      if (!new SystemDisk().exists(savedPath)) {
+        return RocksDB.open(options, directory.toString());
+      }
+      if (isDamaged(options, directory)) {
+        writeCurrentFileIfValid(
+            directory, Files.readString(savedPath, StandardCharsets.ISO_8859_1));
+      }
+      // The open writes a new MANIFEST, which the saved name must never replace.
+      Files.delete(savedPath);
+      syncPath(directory);
+    } catch (IOException e) {
+      throw ShardException.translate(directory, new UncheckedIOException(e));
+    } catch (UncheckedIOException e) {
+      throw ShardException.translate(directory, e);
+    }
+    return RocksDB.open(options, directory.toString());
+  }
+
+  private static boolean isDamaged(Options options, Path directory)
+      throws IOException, RocksDBException {
+    try (RocksDB database = RocksDB.openReadOnly(options, directory.toString())) {
+      return new ManifestGuard(directory, database).findMissingTableFile().isPresent();
+    } catch (RocksDBException e) {
+      if (RocksDbFailures.translate(directory, e).getKind() != ShardException.Kind.DAMAGED) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  private static void writeCurrentFileIfValid(Path directory, String contents) throws IOException {
+    if (CURRENT_PATTERN.matcher(contents).matches()
+        && new SystemDisk().exists(directory.resolve(contents.strip()))) {
+      Path temporaryPath = directory.resolve("CURRENT.tmp");
+      Files.writeString(temporaryPath, contents, StandardCharsets.ISO_8859_1);
+      syncPath(temporaryPath);
+      Files.move(temporaryPath, directory.resolve("CURRENT"), StandardCopyOption.ATOMIC_MOVE);
+      syncPath(directory);
     }
   }
 

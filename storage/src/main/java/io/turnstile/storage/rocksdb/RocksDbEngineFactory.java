@@ -170,7 +170,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
             var engine =
                 new RocksDbEngine(
                     directory,
-                    RocksDB.open(options, directory.toString()),
+                    ManifestGuard.openDatabase(options, directory),
                     reclaimExecutor,
                     readAhead,
                     settings.join().getPacer(),

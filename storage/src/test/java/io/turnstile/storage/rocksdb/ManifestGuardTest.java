@@ -1,11 +1,9 @@
 package io.turnstile.storage.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.storage.ShardException;
-import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,19 +142,29 @@ final class ManifestGuardTest {
   @Test
   void olderCopyThatReplacedTheDirectorySurvivesAnInterruptedClose() throws IOException {
     replaceDirectoryWithOlderCopy();
-    Path expected = readManifestPath();
     // Fails the first write after RocksDB's close, which leaves the same files as a crash there.
     Path temporaryPath = Files.createDirectory(shardDirectory.resolve("CURRENT.tmp"));
     engine.close();
     Files.delete(temporaryPath);
 
-    KnownIssue.expectFailure(
-        () ->
-            assertThatCode(() -> factory.readCheckpointState(shardDirectory))
-                .doesNotThrowAnyException());
-
-    Files.writeString(shardDirectory.resolve("CURRENT"), expected.getFileName() + "\n");
+    try (RocksDbEngine copy = factory.openDatabase(shardDirectory, /* shouldCreate= */ false)) {
+      assertThat(copy.getDurableState()).containsExactly(0);
+    }
     assertThat(factory.readCheckpointState(shardDirectory)).containsExactly(0);
+    assertThat(shardDirectory.resolve("CURRENT.saved")).doesNotExist();
+  }
+
+  @Test
+  void savedCurrentFileDoesNotRollBackACompleteDatabase() throws IOException {
+    Files.copy(readManifestPath(), shardDirectory.resolve("MANIFEST-000002"));
+    flushState((byte) 1);
+    engine.close();
+    Files.writeString(shardDirectory.resolve("CURRENT.saved"), "MANIFEST-000002\n");
+
+    try (RocksDbEngine reopened = factory.openDatabase(shardDirectory, /* shouldCreate= */ false)) {
+      assertThat(reopened.getDurableState()).containsExactly(1);
+    }
+    assertThat(shardDirectory.resolve("CURRENT.saved")).doesNotExist();
   }
 
   @Test
