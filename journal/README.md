@@ -320,6 +320,10 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`ROLLBACK TO` hung after a queued `SKIP LOCKED` had timed out](bug-rollback-to-hangs.md)
 - [Millions of row locks exhausted the sequencer's heap](bug-row-locks-exhaust-heap.md)
 - [`ROLLBACK TO` kept the row locks of the statements that it undid](bug-savepoint-keeps-row-locks.md)
+- [`ROLLBACK TO` undid the `SET CONSTRAINTS` of a released savepoint](bug-released-savepoint-constraint-mode.md)
+- [A failed `NOWAIT` made its block fail after `ROLLBACK TO`](bug-failed-lock-request-conflicts.md)
+- [An online change deadlocked, and its timeout was late in an outage](bug-online-change-deadlock-undetected.md)
+- [Unlocked advisory locks counted toward the limit](bug-unlocked-advisory-locks-count.md)
 - [`SKIP LOCKED` repeated without end after a failover](bug-skip-locked-spins.md)
 - [A transaction of 10 MB over 2,000 tables took minutes](bug-staging-many-tables.md)
 - [Clients of a leader that could not commit waited without an error](bug-stalled-leader-gives-no-error.md)

@@ -17,7 +17,6 @@ because the retry requested it while holding the first attempt's row locks (`ret
 **Cost.** After the release of a lock that the session held before the transaction, the node does not retry a conflict, as in an explicit block.
 
 **Open.** Such a lock stays while a later statement waits for a row. Releasing it always was rejected, because `SELECT pg_advisory_unlock(1); UPDATE ...` would then get `40001`.
-The removal of a failed online change still waits up to 30 s for a sequencer, because the change would otherwise stay declared.
 
 **Test.** `InternalTransactionWaitTest`, `AdvisoryLockRetryTest.unlockInAQueryStringPrecedesALaterWait` and `unlockInAQueryStringPrecedesALaterRead`.
 Expected failure: `unlockInAQueryStringPrecedesALaterWaitForARow`.

@@ -6,6 +6,12 @@
 
 **Cause.** `LockedScan` records the input columns of every consumed row for the replay, and only a plan that is not linear has a bound.
 
-**Open.** No fix was attempted. The same bound for linear plans would replace this error with a wrong answer, since a cursor without its recording returns changed rows. A fix must record only the keys, and read the rows again.
+**Fix.** If only limits and plain columns lie above the locks, the scan records the keys and refers to the buffered output rows. A second run returns those, and evaluates the select list only for replacements.
+Both queries now give PostgreSQL's rows on real nodes, also after a deletion between fetches.
 
-**Test.** Expected failure: `PortalTest.lockingCursorStillRetainsValuesThatItDoesNotReturn`.
+**Cost.** Such a cursor keeps its buffered rows after it has resumed.
+
+**Open.** The values are still recorded below a condition, a `WITH` query or a computed column of a subquery, which the replay evaluates; for a volatile or stable select list; and after a write that follows the Bind,
+whose rollback can restore a row without an output. A bound on the recording would replace this error with a wrong answer.
+
+**Test.** `PortalTest.lockingCursorRetainsNoValuesThatItDoesNotReturn`. Expected failure: `lockingSubqueryUnderAConditionStillRetainsValuesThatItDoesNotReturn`.

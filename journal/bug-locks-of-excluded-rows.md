@@ -12,8 +12,14 @@ row with invalid data is left to it. A row that changed before its lock still ma
 **Second fix.** An uncorrelated condition also passes set-returning functions, and `DISTINCT`, windows and `GROUP BY` if it reads only plain columns among their keys.
 Of 756 queries on real nodes, all returned PostgreSQL's rows. The number of `nextval` calls became PostgreSQL's in 200, still differs in 122, and stopped matching in none.
 
-**Still open.** PostgreSQL also pushes a volatile condition, passes set operations, and passes those operators with a correlated condition or a computed key.
-A correlated one would [run the subquery for each outer row](bug-correlated-condition-rescans.md). The others were not attempted.
+**Third fix.** A condition also passes computed keys, and enters a `UNION` if every input accepts it and has plain columns or constants there. Both exclude types with distinguishable equal values, such as `numeric`.
+Of 2,500 queries on real nodes, all returned PostgreSQL's rows. The number of `nextval` calls became PostgreSQL's in 116, still differs in 396, and stopped matching in none.
+
+**Failed attempts.** Entering each input of a `UNION` separately, also through computed columns, made 141 of those queries stop matching: PostgreSQL often pushes nothing if one input has a `LIMIT` or another type.
+Moving a volatile condition below the locks made `pg_try_advisory_lock(id) ... LIMIT 1` above `SKIP LOCKED` take the locks of all spare candidates.
+
+**Still open.** PostgreSQL also pushes a volatile condition, passes `INTERSECT` and the computed columns of a `UNION`, and passes those operators with a correlated condition.
+A correlated one would [run the subquery for each outer row](bug-correlated-condition-rescans.md). `INTERSECT` and the following case were not attempted.
 `WITH c AS (... FOR UPDATE) ... WHERE id IN (TABLE c) AND id = 2` also locks every row, because `IN` reads all of `c`. PostgreSQL stops at the match, and locks two.
 
 **Cost.** Such a subquery is planned twice. Under a correlated condition it runs again for each outer row.

@@ -24,7 +24,7 @@ hung, and so did all writers of a row that it had read. No timeout or signal end
 
 **Cost.** An online change under an advisory lock can fail a transaction that protects its reads. The reads of a retry count toward its 5 minutes.
 
-**Open.** An online change's wait for a row lock is still invisible to deadlock detection. Timeouts, cancel requests and the holder's 5-minute limit end it. No such cycle was reproduced.
+**Later.** Deadlock detection [now sees an online change's wait](bug-online-change-deadlock-undetected.md).
 
 **Test.** `InternalTransactionWaitTest`, `AdvisoryLockRetryTest.conflictsAreRetried` and `LockingTest.retryThatOnlyInheritsLocksExpires`.
 On three nodes the tester's load then ran 13,610 blocks, and 11,453 with two locks, without an error.

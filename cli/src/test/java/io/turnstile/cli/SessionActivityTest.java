@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -123,6 +125,48 @@ final class SessionActivityTest {
     assertThat(tryExecute(rowHolder, "SELECT pg_advisory_xact_lock(9)")).isEqualTo("40P01");
     Queries.execute(rowHolder, "ROLLBACK");
     assertThat(rowWait.get()).isEqualTo(SUCCESS);
+  }
+
+  @Test
+  void cycleOfAnAdvisoryLockAndAnOnlineChangeFailsTheAdvisoryWaiter() throws Exception {
+    Connection tableHolder = connect(0, ADMIN);
+    Connection advisoryHolder = connect(1, ADMIN);
+    long tableHolderId = getProcessId(tableHolder);
+    Queries.execute(
+        tableHolder, "CREATE TABLE venues (id int, size int); INSERT INTO venues VALUES (1, 1)");
+    Queries.execute(
+        tableHolder, "SET turnstile.idle_lock_timeout = '10min'; SET statement_timeout = '100s'");
+    Queries.execute(tableHolder, "BEGIN; CREATE INDEX ON venues (size)");
+    Queries.execute(advisoryHolder, "SET lock_timeout = '200s'; SELECT pg_advisory_lock(19)");
+    Future<String> change =
+        startBlockedStatement(
+            advisoryHolder, "ALTER TABLE venues ADD PRIMARY KEY (id)", tableHolderId);
+    // Not 40P01, because the declaration has changed a definition that the victim has read.
+    assertThat(tryExecute(tableHolder, "SELECT pg_advisory_xact_lock(19)")).isEqualTo("40001");
+    Queries.execute(tableHolder, "ROLLBACK");
+    assertThat(change.get()).isEqualTo(SUCCESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT * FROM stock WHERE id = 1 FOR UPDATE NOWAIT, 55P03, 00000",
+    "SET LOCAL lock_timeout = 50; UPDATE stock SET amount = 5 WHERE id < 2, 55P03, 00000",
+    "SET LOCAL statement_timeout = 500; SELECT * FROM stock FOR UPDATE, 57014, 00000",
+    "SELECT 1 / amount FROM stock WHERE id = 1, 22012, 40001"
+  })
+  void readsOfAFailedStatementConflictOnlyIfItsErrorIsAResult(
+      String statement, String expectedState, String expectedCommitState) throws Exception {
+    Connection holder = connect(0, ADMIN);
+    Connection buyer = connect(1, ADMIN);
+    Queries.execute(
+        holder,
+        "DROP TABLE IF EXISTS stock; CREATE TABLE stock (id int PRIMARY KEY, amount int); INSERT INTO stock VALUES (1, 0), (2, 0); SET turnstile.idle_lock_timeout = '10min'");
+    Queries.execute(holder, "BEGIN; UPDATE stock SET amount = 1 WHERE id = 1");
+    Queries.execute(buyer, "BEGIN; UPDATE stock SET amount = 1 WHERE id = 2; SAVEPOINT a");
+    assertThat(tryExecute(buyer, statement)).isEqualTo(expectedState);
+    Queries.execute(buyer, "ROLLBACK TO a");
+    Queries.execute(holder, "COMMIT");
+    assertThat(tryExecute(buyer, "COMMIT")).isEqualTo(expectedCommitState);
   }
 
   @Test

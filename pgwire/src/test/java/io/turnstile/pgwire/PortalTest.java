@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Portals of the protocol beside SQL commands. The expected replies are PostgreSQL's. */
@@ -415,13 +416,46 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
-  void lockingCursorStillIgnoresALaterSetting() throws IOException {
+  void selectListOfALockingCursorReadsALaterSetting() throws IOException {
     client.query("INSERT INTO items VALUES (2, 0); SET LOCAL app.id = 1");
     client.query("DECLARE c CURSOR FOR SELECT current_setting('app.id') FROM items FOR UPDATE");
     assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
     client.query("SET LOCAL app.id = 2");
     String reply = client.query("FETCH 1 c");
-    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:2 C:FETCH 1 Z:T"));
+    assertThat(reply).isEqualTo("T D:2 C:FETCH 1 Z:T");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FOR UPDATE, c",
+    "FOR UPDATE SKIP LOCKED, c",
+    "LIMIT 3 FOR SHARE, c",
+    "ORDER BY id + 0 LIMIT 3 FOR UPDATE, b"
+  })
+  void laterSettingAppliesAfterASkippedRowUnlessTheRowsAreSorted(
+      String clauses, String expectedValue) throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0), (3, 0), (4, 0); SET LOCAL app.id = a");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT current_setting('app.id') || id FROM items " + clauses);
+    assertThat(client.query("SET LOCAL app.id = b; FETCH 1 c")).contains("T D:b1 C:");
+    client.query("SET LOCAL app.id = c; DELETE FROM items WHERE id = 2");
+    assertThat(client.query("FETCH ALL c"))
+        .contains("T D:%1$s3 D:%1$s4 C:".formatted(expectedValue));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id FROM items WHERE id + 0 = current_setting('app.id')::int FOR UPDATE",
+        "* FROM (SELECT current_setting('app.id') FROM items FOR UPDATE) q"
+      })
+  void conditionsAndSubqueriesOfALockingCursorStillIgnoreALaterSetting(String query)
+      throws IOException {
+    client.query("INSERT INTO items VALUES (2, 0); SET LOCAL app.id = 1");
+    client.query("DECLARE c CURSOR FOR SELECT " + query);
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    String reply = client.query("SET LOCAL app.id = 2; FETCH 1 c");
+    KnownIssue.expectFailure(() -> assertThat(reply).endsWith("T D:2 C:FETCH 1 Z:T"));
   }
 
   @Test
@@ -462,12 +496,23 @@ final class PortalTest extends ServerTestBase {
         "* FROM jobs ORDER BY id LIMIT 1 OFFSET 490",
         "length(payload) FROM jobs LIMIT 500"
       })
-  void lockingCursorStillRetainsValuesThatItDoesNotReturn(String query) throws IOException {
+  void lockingCursorRetainsNoValuesThatItDoesNotReturn(String query) throws IOException {
+    declareCursorOverWideRows(query + " FOR SHARE");
+    assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void lockingSubqueryUnderAConditionStillRetainsValuesThatItDoesNotReturn() throws IOException {
+    declareCursorOverWideRows(
+        "id FROM (SELECT * FROM jobs LIMIT 500 FOR SHARE) q WHERE payload <> ''");
+    KnownIssue.expectFailure(() -> assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20));
+  }
+
+  private void declareCursorOverWideRows(String query) throws IOException {
     client.query("CREATE TABLE jobs (id int PRIMARY KEY, payload text)");
     client.query("INSERT INTO jobs SELECT g, repeat('x', 10000) FROM generate_series(1, 500) g");
-    assertThat(client.query("DECLARE c CURSOR FOR SELECT " + query + " FOR SHARE"))
+    assertThat(client.query("DECLARE c CURSOR FOR SELECT " + query))
         .isEqualTo("C:DECLARE CURSOR Z:T");
-    KnownIssue.expectFailure(() -> assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20));
   }
 
   private String fetchAcrossDeletion(String query) throws IOException {

@@ -1,9 +1,11 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.executor.CommonTableScan;
+import io.turnstile.sql.executor.FirstLockException;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.SkipLockedQueue;
+import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
@@ -161,7 +163,8 @@ final class DataStatement implements SqlStatement {
             transaction,
             context,
             isReadOnly(),
-            () -> executeWithinBoundary(transaction, parameters, context, ticket));
+            !changesSession() && !properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE),
+            () -> executeAfterFirstLock(transaction, parameters, context, ticket));
     return addRecheck(result, transaction, parameters, context);
   }
 
@@ -190,18 +193,36 @@ final class DataStatement implements SqlStatement {
                 rows.getPlan(), transaction, parameters, context, DeferredActions.create(false)));
   }
 
-  private StatementResult executeWithinBoundary(
+  /** See {@link FirstLockException}. */
+  private StatementResult executeAfterFirstLock(
       Transaction transaction,
       @Nullable Object[] parameters,
       ExecutionContext context,
       Optional<SkipLockedQueue.Ticket> ticket) {
+    try {
+      boolean isRestartable = locksRows() && properties.effects().size() == 1;
+      return executeWithinBoundary(transaction, parameters, context, ticket, isRestartable);
+    } catch (FirstLockException request) {
+      if (!context.await(transaction.lock(List.of(request.getKey()), true))) {
+        throw new StaleSnapshotException();
+      }
+      return executeWithinBoundary(transaction, parameters, context, ticket, false);
+    }
+  }
+
+  private StatementResult executeWithinBoundary(
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      Optional<SkipLockedQueue.Ticket> ticket,
+      boolean isRestartable) {
     WriteBoundary boundary = context.findWriteBoundary();
     if (boundary == null || !boundary.getTransaction().equals(transaction)) {
-      return executeOnce(transaction, parameters, context, ticket);
+      return executeOnce(transaction, parameters, context, ticket, isRestartable);
     }
     transaction.hideWritesAfter(boundary.getSavepoint());
     try {
-      StatementResult result = executeOnce(transaction, parameters, context, ticket);
+      StatementResult result = executeOnce(transaction, parameters, context, ticket, isRestartable);
       result.hideLaterWrites();
       return result;
     } finally {
@@ -213,7 +234,8 @@ final class DataStatement implements SqlStatement {
       Transaction transaction,
       @Nullable Object[] parameters,
       ExecutionContext context,
-      Optional<SkipLockedQueue.Ticket> ticket) {
+      Optional<SkipLockedQueue.Ticket> ticket,
+      boolean isRestartable) {
     StatementPlan plan =
         entry.getPlan(text, literals, getLiteralZone(context), transaction, services.memoryPool());
     LockRows locks =
@@ -245,6 +267,7 @@ final class DataStatement implements SqlStatement {
             context,
             DeferredActions.create(plan.canRemoveReferencedKeys()));
     frame.setTicket(ticket);
+    frame.setRestartable(isRestartable);
     if (context.isFetchedInParts() && locksRows() && isQuery()) {
       LockedRowTracker.trackRows(
           frame, plan.query(), REPEATABLE_EFFECTS.containsAll(properties.effects()));

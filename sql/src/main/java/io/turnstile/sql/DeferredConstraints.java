@@ -33,6 +33,32 @@ public final class DeferredConstraints {
   /** An immutable list, so that a savepoint needs no copy. */
   private record Node(Violation violation, @Nullable Node previous) {}
 
+  /** The keys of {@code isDeferredByName} are the names after {@code nameChangeCount} changes. */
+  private record Modes(
+      @Nullable Boolean areAllDeferred,
+      Map<ConstraintName, Boolean> isDeferredByName,
+      int nameChangeCount,
+      long setAllCount) {}
+
+  /** Undoes one call of {@link #renameModes}. */
+  private record NameChange(
+      Predicate<ConstraintName> isNewName,
+      UnaryOperator<ConstraintName> swapNames,
+      Map<ConstraintName, Boolean> discardedModes,
+      long setAllCount) {
+    Map<ConstraintName, Boolean> restoreNames(
+        Map<ConstraintName, Boolean> modes, long keptSetAllCount) {
+      Map<ConstraintName, Boolean> restored = new HashMap<>();
+      modes.forEach((name, isDeferred) -> restored.put(swapNames.apply(name), isDeferred));
+      restored.keySet().removeIf(isNewName);
+      if (keptSetAllCount == setAllCount) {
+        restored.putAll(discardedModes);
+      }
+      return restored;
+    }
+  }
+
+  private static final long NAME_CHANGE_BYTES = 256;
   private static final long ALLOWANCE_BYTES = 16 << 10;
   private static final long VIOLATION_BYTES = 64;
   private static final long MODE_BYTES = 48;
@@ -42,6 +68,12 @@ public final class DeferredConstraints {
   private @Nullable Boolean areAllDeferred;
   private Map<ConstraintName, Boolean> isDeferredByName = Map.of();
   private boolean areModesCharged;
+
+  /** The number of {@link #setModeOfAll} calls that no rollback has undone. */
+  private long setAllCount;
+
+  private @Nullable Savepoint lastSavepoint;
+  private final ArrayList<NameChange> nameChanges = new ArrayList<>(0);
 
   public DeferredConstraints(MemoryPool pool) {
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
@@ -57,11 +89,14 @@ public final class DeferredConstraints {
 
   /** Sets the mode of all constraints, including those that are created later. */
   public void setModeOfAll(boolean isDeferred) {
+    saveModes();
     isDeferredByName = Map.of();
     areAllDeferred = isDeferred;
+    setAllCount++;
   }
 
   public void setMode(List<ConstraintName> names, boolean isDeferred) {
+    saveModes();
     Map<ConstraintName, Boolean> modes = new HashMap<>(isDeferredByName);
     names.forEach(name -> modes.put(name, isDeferred));
     replaceModes(modes);
@@ -69,21 +104,30 @@ public final class DeferredConstraints {
 
   /** Keeps a new constraint from inheriting the mode of a dropped one with the same name. */
   public void resetMode(String tableName, String name) {
-    Map<ConstraintName, Boolean> modes = new HashMap<>(isDeferredByName);
-    modes.remove(new ConstraintName(tableName, name));
-    replaceModes(modes);
+    renameModes(new ConstraintName(tableName, name)::equals, UnaryOperator.identity());
   }
 
-  /** Applies {@code rename}, and discards the modes of dropped constraints with a new name. */
+  /**
+   * Discards the modes of dropped constraints with a new name, and applies {@code swapNames}, which
+   * is its own inverse.
+   */
   private void renameModes(
-      Predicate<ConstraintName> isNewName, UnaryOperator<ConstraintName> rename) {
+      Predicate<ConstraintName> isNewName, UnaryOperator<ConstraintName> swapNames) {
     Map<ConstraintName, Boolean> modes = new HashMap<>();
+    Map<ConstraintName, Boolean> discardedModes = new HashMap<>();
     isDeferredByName.forEach(
         (name, isDeferred) -> {
-          if (!isNewName.test(name)) {
-            modes.put(rename.apply(name), isDeferred);
+          if (isNewName.test(name)) {
+            discardedModes.put(name, isDeferred);
+          } else {
+            modes.put(swapNames.apply(name), isDeferred);
           }
         });
+    if (lastSavepoint != null) {
+      memory.reserve(NAME_CHANGE_BYTES + MODE_BYTES * discardedModes.size());
+      nameChanges.add(
+          new NameChange(isNewName, swapNames, Map.copyOf(discardedModes), setAllCount));
+    }
     replaceModes(modes);
   }
 
@@ -99,7 +143,9 @@ public final class DeferredConstraints {
     UnaryOperator<String> rename = name -> name.equals(oldName) ? newName : name;
     renameModes(
         key -> key.tableName.equals(newName),
-        key -> new ConstraintName(rename.apply(key.tableName), key.name));
+        key ->
+            new ConstraintName(
+                key.tableName.equals(newName) ? oldName : rename.apply(key.tableName), key.name));
     replaceViolations(
         violation ->
             new Violation(
@@ -115,7 +161,8 @@ public final class DeferredConstraints {
   public void renameForeignKey(String tableName, String oldName, String newName) {
     var oldKey = new ConstraintName(tableName, oldName);
     var newKey = new ConstraintName(tableName, newName);
-    renameModes(newKey::equals, key -> key.equals(oldKey) ? newKey : key);
+    renameModes(
+        newKey::equals, key -> key.equals(oldKey) ? newKey : key.equals(newKey) ? oldKey : key);
     replaceViolations(
         violation ->
             violation.tableName.equals(tableName) && violation.foreignKey.name().equals(oldName)
@@ -187,20 +234,66 @@ public final class DeferredConstraints {
     return violations.reversed();
   }
 
-  /** Returns an action that restores the present state, until {@link #clear}. */
-  public Runnable saveState() {
-    if (!areModesCharged) {
-      memory.reserve(MODE_BYTES * isDeferredByName.size());
-      areModesCharged = true;
+  /** Returns a savepoint that is valid until {@link #clear}. */
+  public Savepoint createSavepoint() {
+    var savepoint = new Savepoint();
+    lastSavepoint = savepoint;
+    return savepoint;
+  }
+
+  /** Precedes a {@code SET CONSTRAINTS}. */
+  private void saveModes() {
+    Savepoint savepoint = lastSavepoint;
+    if (savepoint != null && savepoint.savedModes == null) {
+      if (!areModesCharged) {
+        memory.reserve(MODE_BYTES * isDeferredByName.size());
+        areModesCharged = true;
+      }
+      savepoint.savedModes = getModes();
     }
-    Node savedViolation = lastViolation;
-    Boolean savedMode = areAllDeferred;
-    Map<ConstraintName, Boolean> savedModes = isDeferredByName;
-    return () -> {
+  }
+
+  private Modes getModes() {
+    return new Modes(areAllDeferred, isDeferredByName, nameChanges.size(), setAllCount);
+  }
+
+  /**
+   * As in PostgreSQL, only the innermost savepoint saves the modes before a {@code SET
+   * CONSTRAINTS}, and its release discards them. An outer rollback can therefore keep a later mode.
+   */
+  public final class Savepoint {
+    private final @Nullable Savepoint previous = lastSavepoint;
+    private final @Nullable Node savedViolation = lastViolation;
+    private final int nameChangeCount = nameChanges.size();
+    private @Nullable Modes savedModes;
+
+    private Savepoint() {}
+
+    /** Removes this savepoint and the later ones. */
+    public void release() {
+      lastSavepoint = previous;
+    }
+
+    /** Rolls back this savepoint, and removes the later ones. */
+    public void restoreState() {
+      Modes restored = getModes();
+      for (Savepoint level = lastSavepoint;
+          level != null && !level.equals(previous);
+          level = level.previous) {
+        restored = Objects.requireNonNullElse(level.savedModes, restored);
+      }
+      Map<ConstraintName, Boolean> modes = restored.isDeferredByName;
+      for (int index = restored.nameChangeCount - 1; index >= nameChangeCount; index--) {
+        modes = nameChanges.get(index).restoreNames(modes, restored.setAllCount);
+      }
+      nameChanges.subList(nameChangeCount, nameChanges.size()).clear();
+      areAllDeferred = restored.areAllDeferred;
+      setAllCount = restored.setAllCount;
+      isDeferredByName = modes;
       lastViolation = savedViolation;
-      areAllDeferred = savedMode;
-      isDeferredByName = savedModes;
-    };
+      savedModes = null;
+      lastSavepoint = this;
+    }
   }
 
   /** Ends the transaction. */
@@ -208,6 +301,9 @@ public final class DeferredConstraints {
     lastViolation = null;
     areAllDeferred = null;
     isDeferredByName = Map.of();
+    lastSavepoint = null;
+    nameChanges.clear();
+    nameChanges.trimToSize();
     memory.close();
   }
 }

@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.function.FunctionContext;
+import io.turnstile.transaction.Transaction;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -56,10 +57,21 @@ public interface ExecutionContext extends FunctionContext {
     return step.get();
   }
 
+  /**
+   * Makes lock reports and deadlock detection attribute the transaction from {@code source} to the
+   * session. Any thread may call {@code source}.
+   */
+  default void setInternalTransactionSource(Supplier<Optional<Transaction>> source) {}
+
   /** The session's settings at one time. */
   interface SettingsSnapshot {
     /** Calls {@code step}, whose expressions read these settings. Timeouts stay current. */
     <T> T runWithin(Supplier<T> step);
+
+    /** Returns whether the session still has these settings. */
+    default boolean isCurrent() {
+      return true;
+    }
   }
 
   default SettingsSnapshot captureSettings() {

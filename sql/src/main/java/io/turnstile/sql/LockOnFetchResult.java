@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.RowCursor;
+import io.turnstile.sql.executor.SessionDependentOutputs;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
@@ -33,9 +34,16 @@ final class LockOnFetchResult implements StatementResult {
    * An output {@code row}, and the key and the digest of the stored row that it locks.
    *
    * @param failure the error of computing {@code row}, which is raised only if the row is fetched
+   * @param inputs see {@link SessionDependentOutputs#trySaveInputs}
+   * @param settings those under which {@code row} was computed
    */
   private record Candidate(
-      @Nullable Object[] row, byte[] key, byte[] digest, @Nullable SqlException failure) {}
+      @Nullable Object[] row,
+      byte[] key,
+      byte[] digest,
+      @Nullable SqlException failure,
+      @Nullable Object @Nullable [] inputs,
+      ExecutionContext.SettingsSnapshot settings) {}
 
   /** An exception with its stack trace. */
   private static final int FAILURE_BYTES = 4 << 10;
@@ -52,6 +60,10 @@ final class LockOnFetchResult implements StatementResult {
   private final StatementPlan plan;
   private final LockRows locks;
   private @Nullable Frame frame;
+  private @Nullable SessionDependentOutputs dependentOutputs;
+
+  /** The settings of the select list, unless they are those of the candidates. */
+  private ExecutionContext.@Nullable SettingsSnapshot outputSettings;
 
   /** False once a row was returned, or the savepoint of {@code laterWrites} was released. */
   private boolean canRepeat = true;
@@ -87,6 +99,8 @@ final class LockOnFetchResult implements StatementResult {
     Frame newFrame = frameFactory.get();
     frame = newFrame;
     newFrame.deferLocks(locks);
+    dependentOutputs = new SessionDependentOutputs(newFrame, plan.query().outputs());
+    ExecutionContext.SettingsSnapshot settings = context.captureSettings();
     try (RowCursor cursor = plan.query().root().open(newFrame)) {
       newFrame.reserveMemory(parameterBytes);
       if (!hasAllowance) {
@@ -94,7 +108,7 @@ final class LockOnFetchResult implements StatementResult {
       }
       while (cursor.advance()) {
         byte[] key = (byte[]) Objects.requireNonNull(newFrame.getSlots()[locks.keySlots()[0]]);
-        Candidate candidate = createCandidate(newFrame, key);
+        Candidate candidate = createCandidate(newFrame, key, settings);
         newFrame.reserveMemory(
             MemoryPool.estimateSizeBytes(new Object[] {candidate.row, key, candidate.digest})
                 + (candidate.failure == null ? 0 : FAILURE_BYTES));
@@ -108,15 +122,22 @@ final class LockOnFetchResult implements StatementResult {
     return newFrame;
   }
 
-  private Candidate createCandidate(Frame rowFrame, byte[] key) {
+  private Candidate createCandidate(
+      Frame rowFrame, byte[] key, ExecutionContext.SettingsSnapshot settings) {
     byte[] digest = computeDigest(key);
     try {
-      return new Candidate(rowFrame.evaluateAll(plan.query().outputs()), key, digest, null);
+      return new Candidate(
+          rowFrame.evaluateAll(plan.query().outputs()),
+          key,
+          digest,
+          null,
+          Objects.requireNonNull(dependentOutputs).trySaveInputs(),
+          settings);
     } catch (SqlException e) {
       if (!Leaves.DeferredError.isDeferrable(e)) {
         throw e;
       }
-      return new Candidate(new Object[0], key, digest, e);
+      return new Candidate(new Object[0], key, digest, e, null, settings);
     }
   }
 
@@ -147,9 +168,17 @@ final class LockOnFetchResult implements StatementResult {
     if (next.failure != null) {
       throw next.failure;
     }
+    if (rowCount == 0 || !LockedRowTracker.isSorted(plan.query())) {
+      outputSettings = next.settings.isCurrent() ? null : context.captureSettings();
+    }
     requestedCount--;
     rowCount++;
-    return next.row;
+    SessionDependentOutputs outputs = Objects.requireNonNull(dependentOutputs);
+    if (outputSettings == null || !outputs.tryRestoreInputs(next.inputs)) {
+      return next.row;
+    }
+    return outputSettings.runWithin(
+        () -> outputs.recomputeRow(Objects.requireNonNull(frame), next.row));
   }
 
   /** Leaves fewer than {@code count} rows in {@code lockedRows} only if no free row was skipped. */
@@ -319,6 +348,7 @@ final class LockOnFetchResult implements StatementResult {
     changedKeys.clear();
     candidates.clear();
     lockedRows.clear();
+    dependentOutputs = null;
     if (frame != null) {
       frame.close();
       frame = null;

@@ -88,7 +88,7 @@ final class PlanResult implements StatementResult {
       return frame.evaluateAll(plan.query().outputs());
     }
     @Nullable Object[] row = tracker.evaluateOutputs(frame, plan.query());
-    tracker.recordOutputRow(frame);
+    tracker.recordOutputRow(frame, row);
     return row;
   }
 
@@ -190,11 +190,17 @@ final class PlanResult implements StatementResult {
    */
   PlanResult replaceRun(Frame newFrame, long fetchedCount) {
     bufferedRows.clear();
-    frame.releaseMemory(bufferedBytes);
+    if (!Objects.requireNonNull(findRowTracker()).retainsOutputRows()) {
+      frame.releaseMemory(bufferedBytes);
+    }
     var run = new PlanResult(plan, newFrame, properties);
     run.replayedRowCount = fetchedCount;
     frame.returnUnusedMemory();
     return run;
+  }
+
+  Frame getFrame() {
+    return frame;
   }
 
   StatementPlan getPlan() {

@@ -27,6 +27,9 @@ final class RecheckedResult implements StatementResult {
   /** Under other settings, a replay would not reproduce the fetched rows. */
   private final ExecutionContext.SettingsSnapshot firstRunSettings;
 
+  /** The settings of the select list, unless they are {@code firstRunSettings}. */
+  private ExecutionContext.@Nullable SettingsSnapshot outputSettings;
+
   private @Nullable PlanResult resumedRun;
   private boolean areSequencesChecked;
   private boolean isExhausted;
@@ -74,12 +77,21 @@ final class RecheckedResult implements StatementResult {
   }
 
   private @Nullable Object @Nullable [] readRow() {
+    if (rowCount == 0 || !tracker.isSorted()) {
+      outputSettings = firstRunSettings.isCurrent() ? null : context.captureSettings();
+    }
     while (resumedRun == null) {
       switch (tracker.checkNextRow(laterWrites.hasStarted())) {
         case RETURN -> {
-          return firstRun.nextRow();
+          @Nullable Object[] row = firstRun.nextRow();
+          return tracker.getDependentOutputs().tryRestoreNextInputs()
+              ? applySettings(firstRun, row)
+              : row;
         }
-        case SKIP -> firstRun.nextRow();
+        case SKIP -> {
+          firstRun.nextRow();
+          tracker.getDependentOutputs().tryRestoreNextInputs();
+        }
         case RESUME -> {
           tracker.requireResumable();
           Frame frame = frameFactory.get();
@@ -89,7 +101,16 @@ final class RecheckedResult implements StatementResult {
         }
       }
     }
-    return computeRow(resumedRun);
+    return applySettings(resumedRun, computeRow(resumedRun));
+  }
+
+  private @Nullable Object @Nullable [] applySettings(
+      PlanResult run, @Nullable Object @Nullable [] row) {
+    if (row == null || outputSettings == null) {
+      return row;
+    }
+    return outputSettings.runWithin(
+        () -> tracker.getDependentOutputs().recomputeRow(run.getFrame(), row));
   }
 
   private @Nullable Object @Nullable [] computeRow(PlanResult run) {

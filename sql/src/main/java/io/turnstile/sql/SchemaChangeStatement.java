@@ -72,6 +72,7 @@ final class SchemaChangeStatement implements SqlStatement {
         transaction,
         context,
         false,
+        false,
         () ->
             new FixedResult(
                 SchemaChanges.execute(

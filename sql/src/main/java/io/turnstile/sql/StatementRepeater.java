@@ -20,11 +20,16 @@ public final class StatementRepeater {
     return repeatUntilCurrent(transaction, context, _ -> step.get());
   }
 
-  /** Like {@link #runStep}, and takes the locks that keep a contended transaction from failing. */
+  /**
+   * Like {@link #runStep}, and takes the locks that keep a contended transaction from failing.
+   *
+   * @param canDiscardReads whether no value that a failed run has read survives a rollback
+   */
   static StatementResult runStatement(
       Transaction transaction,
       ExecutionContext context,
       boolean isReadOnly,
+      boolean canDiscardReads,
       Supplier<StatementResult> statement) {
     // The commit of a statement whose results are still unvalidated queues for its locks by itself.
     boolean mayWrite =
@@ -37,7 +42,16 @@ public final class StatementRepeater {
         repeatUntilCurrent(
             transaction,
             context,
-            start -> finishRun(transaction, context, start, shouldLock, statement.get()));
+            start -> {
+              try {
+                return finishRun(transaction, context, start, shouldLock, statement.get());
+              } catch (SqlException | TransactionException e) {
+                if (canDiscardReads && canEndLockWait(e)) {
+                  transaction.discardReadsAtRollback(start);
+                }
+                throw e;
+              }
+            });
     try {
       context.await(transaction.stageWritesIfNeeded());
     } catch (RuntimeException e) {
@@ -45,6 +59,17 @@ public final class StatementRepeater {
       throw e;
     }
     return result;
+  }
+
+  /** Unlike a constraint violation, such a {@code failure} is no result of the statement. */
+  private static boolean canEndLockWait(RuntimeException failure) {
+    return switch (failure) {
+      case SqlException error -> error.getState() == SqlState.QUERY_CANCELED;
+      case TransactionException error ->
+          error.getReason() == TransactionException.Reason.LOCK_NOT_AVAILABLE
+              || error.getReason() == TransactionException.Reason.DEADLOCK;
+      default -> false;
+    };
   }
 
   /** Throws {@link StaleSnapshotException} if a definition that was used is no longer current. */

@@ -8,6 +8,7 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +43,45 @@ final class AdvisoryLockTest {
 
   private LeaseMonitor createMonitor(AtomicReference<Duration> offset) {
     return new LeaseMonitor(transactionManager, () -> offset.get().toNanos());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; INSERT INTO claims VALUES (1);"})
+  void unlockedLocksDoNotCountTowardTheLimit(String prefix) {
+    holder.execute("CREATE TABLE claims (id int)");
+    String query =
+        "SELECT pg_advisory_lock(g), pg_advisory_unlock(g) FROM generate_series(1, 1100) g; COMMIT";
+    long usedBytes = database.getMemoryPool().getBudget().getUsedBytes();
+    assertThat(holder.execute(prefix + query).sqlState()).isEmpty();
+    assertThat(other.execute("SELECT pg_try_advisory_lock(1100)").formatRows()).isEqualTo("t");
+    assertThat(database.getMemoryPool().getBudget().getUsedBytes()).isEqualTo(usedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void heldLocksCountTowardTheLimit(int key) {
+    holder.execute(
+        "BEGIN; CREATE TABLE claims (id int); SELECT pg_advisory_lock(0), pg_advisory_unlock(0)");
+    assertThat(
+            holder
+                .execute(
+                    "SELECT pg_advisory_xact_lock(g) FROM generate_series(1, 1000) g; SELECT pg_advisory_lock(1)")
+                .sqlState())
+        .isEmpty();
+    assertThat(holder.execute("SELECT pg_advisory_lock(" + key + ")").sqlState())
+        .isEqualTo("54000");
+  }
+
+  @Test
+  void unlockedLocksOfOneStatementStillHaveALimit() {
+    String sqlState =
+        holder
+            .execute(
+                "SELECT pg_advisory_lock(g), pg_advisory_unlock(g) FROM generate_series(1, 20001) g")
+            .sqlState();
+    assertThat(sqlState).isIn("", "54000");
+    assertThat(other.execute("SELECT pg_try_advisory_lock(1)").formatRows()).isEqualTo("t");
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
   }
 
   /** Lets {@code duration} pass on the other node, which has seen the present leases. */

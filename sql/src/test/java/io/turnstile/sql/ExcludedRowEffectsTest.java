@@ -59,6 +59,9 @@ SELECT id FROM (SELECT * FROM seat ORDER BY id OFFSET 0 FOR UPDATE) q WHERE id =
 SELECT id FROM (SELECT *, random() r FROM seat ORDER BY r FOR UPDATE) q WHERE r >= 0 AND id = 2 | 2 | 1;3;4;5
 SELECT * FROM (SELECT id, count(*) FROM (SELECT * FROM seat FOR UPDATE) a GROUP BY id) q WHERE id = 1 | 1,1 | 2;3;4;5
 SELECT * FROM (SELECT DISTINCT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1 | 1 | 2;3;4;5
+SELECT * FROM (SELECT -id n FROM (SELECT * FROM seat FOR UPDATE) a GROUP BY -id) q WHERE n = -1 | -1 | 2;3;4;5
+SELECT * FROM (SELECT DISTINCT id % 2 n FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE n = 0 | 0 | 1;3;5
+SELECT * FROM (SELECT id FROM (SELECT * FROM seat FOR UPDATE) a UNION SELECT 1 UNION SELECT 7) q WHERE id + 1 = 2 | 1 | 2;3;4;5
 WITH q AS (SELECT * FROM seat FOR UPDATE) SELECT id FROM q WHERE id = 2 | 2 | ""
 SELECT id FROM (SELECT id FROM (SELECT id FROM seat ORDER BY id FOR UPDATE) a UNION ALL SELECT 0) q LIMIT 1 | 1 | 2;3;4;5
 WITH RECURSIVE r AS (SELECT 0 id UNION ALL SELECT (SELECT id FROM seat WHERE id > r.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) FROM r WHERE id IS NOT NULL) SELECT id FROM r WHERE id > 0 LIMIT 1 | 1 | 2;3;4;5
@@ -87,6 +90,9 @@ SELECT * FROM (SELECT id, rank() OVER (PARTITION BY id), pg_try_advisory_lock(id
 SELECT * FROM (SELECT id, generate_series(1, 2), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | 2;3;4;5
 SELECT * FROM (SELECT id, rank() OVER (ORDER BY id), pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | ""
 SELECT * FROM (SELECT DISTINCT ON (price) id, pg_try_advisory_lock(id) FROM seat) q WHERE id = 1 | ""
+SELECT * FROM (SELECT id, pg_try_advisory_lock(id) FROM seat UNION ALL SELECT 0, false) q WHERE id = 1 | 2;3;4;5
+SELECT * FROM ((SELECT id, pg_try_advisory_lock(id) FROM seat LIMIT 3) UNION ALL SELECT 0, false) q WHERE id = 1 | 4;5
+SELECT id FROM (SELECT * FROM seat FOR UPDATE SKIP LOCKED) q WHERE pg_try_advisory_lock(id) LIMIT 1 | 2;3;4;5
 SELECT id FROM (SELECT id FROM seat WHERE pg_try_advisory_lock(id)) q WHERE id = 2 | 1;3;4;5
 SELECT price FROM (SELECT price, count(*) n, pg_try_advisory_lock(price) FROM seat GROUP BY price) q WHERE price + n = 3 | 1;3;4;5
 SELECT id FROM (SELECT id, pg_try_advisory_lock(id) FROM seat ORDER BY id LIMIT 3) q WHERE id = 1 | 4;5
@@ -113,7 +119,7 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   @ValueSource(
       strings = {
         "SELECT * FROM (SELECT * FROM seat FOR UPDATE) q WHERE id + 0 * random() = 1",
-        "SELECT * FROM (SELECT -id n FROM (SELECT * FROM seat FOR UPDATE) a GROUP BY -id) q WHERE n = -1",
+        "SELECT * FROM ((SELECT id FROM seat) INTERSECT SELECT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1",
         "SELECT (SELECT id FROM (SELECT DISTINCT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = g) FROM generate_series(1, 1) g"
       })
   void someConditionsStillFollowTheRowLocks(String query) {
@@ -127,7 +133,6 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT * FROM (SELECT id, pg_try_advisory_lock(id) FROM seat UNION ALL SELECT 0, false) q WHERE id = 1",
         "SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)) TABLE c LIMIT 1) FROM generate_series(0, 0) g",
         "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seat WHERE pg_try_advisory_lock(id); FETCH 1 FROM c; COMMIT"
       })

@@ -66,6 +66,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
   /** Makes a transaction with a strict snapshot never begin on this thread, as in an outage. */
   final AtomicReference<Thread> disconnectedThread = new AtomicReference<>();
 
+  /** Each transaction begins only once this is complete. */
+  volatile CompletableFuture<Boolean> outageEnd = CompletableFuture.completedFuture(true);
+
   /** Makes a snapshot that is not strict show current values, except in scans. */
   public volatile boolean arePointReadsForwarded;
 
@@ -119,6 +122,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
   @Override
   public CompletableFuture<Transaction> begin(Freshness freshness, ClientHistory history) {
+    if (!outageEnd.isDone()) {
+      return outageEnd.thenCompose(_ -> begin(freshness, history));
+    }
     requestedFreshness.add(freshness);
     if (freshness instanceof Freshness.Strict
         && Thread.currentThread().equals(disconnectedThread.get())) {
@@ -411,6 +417,9 @@ public final class InMemoryTransactionManager implements TransactionManager {
     public void unlockKeysAfter(Savepoint savepoint) {
       lockReleaseRequestCount.incrementAndGet();
     }
+
+    @Override
+    public void discardReadsAtRollback(Savepoint statementStart) {}
 
     @Override
     public void rollbackWritesTo(Savepoint savepoint) {

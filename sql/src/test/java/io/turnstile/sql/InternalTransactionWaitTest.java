@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.sql.advisory.LeaseMonitor;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +68,20 @@ final class InternalTransactionWaitTest {
     manager.disconnectedThread.set(null);
     assertThat(other.execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)").sqlState())
         .isEmpty();
+  }
+
+  @Test
+  void onlineChangeTimesOutInAnOutageAndIsRemovedLater() throws InterruptedException {
+    session.execute("CREATE TABLE seats (id int); SET statement_timeout = 1000");
+    var outageEnd = new CompletableFuture<Boolean>();
+    manager.setCommitListener(() -> manager.outageEnd = outageEnd);
+    assertThat(session.execute("ALTER TABLE seats ADD CHECK (id > 0)").sqlState())
+        .isEqualTo("57014");
+    outageEnd.complete(true);
+    while (!other.execute("SELECT conname FROM pg_constraint").rows().isEmpty()) {
+      Thread.sleep(10);
+    }
+    assertThat(other.execute("INSERT INTO seats VALUES (0)").sqlState()).isEmpty();
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,16 +59,32 @@ class RowLockingTest {
 
   @Test
   void queuedLockingQueriesLeaveQueryMemoryToOthers() throws Exception {
+    assertThat(runQueuedLockingQueries(_ -> "", 1)).containsOnly("");
+  }
+
+  @Test
+  void queuedLockingQueriesWithDifferentFirstRowsStillFillTheQueryMemory() throws Exception {
+    List<String> sqlStates =
+        runQueuedLockingQueries(id -> "WHERE id + 0 = " + id + " OR id >= 100 ", 100);
+    assertThat(sqlStates).isSubsetOf("", "53200");
+    KnownIssue.expectFailure(() -> assertThat(sqlStates).containsOnly(""));
+  }
+
+  private List<String> runQueuedLockingQueries(IntFunction<String> clauseByWaiter, int lockedId)
+      throws Exception {
     database.query("INSERT INTO seats SELECT g, false, 0 FROM generate_series(1001, 8000) g");
-    String query = "SELECT count(id) FROM (SELECT id FROM seats FOR UPDATE) s";
     InMemoryTransactionManager manager = database.getTransactionManager();
     List<Future<String>> waiters = new ArrayList<>();
     List<String> sqlStates = new ArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool();
         Transaction holder = database.begin()) {
-      database.query(holder, "SELECT FROM seats WHERE id = 1 FOR UPDATE");
+      database.query(holder, "SELECT FROM seats WHERE id = " + lockedId + " FOR UPDATE");
       // The rows of all waiters are three times the query memory.
       for (int i = 0; i < 75; i++) {
+        String query =
+            "SELECT count(id) FROM (SELECT id FROM seats "
+                + clauseByWaiter.apply(i + 1)
+                + "FOR UPDATE) s";
         long requestCount = manager.getLockRequestCount();
         waiters.add(executor.submit(() -> database.tryExecute(query).sqlState()));
         while (manager.getLockRequestCount() == requestCount && !waiters.getLast().isDone()) {
@@ -82,8 +99,7 @@ class RowLockingTest {
     for (Future<String> waiter : waiters) {
       sqlStates.add(waiter.get());
     }
-    assertThat(sqlStates).isSubsetOf("", "53200");
-    KnownIssue.expectFailure(() -> assertThat(sqlStates).containsOnly(""));
+    return sqlStates;
   }
 
   @Test

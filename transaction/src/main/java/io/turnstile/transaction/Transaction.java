@@ -140,6 +140,13 @@ public interface Transaction extends AutoCloseable {
   void rollbackWritesTo(Savepoint savepoint);
 
   /**
+   * Declares that nothing but later writes depends on the reads since {@code statementStart}. The
+   * next rollback, which must undo those writes, discards these reads unless another precedes it.
+   * Does not wait for {@link #getLastCall}.
+   */
+  void discardReadsAtRollback(Savepoint statementStart);
+
+  /**
    * Discards the later writes and reads, whose results no client has seen, and moves to a snapshot
    * that includes the last write to every locked key. Keeps the locks. Fails with {@code CONFLICT}
    * if an earlier read has a different result there.

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LockingTest {
@@ -40,6 +41,33 @@ final class LockingTest {
     holder.close();
     simulation.runFor(Duration.ofMillis(10));
     assertThat(simulation.await(other.lock(List.of(FIRST_KEY), false))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void rollbackDiscardsOnlyTheReadsOfAFailedStatement(boolean isReadBefore, boolean isReadAfter) {
+    Transaction holder = beginAndLock(0, FIRST_KEY);
+    Transaction other = cluster.beginStrict(1);
+    Transaction.Savepoint savepoint = other.createSavepoint();
+    if (isReadBefore) {
+      other.get(FIRST_KEY);
+    }
+    Transaction.Savepoint statementStart = other.createSavepoint();
+    other.get(FIRST_KEY);
+    cluster.assertFails(other.lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+    other.discardReadsAtRollback(statementStart);
+    if (isReadAfter) {
+      other.get(FIRST_KEY);
+    }
+    other.rollbackTo(savepoint);
+    holder.put(FIRST_KEY, encodeValue(1));
+    simulation.await(holder.commit());
+    other.put(SECOND_KEY, encodeValue(2));
+    if (isReadBefore || isReadAfter) {
+      cluster.assertFails(other.commit(), Reason.CONFLICT);
+    } else {
+      simulation.await(other.commit());
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.turnstile.sql.advisory;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.activity.ClusterActivity;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.expression.PoolAccount;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -40,6 +42,8 @@ public final class SessionLocks implements AdvisoryLocks {
 
     Optional<Duration> getLockTimeout();
 
+    MemoryPool getMemoryPool();
+
     void sendWarning(SqlState state, String message);
 
     /** See {@link ClusterActivity#findMixedCycle}. */
@@ -58,6 +62,11 @@ public final class SessionLocks implements AdvisoryLocks {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLocks.class);
   private static final long NO_PORTAL = Long.MAX_VALUE;
   private static final int MAX_LOCK_COUNT = 1000;
+
+  /** Includes the unused locks, all of which one transaction must be able to release. */
+  private static final int MAX_STORED_LOCK_COUNT = 20_000;
+
+  private static final long STORED_LOCK_BYTES = 192;
   private static final long MIN_POLL_MILLIS = 2;
   private static final long MAX_POLL_MILLIS = 100;
   private static final Duration DEADLOCK_CHECK_DELAY = Duration.ofSeconds(1);
@@ -76,6 +85,11 @@ public final class SessionLocks implements AdvisoryLocks {
 
   private volatile @Nullable Lock awaitedLock;
   private long grantCount;
+
+  /** The query memory of the stored locks beyond {@code MAX_LOCK_COUNT}. */
+  private @Nullable PoolAccount excessMemory;
+
+  private long reservedBytes;
 
   /** The transaction-level locks that were granted within {@link #runForPortal}. */
   private @Nullable Set<Lock> portalLocks;
@@ -139,7 +153,41 @@ public final class SessionLocks implements AdvisoryLocks {
       current = new LockLease(manager, monitor, host::findInterruption);
       lease = current;
     }
+    requireCapacity(current.getLocks(), lock);
     return current.getLocks().contains(lock) || acquire(current, lock, shouldWait);
+  }
+
+  private void requireCapacity(Set<Lock> storedLocks, Lock lock) {
+    if (storedLocks.size() < MAX_LOCK_COUNT) {
+      return;
+    }
+    Set<Lock> usedLocks = new HashSet<>(sessionLockCounts.keySet());
+    for (LockNode node = transactionLocks; node != null; node = node.previous) {
+      usedLocks.add(node.lock);
+    }
+    if (usedLocks.size() >= MAX_LOCK_COUNT && !usedLocks.contains(lock)) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session holds at most " + MAX_LOCK_COUNT + " advisory locks");
+    }
+    if (storedLocks.contains(lock)) {
+      return;
+    }
+    if (storedLocks.size() >= MAX_STORED_LOCK_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction keeps at most "
+              + MAX_STORED_LOCK_COUNT
+              + " advisory locks, including those that it has unlocked");
+    }
+    long sizeBytes = STORED_LOCK_BYTES * (storedLocks.size() + 1 - MAX_LOCK_COUNT);
+    if (sizeBytes > reservedBytes) {
+      if (excessMemory == null) {
+        excessMemory = new PoolAccount(host.getMemoryPool(), 0);
+      }
+      excessMemory.reserve(sizeBytes - reservedBytes);
+      reservedBytes = sizeBytes;
+    }
   }
 
   private boolean hasTransactionLock(Lock lock) {
@@ -151,11 +199,6 @@ public final class SessionLocks implements AdvisoryLocks {
   }
 
   private boolean acquire(LockLease current, Lock lock, boolean shouldWait) {
-    if (current.getLocks().size() == MAX_LOCK_COUNT) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a session holds at most " + MAX_LOCK_COUNT + " advisory locks");
-    }
     long startNanos = System.nanoTime();
     Duration nextCycleCheck = DEADLOCK_CHECK_DELAY;
     List<ClusterActivity.Wait> lastCycle = List.of();
@@ -355,6 +398,11 @@ public final class SessionLocks implements AdvisoryLocks {
     initialLocks = sessionLockCounts.keySet();
     retainedLocks.clear();
     releaseUnused();
+    if (excessMemory != null) {
+      excessMemory.close();
+      excessMemory = null;
+      reservedBytes = 0;
+    }
   }
 
   /**

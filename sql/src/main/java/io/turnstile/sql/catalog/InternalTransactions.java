@@ -156,7 +156,7 @@ public final class InternalTransactions {
   }
 
   /** Returns false if {@code future} is incomplete after {@code POLL_INTERVAL_MILLIS}. */
-  private static boolean waitForCompletion(CompletableFuture<?> future) {
+  public static boolean waitForCompletion(CompletableFuture<?> future) {
     return future.isDone()
         || future
             .handle((_, _) -> true)

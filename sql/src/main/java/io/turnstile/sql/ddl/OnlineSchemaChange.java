@@ -21,19 +21,23 @@ import io.turnstile.sql.parser.SchemaStatement.SetNotNull;
 import io.turnstile.sql.parser.SchemaStatement.TableAction;
 import io.turnstile.sql.parser.SchemaStatement.ValidateConstraint;
 import io.turnstile.sql.planner.TablePlanner;
-import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -57,8 +61,16 @@ public final class OnlineSchemaChange {
   private static final int BATCH_BYTES = 4 << 20;
   private static final int CONCURRENT_BATCH_COUNT = 3;
 
+  /** An interrupted statement still waits this long for the removal of its declaration. */
+  private static final Duration MIN_REMOVAL_WAIT = Duration.ofSeconds(3);
+
   private final ExecutionContext context;
   private final EngineServices services;
+  private final AtomicLong stepCount = new AtomicLong();
+
+  /** The running steps. The session reports the oldest, which a blocked step soon becomes. */
+  private final ConcurrentNavigableMap<Long, Transaction> transactionsByStep =
+      new ConcurrentSkipListMap<>();
 
   /**
    * A change of the table {@code tableId}, whose rows are those of {@code primaryIndex}.
@@ -109,9 +121,15 @@ public final class OnlineSchemaChange {
   /** Executes a statement that {@link #canRun}, and returns its command tag. */
   public String executeStatement(SchemaStatement statement) {
     Optional<Declaration> declaration;
-    do {
-      declaration = runStep(editor -> declareChange(editor, statement));
-    } while (declaration.isPresent() && !completeOrRemove(declaration.get()));
+    context.setInternalTransactionSource(
+        () -> Optional.ofNullable(transactionsByStep.firstEntry()).map(Map.Entry::getValue));
+    try {
+      do {
+        declaration = runStep(editor -> declareChange(editor, statement));
+      } while (declaration.isPresent() && !completeOrRemove(declaration.get()));
+    } finally {
+      context.setInternalTransactionSource(Optional::empty);
+    }
     return SchemaChanges.getCommandTag(statement);
   }
 
@@ -187,16 +205,7 @@ public final class OnlineSchemaChange {
       return true;
     } catch (SqlException | TransactionException e) {
       try {
-        // The removal also follows a cancellation or a timeout.
-        boolean isPublished =
-            CancellationChecks.callWithoutCheck(
-                () ->
-                    InternalTransactions.runWithProtectionTimeout(
-                        services.transactionManager(),
-                        context.getUserName(),
-                        () -> null,
-                        transaction ->
-                            removeUnlessPublished(createEditor(transaction), declaration)));
+        boolean isPublished = awaitRemoval(startRemoval(declaration));
         if (isPublished
             && e instanceof SqlException error
             && error.getState() == SqlState.SERIALIZATION_FAILURE) {
@@ -211,6 +220,36 @@ public final class OnlineSchemaChange {
       }
       throw e;
     }
+  }
+
+  /** Runs {@link #removeUnlessPublished} on a thread that no cancel request or timeout affects. */
+  private CompletableFuture<Boolean> startRemoval(Declaration declaration) {
+    var removalContext = new BackgroundContext(context);
+    long stepNumber = stepCount.incrementAndGet();
+    return CompletableFuture.supplyAsync(
+            () ->
+                InternalTransactions.runWithProtectionTimeout(
+                    services.transactionManager(),
+                    removalContext.getUserName(),
+                    () -> null,
+                    transaction -> {
+                      transactionsByStep.put(stepNumber, transaction);
+                      return removeUnlessPublished(
+                          new SchemaEditor(transaction, removalContext, services), declaration);
+                    }),
+            Thread.ofPlatform().name("sql-schema-removal").daemon()::start)
+        .whenComplete((_, _) -> transactionsByStep.remove(stepNumber));
+  }
+
+  private boolean awaitRemoval(CompletableFuture<Boolean> removal) {
+    long startNanos = System.nanoTime();
+    while (!InternalTransactions.waitForCompletion(removal)) {
+      if (System.nanoTime() - startNanos >= MIN_REMOVAL_WAIT.toNanos()
+          && context.findInterruption() != null) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "its removal continues in the background");
+      }
+    }
+    return InternalTransactions.await(removal);
   }
 
   /** Returns whether the change is published. */
@@ -314,20 +353,29 @@ public final class OnlineSchemaChange {
    * Runs {@code step} in a transaction that commits only while the session has its advisory locks.
    */
   private <T> T runStep(Function<SchemaEditor, T> step) {
+    long stepNumber = stepCount.incrementAndGet();
     Function<Transaction, T> body =
         transaction -> {
+          transactionsByStep.put(stepNumber, transaction);
           if (context.getLockTimeout().isPresent()) {
             transaction.setLockTimeout(context.getLockTimeout());
           }
           context.getAdvisoryLocks().addFence(transaction);
           return step.apply(createEditor(transaction));
         };
-    // Others can wait for this session only through its advisory locks.
-    return context.getLockTimeout().isEmpty() && context.getAdvisoryLocks().hasStoredLocks()
-        ? InternalTransactions.runWithProtectionTimeout(
-            services.transactionManager(), context.getUserName(), context::findInterruption, body)
-        : InternalTransactions.run(
-            services.transactionManager(), context.getUserName(), context::findInterruption, body);
+    try {
+      // Others can wait for this session only through its advisory locks.
+      return context.getLockTimeout().isEmpty() && context.getAdvisoryLocks().hasStoredLocks()
+          ? InternalTransactions.runWithProtectionTimeout(
+              services.transactionManager(), context.getUserName(), context::findInterruption, body)
+          : InternalTransactions.run(
+              services.transactionManager(),
+              context.getUserName(),
+              context::findInterruption,
+              body);
+    } finally {
+      transactionsByStep.remove(stepNumber);
+    }
   }
 
   private SchemaEditor createEditor(Transaction transaction) {

@@ -5,6 +5,8 @@ import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +38,9 @@ public record LockRows(
     implements LockingNode {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
+
+  /** Smaller batches cause no {@link FirstLockException}. */
+  private static final long MIN_RESTART_BYTES = 256 << 10;
 
   /** {@link IncrementalCursor} locks at most this fraction more rows than it has returned. */
   private static final int READ_AHEAD_DIVISOR = 16;
@@ -115,6 +120,13 @@ public record LockRows(
         }
         if (rows.isEmpty()) {
           break;
+        }
+        if (waitPolicy == WaitPolicy.WAIT
+            && frame.isRestartable()
+            && lockedRows.isEmpty()
+            && memory.getSizeBytes() >= MIN_RESTART_BYTES
+            && frame.isMemoryUnderPressure()) {
+          throw new FirstLockException(Collections.min(keys, Arrays::compareUnsigned));
         }
         if (isSkipping) {
           int passedCount =

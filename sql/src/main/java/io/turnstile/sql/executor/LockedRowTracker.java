@@ -6,6 +6,7 @@ import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves;
 import io.turnstile.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -53,6 +54,8 @@ public final class LockedRowTracker {
   private final MemoryReservation memory;
   private final boolean canRepeat;
   private final boolean isSortedPortal;
+  private final boolean isSorted;
+  private final SessionDependentOutputs dependentOutputs;
   private final long randomSeed = ThreadLocalRandom.current().nextLong();
 
   /** The executions of each operator in the first run, by {@link LockingNode#getSkipCountSlot}. */
@@ -99,6 +102,9 @@ public final class LockedRowTracker {
   /** Whether only the keys of the output rows are recorded, because no second run can follow. */
   private boolean recordsOnlyKeys;
 
+  /** See {@link LockedScan#retainOutputRows}. */
+  private boolean retainsOutputRows;
+
   private boolean hasVolatileCall;
   private boolean hasNestedVolatileCall;
   private boolean hasOverflowed;
@@ -114,7 +120,10 @@ public final class LockedRowTracker {
     this.canRepeat = canRepeat;
     firstFrame = frame;
     context = frame.getContext();
-    isSortedPortal = !context.isDeclaringCursor() && hasTopLevelSort(query.root());
+    isSortedPortal = !context.isDeclaringCursor() && hasTopLevelSort(query.root(), false);
+    isSorted = isSorted(query);
+    // A query that cannot be repeated may change the settings itself.
+    dependentOutputs = new SessionDependentOutputs(frame, canRepeat ? query.outputs() : List.of());
     memory = new MemoryReservation(frame);
     isKeyChanged = frame.getTransaction()::hasHiddenChange;
   }
@@ -135,7 +144,55 @@ public final class LockedRowTracker {
             || (tracker.limitCounts.isEmpty() && frame.getContext().findWriteBoundary() == null))) {
       tracker.recordsOnlyKeys = true;
       tracker.addScan(operator, operator.keySlots());
+    } else {
+      tracker.retainsOutputRows = operator != null && tracker.canReuseOutputRows(query);
     }
+  }
+
+  /**
+   * Returns whether a second run of a linear plan can take the output of each recorded row from the
+   * first. Without a write boundary the first run skips no row, so a row that {@code OFFSET} has
+   * discarded is discarded again.
+   */
+  private boolean canReuseOutputRows(QueryPlan query) {
+    if (context.findWriteBoundary() != null
+        || query.outputs().stream().anyMatch(Expression::isVolatile)) {
+      return false;
+    }
+    for (PlanNode node = query.root();
+        !(node instanceof LockingNode);
+        node = node.getInputs().getFirst()) {
+      boolean canReplayWithoutValues =
+          switch (node) {
+            case Limit _, CacheReset _, ConstantEvaluation _, LockBound _ -> true;
+            case Projection projection ->
+                dependentOutputs.getInputSlots().length == 0
+                    && projection.expressions().stream().allMatch(Leaves.Column.class::isInstance);
+            default -> false;
+          };
+      if (!canReplayWithoutValues) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether a second run uses the buffered rows of the first. */
+  public boolean retainsOutputRows() {
+    return retainsOutputRows;
+  }
+
+  /** PostgreSQL evaluates the select list of a sorted {@code query} at the first fetch. */
+  public static boolean isSorted(QueryPlan query) {
+    return hasTopLevelSort(query.root(), true);
+  }
+
+  public boolean isSorted() {
+    return isSorted;
+  }
+
+  public SessionDependentOutputs getDependentOutputs() {
+    return dependentOutputs;
   }
 
   private void attachToFrame(Frame frame, QueryPlan query) {
@@ -189,11 +246,12 @@ public final class LockedRowTracker {
     }
   }
 
-  private static boolean hasTopLevelSort(PlanNode node) {
+  private static boolean hasTopLevelSort(PlanNode node, boolean canPassLimit) {
     return switch (node) {
       case Sort _ -> true;
       case Projection _, CacheReset _, ConstantEvaluation _, LockingNode _ ->
-          hasTopLevelSort(node.getInputs().getFirst());
+          hasTopLevelSort(node.getInputs().getFirst(), canPassLimit);
+      case Limit limit -> canPassLimit && hasTopLevelSort(limit.input(), true);
       default -> false;
     };
   }
@@ -235,6 +293,10 @@ public final class LockedRowTracker {
   }
 
   public @Nullable Object[] evaluateOutputs(Frame frame, QueryPlan query) {
+    @Nullable Object[] retainedRow = linearScan == null ? null : linearScan.findLoadedOutputRow();
+    if (retainedRow != null) {
+      return retainedRow;
+    }
     Supplier<@Nullable Object[]> step = () -> frame.evaluateAll(query.outputs());
     return tracksOutputs
         ? context.runWithRandom(planRandom, step)
@@ -303,6 +365,9 @@ public final class LockedRowTracker {
     if (linearOperator != null) {
       linearScan = scan;
     }
+    if (retainsOutputRows) {
+      scan.retainOutputRows(dependentOutputs.getInputSlots());
+    }
     checkRecordingSize();
     return scan;
   }
@@ -331,13 +396,19 @@ public final class LockedRowTracker {
     return hasOverflowed;
   }
 
-  public void recordOutputRow(Frame frame) {
+  public void recordOutputRow(Frame frame, @Nullable Object[] row) {
+    if (!isResumed) {
+      dependentOutputs.recordInputs();
+    }
     if (isResumed || hasOverflowed) {
       return;
     }
     if (recordsOnlyKeys && linearScan != null) {
       linearScan.addCurrentRow(frame);
       recordRows(linearScan, 1);
+    }
+    if (retainsOutputRows && linearScan != null) {
+      linearScan.addOutputRow(row);
     }
     events.set(eventCount++);
     outputCount++;

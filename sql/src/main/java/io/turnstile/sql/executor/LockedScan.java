@@ -73,6 +73,17 @@ final class LockedScan {
   /** The value of {@code rowCount} when {@code spareRows} were read. */
   private int firstSpareIndex;
 
+  /** The indexes in {@code slots} whose values the first run keeps only for its last row. */
+  private int[] transientIndexes = {};
+
+  /** The first run's output for the rows from {@code firstOutputIndex} on. */
+  private final List<@Nullable Object[]> outputRows = new ArrayList<>(0);
+
+  private int firstOutputIndex;
+
+  /** The row that the second run has loaded last. */
+  private int loadedIndex = -1;
+
   LockedScan(LockedRowTracker tracker, LockingNode node, int[] slots, MemoryReservation memory) {
     this.tracker = tracker;
     this.node = node;
@@ -156,9 +167,40 @@ final class LockedScan {
 
   private void recordRow(Row row) {
     if (!tracker.hasOverflowed()) {
+      discardTransientValues();
       addRow(row);
       tracker.recordRows(this, 1);
     }
+  }
+
+  /** Makes the first run record its output rows, and only the keys and {@code retainedSlots}. */
+  void retainOutputRows(int[] retainedSlots) {
+    var retained = new BitSet();
+    IntStream.concat(Arrays.stream(node.keySlots()), Arrays.stream(retainedSlots))
+        .forEach(retained::set);
+    transientIndexes =
+        IntStream.range(0, slots.length).filter(index -> !retained.get(slots[index])).toArray();
+  }
+
+  /** The last row keeps its values until another follows, because its select list may fail. */
+  private void discardTransientValues() {
+    if (rowCount > 0) {
+      for (int index : transientIndexes) {
+        memory.replaceWithNull(values.set((rowCount - 1) * slots.length + index, null));
+      }
+    }
+  }
+
+  /** Records the output for the last row. */
+  void addOutputRow(@Nullable Object[] row) {
+    outputRows.add(row);
+    firstOutputIndex = rowCount - outputRows.size();
+    memory.add(null, Integer.BYTES);
+  }
+
+  @Nullable Object @Nullable [] findLoadedOutputRow() {
+    int index = loadedIndex - firstOutputIndex;
+    return index >= 0 && index < outputRows.size() ? outputRows.get(index) : null;
   }
 
   void addCurrentRow(Frame frame) {
@@ -240,6 +282,7 @@ final class LockedScan {
     if (skippedRows.get(index)) {
       return false;
     }
+    loadedIndex = index;
     @Nullable Object[] row =
         values.subList(index * slots.length, (index + 1) * slots.length).toArray();
     if (!invertedRows.get(index)) {

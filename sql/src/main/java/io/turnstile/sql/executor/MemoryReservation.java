@@ -43,6 +43,13 @@ final class MemoryReservation implements AutoCloseable {
     frame.reserveMemory(byteCount);
   }
 
+  /** Releases an added {@code value}, but not its overhead. */
+  void replaceWithNull(@Nullable Object value) {
+    long byteCount = MemoryPool.estimateSizeBytes(value) - MemoryPool.estimateSizeBytes(null);
+    sizeBytes -= byteCount;
+    frame.releaseMemory(byteCount);
+  }
+
   /** Returns a cursor over {@code rows} that releases this memory when it is closed. */
   RowCursor openCursor(int[] slots, Iterable<@Nullable Object[]> rows) {
     RowCursor cursor = RowCursor.ofRows(frame, slots, rows);

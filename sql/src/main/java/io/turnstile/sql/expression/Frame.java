@@ -52,6 +52,7 @@ public final class Frame implements AutoCloseable {
   private @Nullable List<Runnable> cursorClosers;
   private @Nullable Map<Long, UnicodeKeyFilter> unicodeKeyFilters;
   private int processedRowCount;
+  private boolean isRestartable;
   private @Nullable BitSet incrementalSlots;
   private @Nullable LockRows deferredLocks;
   private @Nullable LockedRowTracker rowTracker;
@@ -149,9 +150,19 @@ public final class Frame implements AutoCloseable {
 
   /** See {@link LockedRowTracker#recordVolatileCall}. */
   void recordVolatileCall(boolean isSeeded) {
+    isRestartable = false;
     if (rowTracker != null) {
       rowTracker.recordVolatileCall(isSeeded);
     }
+  }
+
+  /** Declares whether another run would repeat this one, which a volatile call rules out. */
+  public void setRestartable(boolean isAllowed) {
+    isRestartable = isAllowed;
+  }
+
+  public boolean isRestartable() {
+    return isRestartable;
   }
 
   public WriteBuffer getWrites() {

@@ -8,7 +8,7 @@ import io.turnstile.sql.systemcatalog.CatalogCall;
 import io.turnstile.sql.type.SqlType;
 
 /** Decides whether an expression depends on nothing but its row and the statement's parameters. */
-final class Immutability {
+public final class Immutability {
   private Immutability() {}
 
   static boolean isImmutable(Expression expression) {
@@ -31,6 +31,18 @@ final class Immutability {
     return isOwnOperationImmutable
         && !printsIntervals(expression)
         && expression.operands().stream().allMatch(Immutability::isImmutable);
+  }
+
+  /** Returns whether {@code expression} may read a setting, but no table, and is not volatile. */
+  public static boolean isSessionDependent(Expression expression) {
+    return !isImmutable(expression) && !expression.isVolatile() && !readsTables(expression);
+  }
+
+  private static boolean readsTables(Expression expression) {
+    return switch (expression) {
+      case Operations.SequenceCall _, CatalogCall _, SubqueryExpressions.Subplan _ -> true;
+      default -> expression.operands().stream().anyMatch(Immutability::readsTables);
+    };
   }
 
   static boolean dependsOnIntervalStyle(Expression expression) {

@@ -9,11 +9,13 @@ import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.RowSource;
+import io.turnstile.sql.executor.SetOperators.Append;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Distinct;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
+import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
@@ -42,6 +44,8 @@ import java.util.stream.Stream;
 
 /** Rewrites a join tree so that a condition on one relation can narrow the scans of the others. */
 final class JoinRewriter {
+  /** Each level of a {@code UNION} can wrap a condition once more, which uses stack. */
+  private static final int MAX_PUSH_DEPTH = 64;
 
   private final PlanningState state;
 
@@ -264,7 +268,7 @@ final class JoinRewriter {
       BitSet outerSlots = conjunct.getSlots();
       outerSlots.andNot(derived.getSlots());
       if (!condition.isVolatile()
-          && canPassOperators(projection.input(), condition.getSlots(), !outerSlots.isEmpty())
+          && canPassOperators(projection.input(), condition, !outerSlots.isEmpty())
           && (!containsRowSubquery(conjunct) || (isPlainJoin && comparison.isPresent()))) {
         conditions.add(condition);
         conjunct.collectSlots(requiredSlots);
@@ -296,32 +300,58 @@ final class JoinRewriter {
   }
 
   /**
-   * Returns whether a condition on {@code slots} can precede each {@code DISTINCT}, window and
-   * set-returning function of {@code node}. One that {@code isCorrelated} does not, because it
-   * would invalidate the cached rows of the subquery.
+   * Returns whether {@code condition} can precede each {@code DISTINCT}, window and set-returning
+   * function of {@code node}. One that {@code isCorrelated} does not, because it would invalidate
+   * the cached rows of the subquery.
    */
-  private boolean canPassOperators(PlanNode node, BitSet slots, boolean isCorrelated) {
+  private boolean canPassOperators(PlanNode node, Expression condition, boolean isCorrelated) {
+    if (node instanceof Append) {
+      return !isCorrelated
+          && node.getInputs().stream().allMatch(input -> canEnterUnionInput(input, condition));
+    }
     if (state.findFilterPlanner(node).isPresent()) {
       return true;
     }
     boolean canPass =
         switch (node) {
-          case Distinct distinct -> !isCorrelated && areKeySlots(slots, distinct.keys().stream());
+          case Distinct distinct ->
+              !isCorrelated && readsOnlyKeys(state, condition, distinct.keys());
           case WindowScan window ->
               !isCorrelated
-                  && areKeySlots(
-                      slots,
+                  && readsOnlyKeys(
+                      state,
+                      condition,
                       window.keys().stream()
                           .limit(window.partitionKeyCount())
-                          .map(Sort.Key::expression));
+                          .map(Sort.Key::expression)
+                          .toList());
           case NestedLoop loop ->
               !isCorrelated
                   && (loop.inner() instanceof FinalEvaluation last ? last.input() : loop.inner())
                       instanceof FunctionScan scan
-                  && Arrays.stream(scan.slots()).noneMatch(slots::get);
+                  && Arrays.stream(scan.slots()).noneMatch(condition.getSlots()::get);
+          case Limit _ -> false;
           default -> node.getInputs().size() == 1;
         };
-    return canPass && canPassOperators(node.getInputs().getFirst(), slots, isCorrelated);
+    return canPass && canPassOperators(node.getInputs().getFirst(), condition, isCorrelated);
+  }
+
+  /** Returns whether {@code condition} reads columns only through {@code keys}. */
+  static boolean readsOnlyKeys(PlanningState state, Expression condition, List<Expression> keys) {
+    if (areKeySlots(condition.getSlots(), keys.stream())) {
+      return true;
+    }
+    if (!(condition instanceof PushedCondition pushed)
+        || condition.isVolatile()
+        || SelectPlanner.containsSubquery(condition)) {
+      return false;
+    }
+    BitSet outerSlots = pushed.condition().getSlots();
+    Arrays.stream(pushed.outputs().slots()).forEach(outerSlots::clear);
+    return outerSlots.isEmpty()
+        && !canDistinguishEqualValues(pushed.condition())
+        && pushed.outputs().expressions().stream()
+            .allMatch(output -> keys.stream().anyMatch(key -> state.isEquivalent(key, output)));
   }
 
   /** Returns whether each of {@code slots} is that of a plain column among {@code keys}. */
@@ -373,6 +403,10 @@ final class JoinRewriter {
                           window.partitionKeyCount(),
                           window.calls(),
                           window.slots()));
+      case Append(Projection first, Projection second) ->
+          Optional.of(
+              new Append(
+                  filterUnionInput(first, conditions), filterUnionInput(second, conditions)));
       // The set-returning functions.
       case NestedLoop loop ->
           filterBelowEffects(loop.outer(), conditions)
@@ -389,6 +423,37 @@ final class JoinRewriter {
               .map(input -> new Projection(input, keys.expressions(), keys.slots()));
       default -> Optional.empty();
     };
+  }
+
+  /** As in PostgreSQL, a condition enters either all inputs of a {@code UNION} or none. */
+  private boolean canEnterUnionInput(PlanNode node, Expression condition) {
+    if (!(node instanceof Projection input) || getPushDepth(condition) >= MAX_PUSH_DEPTH) {
+      return false;
+    }
+    PushedCondition pushed = PushedCondition.of(condition, input);
+    return !pushed.isVolatile()
+        && !SelectPlanner.containsSubquery(pushed)
+        && !canDistinguishEqualValues(condition)
+        && pushed.outputs().expressions().stream()
+            .allMatch(output -> output instanceof Leaves.Column || output.operands().isEmpty())
+        && canPassOperators(input.input(), pushed, false);
+  }
+
+  private Projection filterUnionInput(Projection input, List<Expression> conditions) {
+    List<Expression> pushedConditions =
+        conditions.stream()
+            .map(
+                condition ->
+                    translateComparison(condition, input)
+                        .orElseGet(() -> PushedCondition.of(condition, input)))
+            .toList();
+    return filterBelowEffects(input.input(), pushedConditions)
+        .map(node -> new Projection(node, input.expressions(), input.slots()))
+        .orElse(input);
+  }
+
+  private static int getPushDepth(Expression condition) {
+    return condition instanceof PushedCondition pushed ? 1 + getPushDepth(pushed.condition()) : 0;
   }
 
   private static LockRows replaceInput(LockRows locks, PlanNode input) {

@@ -455,7 +455,7 @@ final class SelectPlanner {
     List<Expression> keyConditions =
         conditions.stream()
             .filter(condition -> !condition.getSlots().isEmpty())
-            .filter(condition -> JoinRewriter.areKeySlots(condition.getSlots(), groupKeys.stream()))
+            .filter(condition -> JoinRewriter.readsOnlyKeys(state, condition, groupKeys))
             .toList();
     if (keyConditions.isEmpty()) {
       return Filter.of(groups, conditions);

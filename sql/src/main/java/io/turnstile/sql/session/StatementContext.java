@@ -14,6 +14,7 @@ import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.Strings;
+import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.time.Instant;
@@ -66,6 +67,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private volatile boolean isCancelRequested;
   private volatile boolean isTerminated;
   private volatile @Nullable Thread waitingThread;
+  private volatile Supplier<Optional<Transaction>> internalTransactionSource = Optional::empty;
 
   StatementContext(
       String userName,
@@ -195,6 +197,11 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     private final OutputStyle outputStyle = settings.getOutputStyle();
 
     @Override
+    public boolean isCurrent() {
+      return state.equals(settings.getState());
+    }
+
+    @Override
     public <T> T runWithin(Supplier<T> step) {
       CapturedSettings previous = activeSnapshot;
       activeSnapshot = this;
@@ -275,6 +282,16 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   @Override
   public void preventRetry() {
     client.preventRetry();
+  }
+
+  @Override
+  public void setInternalTransactionSource(Supplier<Optional<Transaction>> source) {
+    internalTransactionSource = source;
+  }
+
+  /** Thread-safe. */
+  Optional<Transaction> findInternalTransaction() {
+    return internalTransactionSource.get();
   }
 
   void setRowLockCheck(BooleanSupplier check) {

@@ -108,7 +108,9 @@ final class StorageTransaction {
 
   /** Returns the ID under which the sequencer lists the transaction's locks. Thread-safe. */
   Optional<LockUse.TransactionId> findTransactionId() {
-    return Optional.ofNullable(transaction)
+    return context
+        .findInternalTransaction()
+        .or(() -> Optional.ofNullable(transaction))
         .map(Transaction::getLogKey)
         .map(key -> new LockUse.TransactionId(key.nodeId(), key.hybridMicros()));
   }

@@ -1,5 +1,6 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.sql.DeferredConstraints;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -22,6 +23,7 @@ final class TransactionBlock {
       long number,
       Transaction.@Nullable Savepoint writes,
       Settings.State settings,
+      DeferredConstraints.Savepoint constraints,
       Runnable restoreLocksAndConstraints,
       long sizeBytes) {}
 
@@ -312,17 +314,19 @@ final class TransactionBlock {
     savepointMemory.reserve(sizeBytes + MARK_BYTES);
     long number = context.allocateSavepointNumber();
     Runnable restoreLocks = context.getAdvisoryLocks().saveTransactionLocks(number);
-    Runnable restoreConstraints = context.getDeferredConstraints().saveState();
+    Transaction.Savepoint writes = storage.createSavepoint();
+    DeferredConstraints.Savepoint constraints = context.getDeferredConstraints().createSavepoint();
     savepoints.add(
         new Savepoint(
             name,
             number,
-            storage.createSavepoint(),
+            writes,
             isStateShared ? savepoints.getLast().settings : state,
+            constraints,
             () -> {
               restoreLocks.run();
               context.getAdvisoryLocks().releaseRolledBackLocks();
-              restoreConstraints.run();
+              constraints.restoreState();
             },
             sizeBytes));
   }
@@ -331,6 +335,7 @@ final class TransactionBlock {
     requireExplicit("RELEASE SAVEPOINT");
     int index = findSavepointIndex(name);
     settings.restoreAccessMode(savepoints.get(index).settings);
+    savepoints.get(index).constraints.release();
     removeSavepointsFrom(index);
   }
 

@@ -15,6 +15,7 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -46,6 +47,10 @@ public final class OriginTransaction implements Transaction {
   private CompletableFuture<?> lastCall = DONE;
   private long statementId;
   private int largestValueBytes;
+
+  /** See {@link #discardReadsAtRollback}. */
+  private OptionalInt readCountAfterRollback = OptionalInt.empty();
+
   private volatile boolean isLongReader;
 
   // Used only by checkTimeouts().
@@ -207,7 +212,14 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void discardReadsAtRollback(Savepoint statementStart) {
+    readCountAfterRollback = OptionalInt.of(((WriteSet.Mark) statementStart).getReadCount());
+  }
+
+  @Override
   public void rollbackWritesTo(Savepoint savepoint) {
+    readCountAfterRollback.ifPresent(reads::truncate);
+    readCountAfterRollback = OptionalInt.empty();
     writes.rollbackTo((WriteSet.Mark) savepoint);
   }
 
@@ -462,6 +474,8 @@ public final class OriginTransaction implements Transaction {
 
   /** A read-only transaction on a strict snapshot can read any amount; others fail later. */
   private boolean canTrackReads() {
+    // This read can share its entry with one of a failed statement.
+    readCountAfterRollback = OptionalInt.empty();
     if (!reads.isIncomplete() && !tryReserveMemory()) {
       reads.markIncomplete();
       tryReserveMemory();

@@ -1,0 +1,131 @@
+package io.turnstile.sql.ddl;
+
+import io.turnstile.sql.DeferredConstraints;
+import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.SessionSequenceValues;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.activity.ClusterSessions;
+import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.function.AdvisoryLocks;
+import io.turnstile.sql.type.OutputStyle;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The context of a catalog change that can outlast its statement. It shares no mutable state with
+ * the session, and cannot be interrupted.
+ */
+final class BackgroundContext implements ExecutionContext {
+  private final String userName;
+  private final OutputStyle outputStyle;
+  private final long transactionTimestamp;
+  private final MemoryPool pool;
+  private final DeferredConstraints deferredConstraints;
+
+  BackgroundContext(ExecutionContext session) {
+    userName = session.getUserName();
+    outputStyle = session.getOutputStyle();
+    transactionTimestamp = session.getTransactionTimestamp();
+    pool = session.getMemoryPool();
+    deferredConstraints = new DeferredConstraints(pool);
+  }
+
+  @Override
+  public String getUserName() {
+    return userName;
+  }
+
+  @Override
+  public OutputStyle getOutputStyle() {
+    return outputStyle;
+  }
+
+  @Override
+  public long getTransactionTimestamp() {
+    return transactionTimestamp;
+  }
+
+  @Override
+  public long getStatementTimestamp() {
+    return transactionTimestamp;
+  }
+
+  @Override
+  public MemoryPool getMemoryPool() {
+    return pool;
+  }
+
+  @Override
+  public DeferredConstraints getDeferredConstraints() {
+    return deferredConstraints;
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    return InternalTransactions.await(future);
+  }
+
+  @Override
+  public void checkCancellation() {}
+
+  @Override
+  public @Nullable SqlException findInterruption() {
+    return null;
+  }
+
+  @Override
+  public Optional<Duration> getLockTimeout() {
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean isInWritableBlock() {
+    return false;
+  }
+
+  @Override
+  public void sendNotice(String message) {}
+
+  @Override
+  public Runnable saveSessionState() {
+    throw createSessionAccessError();
+  }
+
+  @Override
+  public SessionSequenceValues getSequenceValues() {
+    throw createSessionAccessError();
+  }
+
+  @Override
+  public @Nullable String getSetting(String name) {
+    throw createSessionAccessError();
+  }
+
+  @Override
+  public Map<String, String> listSettings() {
+    throw createSessionAccessError();
+  }
+
+  @Override
+  public void changeSetting(String name, Optional<String> value, boolean isLocal) {
+    throw createSessionAccessError();
+  }
+
+  @Override
+  public AdvisoryLocks getAdvisoryLocks() {
+    throw createSessionAccessError();
+  }
+
+  @Override
+  public ClusterSessions getClusterSessions() {
+    throw createSessionAccessError();
+  }
+
+  private static IllegalStateException createSessionAccessError() {
+    return new IllegalStateException("a background catalog change has no session state");
+  }
+}
