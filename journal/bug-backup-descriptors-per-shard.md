@@ -13,4 +13,4 @@ group of shards at a time, replays the log, and compares each digest. On real pr
 
 **Open.** A checkpoint needs hard links, so without them all shards stay open. `restore` also opens all shards, as does the node that starts on its output.
 
-**Tests.** `BackupTest.backsUpWithFourDescriptorsPerShard`. `backsUpWithoutHardLinksWithFourDescriptorsPerShard` is expected to fail.
+**Tests.** `BackupTest.backsUpWithFourDescriptorsPerShard`. `backsUpWithoutHardLinksWithFourDescriptorsPerShard` and `restoresWithFourDescriptorsPerShard` are expected to fail.

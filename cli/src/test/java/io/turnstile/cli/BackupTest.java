@@ -97,6 +97,31 @@ class BackupTest {
   }
 
   @Test
+  void restoresWithFourDescriptorsPerShard() throws Exception {
+    testCluster.startWithShards(64, 1);
+    Path backupDirectory = directory.resolve("backup");
+    Path dataDirectory = directory.resolve("restored");
+    testCluster.runClientCommand("backup", "--output=" + backupDirectory).assertSuccess();
+
+    CommandResult result =
+        TestCluster.runProcess(
+            new ProcessBuilder(
+                "bash",
+                "-c",
+                "ulimit -n 256; exec \"$@\"",
+                "bash",
+                TestCluster.LAUNCHER,
+                "restore",
+                "--backup=" + backupDirectory,
+                "--data-dir=" + dataDirectory,
+                "--new-cluster"));
+
+    assertThat(result.output()).contains("Too many open files");
+    KnownIssue.expectFailure(() -> assertThat(result.exitCode()).isZero());
+    runRestore(dataDirectory, "--new-cluster").assertSuccess();
+  }
+
+  @Test
   void backsUpWithFourDescriptorsPerShard() throws Exception {
     int shardCount = 64;
     LocalCluster cluster = testCluster.startWithShards(shardCount, 1);
