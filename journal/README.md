@@ -150,6 +150,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`log dump --table` omitted the commits before a rename](bug-dump-missed-renamed-table.md)
 - [`log dump --table` found no `TRUNCATE` or `DROP TABLE`](bug-dump-missed-truncate-and-drop.md)
 - [`log dump` misreported online schema changes and rewritten staged rows](bug-dump-misreported-changes.md)
+- [`log dump` reported reloaded rows as deleted](bug-dump-reported-reloaded-rows-as-deleted.md)
 - [`log dump` and `log prune` exited with 1 on a damaged archive](bug-dump-and-prune-exit-code.md)
 - [A frozen source stalled the archive for a minute](bug-frozen-source-stalls-archive.md)
 - [A source whose log reads hung slowed the archive to one read a minute](bug-hung-reads-slowed-archive.md)

@@ -320,6 +320,25 @@ final class ArchiveTest {
     assertThat(dumpTable("archive", "payments", 0)).contains("payments written=4990 deleted=10");
   }
 
+  @Test
+  void dumpCountsAStagedRowInsteadOfItsEarlierBufferedChange() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    executeSql(node, "CREATE TABLE payments (id int PRIMARY KEY, note text)");
+    executeSql(node, "INSERT INTO payments SELECT generate_series(1, 5000)");
+    executeSql(
+        node,
+        """
+        BEGIN;
+        DELETE FROM payments;
+        INSERT INTO payments SELECT generate_series(1, 4900), repeat('a', 5000);
+        DELETE FROM payments WHERE id <= 10;
+        COMMIT
+        """);
+    archiveOnce("archive").assertSuccess();
+
+    assertThat(dumpTable("archive", "payments", 0)).contains("payments written=4890 deleted=110");
+  }
+
   private String dumpTable(String archiveName, String tableName, long fromPosition) {
     return runCommand(
             "log",

@@ -146,13 +146,14 @@ final class RowCounter {
     Map<Long, StagedRows> publishedRows = trackStages(commit);
     trackEarlierDeclarations(commit, position, publishedRows.keySet());
     Set<Long> copiedRelationIds = trackCopies(commit);
+    Map<Long, StagedRows> changedRows = new HashMap<>();
     for (Mutation mutation : commit.mutations()) {
       long relationId = Keys.getRelationId(mutation.key());
       boolean isPut = mutation.kind() == Mutation.Kind.PUT;
       if (mutation.kind() != Mutation.Kind.DELETE_RANGE) {
         if (!publishedRows.isEmpty()) {
-          // A publication's own writes replace staged ones, and can repeat a key.
-          publishedRows
+          // A publication's own writes can repeat a key.
+          changedRows
               .computeIfAbsent(relationId, _ -> new StagedRows(MAX_STAGE_BYTES))
               .setChange(mutation.key(), isPut ? Change.WRITE : Change.DELETION);
         } else if (!isInternal || relationId == Catalog.RELATION_ID) {
@@ -163,7 +164,10 @@ final class RowCounter {
         getCounts(tables, relationId).isCleared = true;
       }
     }
+    // A stage's entry overrides the commit's write of its key. A later write has deleted the entry.
     publishedRows.forEach(
+        (relationId, rows) -> changedRows.merge(relationId, rows, StagedRows::addChanges));
+    changedRows.forEach(
         (relationId, rows) -> {
           Counts counts = getCounts(tables, relationId);
           counts.writtenRowCount += rows.getRowCount(Change.WRITE);
