@@ -341,6 +341,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Catalog queries on a large schema exhausted the heap](bug-catalog-scan-memory.md)
 - [Many connections exhausted a small heap](bug-connections-in-small-heap.md)
 - [`COPY` did not name the column of a value that was too long](bug-copy-error-without-column.md)
+- [`node rejoin` as root left a node that did not start](bug-rejoin-changed-file-owner.md)
 - [The dashboard made false statements](bug-dashboard-statements.md)
 - [`EXECUTE` converted any argument, and changed its result type silently](bug-execute-conversions.md)
 - [`--never-vote` made a node vote if its options file also had it](bug-flag-inverts-configured-value.md)

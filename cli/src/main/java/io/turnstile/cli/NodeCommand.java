@@ -16,8 +16,12 @@ import io.turnstile.server.http.NodeRoutes.MoveConfirmation;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.transport.Address;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -366,18 +370,29 @@ final class NodeCommand {
               required = true,
               paramLabel = "D",
               description = "The directory of a stopped node.")
-          Path dataDirectory) {
+          Path dataDirectory)
+      throws IOException {
     var disk = new SystemDisk();
     if (!disk.exists(dataDirectory)) {
       throw Options.createInvalidValueError("--data-dir", dataDirectory + " does not exist");
     }
     DataDirectoryLock.acquireUntilExit(dataDirectory);
+    List<Path> identityPaths = OfflineIdentity.listPaths(disk, dataDirectory);
+    Path existingPath =
+        identityPaths.stream().filter(disk::exists).findFirst().orElse(dataDirectory);
+    UserPrincipal owner = Files.getOwner(existingPath);
     int nodeId =
         OfflineIdentity.requestRejoin(disk, dataDirectory.toAbsolutePath())
             .orElseThrow(
                 () ->
                     Options.createInvalidValueError(
                         "--data-dir", dataDirectory + " has no node ID"));
+    // The node's user could not read files that root has replaced.
+    for (Path path : identityPaths) {
+      if (!Files.getOwner(path).equals(owner)) {
+        Files.setAttribute(path, "owner:owner", owner, LinkOption.NOFOLLOW_LINKS);
+      }
+    }
     spec.commandLine()
         .getOut()
         .println("The next start of the former node " + nodeId + " joins as a new replica.");

@@ -2,6 +2,7 @@ package io.turnstile.cli;
 
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.NodeStatus.MemberStatus;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
@@ -232,6 +234,27 @@ final class IdentityTest {
       LocalNode node = cluster.getNode(nodeIndex);
       String name = node.getPeerAddress().toString().replace(':', '-') + ".peers";
       waitUntil(name + " exists", () -> Files.exists(node.getStateDirectory().resolve(name)));
+    }
+  }
+
+  @Test
+  void rejoinAsRootKeepsTheOwnerOfTheIdentity() throws Exception {
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can change an owner");
+    cluster.start(1);
+    LocalNode node = cluster.getNode(0);
+    node.kill();
+    List<Path> paths =
+        Stream.of("identity", "identity.copy").map(node.getDataDirectory()::resolve).toList();
+    int serviceUserId = 12345;
+    for (Path path : paths) {
+      Files.setAttribute(path, "unix:uid", serviceUserId);
+    }
+
+    TestCluster.runSuccessfully(
+        TestCluster.LAUNCHER, "node", "rejoin", "--data-dir=" + node.getDataDirectory());
+
+    for (Path path : paths) {
+      assertThat(Files.getAttribute(path, "unix:uid")).isEqualTo(serviceUserId);
     }
   }
 

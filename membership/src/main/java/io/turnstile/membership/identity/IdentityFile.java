@@ -63,6 +63,10 @@ final class IdentityFile {
     return intactCopies.stream().findFirst();
   }
 
+  List<Path> getPaths() {
+    return paths;
+  }
+
   boolean exists() {
     return paths.stream().anyMatch(disk::exists);
   }

@@ -3,6 +3,7 @@ package io.turnstile.membership.identity;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -10,6 +11,11 @@ import java.util.UUID;
 /** Accesses the identity of a data directory without running its node. Methods block. */
 public final class OfflineIdentity {
   private OfflineIdentity() {}
+
+  /** Lists the files that hold the identity, whether or not they exist. */
+  public static List<Path> listPaths(Disk disk, Path dataDirectory) {
+    return new IdentityFile(disk, dataDirectory).getPaths();
+  }
 
   public static boolean exists(Disk disk, Path dataDirectory) {
     return new IdentityFile(disk, dataDirectory).exists();
