@@ -107,6 +107,12 @@ public interface ChangeLog {
   /** Returns {@link Terms#getRecoveryCount} of the last batch, committed or not. */
   long getRecoveryCount();
 
+  /**
+   * Returns the committed end, or empty while a forced recovery has no committed batch: a log of
+   * the discarded history can then have the same cursor.
+   */
+  Optional<Cursor> findEndOfCurrentHistory();
+
   /** Returns the cursor before a batch that a read found damaged and that is not yet repaired. */
   Optional<Cursor> findDamage();
 
@@ -123,6 +129,15 @@ public interface ChangeLog {
    */
   void repair(List<Batch> batches, List<Cursor> sharedCursors);
 
+  /** Reads the damaged entry again. If it is intact, clears the damage and its mark. Blocks. */
+  void recheckDamage();
+
+  /**
+   * Returns whether a revocable pin keeps the whole log, as for an archive whose unread log begins
+   * on a peer.
+   */
+  boolean isStartRevocablyPinned();
+
   /** Reports that no peer has repaired the batch after {@code damage}. Does not block. */
   void markUnrepairable(Cursor damage);
 
@@ -134,9 +149,16 @@ public interface ChangeLog {
 
   /**
    * Purges through the damaged segment, when no peer retains it. Pins prevent that, unless an
-   * irrevocable one needs the damaged batches, and would wait without end. Blocks.
+   * irrevocable one needs the damaged batches, and would wait without end. Ends that segment, so
+   * that the peer and the pins can pass it before a later call. Blocks.
+   *
+   * @param peerPosition a peer durably has this log's commits through here; nothing later is purged
+   * @param appliedPosition what this node's shards have applied. If that includes the damage, pins
+   *     keep the segment, because a peer may have discarded its own log on the evidence of these
+   *     shards.
+   * @param canRevokePins whether batches that a revocable pin keeps may be purged
    */
-  void discardDamage();
+  void discardDamage(LogPosition peerPosition, LogPosition appliedPosition, boolean canRevokePins);
 
   /**
    * Calls {@code listener} serially and in order for each committed batch. It must return quickly.

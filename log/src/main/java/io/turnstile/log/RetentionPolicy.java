@@ -84,6 +84,10 @@ final class RetentionPolicy {
     return pins.stream().anyMatch(pin -> pin.position.isBefore(position));
   }
 
+  boolean hasRevocablePinBefore(LogPosition position) {
+    return pins.stream().anyMatch(pin -> pin.isRevocable && pin.position.isBefore(position));
+  }
+
   /** Returns false after a start, while the absence of a pin proves nothing. */
   synchronized boolean arePinsCreated() {
     return purgeStartNanos.isPresent()

@@ -3,6 +3,7 @@ package io.turnstile.log;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.MalformedDataException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,7 @@ final class SegmentFile {
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private long bufferOffset;
     private long offset;
+    private boolean hasReadAheadFailed;
 
     /** Reads from {@code offset} up to {@code limitOffset} or the end of the file. */
     Scanner(Disk disk, Path path, long offset, long limitOffset) {
@@ -106,7 +108,7 @@ final class SegmentFile {
 
     private byte[] readBytes(long startOffset, int length) {
       byte[] bytes = new byte[length];
-      if (length > READ_BUFFER_BYTES / 2) {
+      if (hasReadAheadFailed || length > READ_BUFFER_BYTES / 2) {
         file.readFully(ByteBuffer.wrap(bytes), startOffset);
         return bytes;
       }
@@ -114,7 +116,13 @@ final class SegmentFile {
         int size = (int) Math.min(READ_BUFFER_BYTES, limitOffset - startOffset);
         buffer = size <= buffer.capacity() ? buffer.clear().limit(size) : ByteBuffer.allocate(size);
         bufferOffset = startOffset;
-        file.readFully(buffer, startOffset);
+        try {
+          file.readFully(buffer, startOffset);
+        } catch (UncheckedIOException e) {
+          // The unreadable block can be after the requested bytes.
+          hasReadAheadFailed = true;
+          return readBytes(startOffset, length);
+        }
       }
       buffer.get((int) (startOffset - bufferOffset), bytes);
       return bytes;

@@ -133,6 +133,22 @@ final class SegmentReader {
     }
   }
 
+  /** Returns whether the entry at {@code location} reads correctly now. Records no damage. */
+  boolean isIntact(Segment segment, Location location) {
+    Path path = SegmentFile.getPath(directory, segment.start());
+    try (var scanner = new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
+      return scanner.readNext(location.cursor) != null;
+    } catch (UncheckedIOException e) {
+      logger.debug("Cannot read path={}: {}", path, e.getMessage());
+      return false;
+    }
+  }
+
+  /** Clears the recorded damage if it is at {@code location}. */
+  void clearDamage(Location location) {
+    damage.updateAndGet(known -> location.equals(known) ? null : known);
+  }
+
   /** Returns whether the index shows, without a read, that the log has {@code cursor}. */
   boolean isIndexed(Segment segment, Cursor cursor) {
     return findScanStart(segment, cursor).cursor.equals(cursor);

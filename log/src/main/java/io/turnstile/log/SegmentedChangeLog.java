@@ -44,8 +44,12 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   /** On a low disk, the pinned log takes at most this share of the space that it could take. */
   private static final double MAX_PINNED_SPACE_SHARE = 0.75;
 
-  /** Damage that ends at or before {@code end}, in the log of {@code resetSequence}. */
-  private record UnrepairableDamage(Cursor end, int resetSequence) {}
+  /**
+   * Damage at {@code location} that ends at or before {@code end}, in the log of {@code
+   * resetSequence}.
+   */
+  private record UnrepairableDamage(
+      SegmentReader.Location location, Cursor end, int resetSequence) {}
 
   private final Disk disk;
   private final Path directory;
@@ -197,6 +201,14 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   @Override
   public long getRecoveryCount() {
     return Terms.getRecoveryCount(cache.getLastTerm());
+  }
+
+  @Override
+  public Optional<Cursor> findEndOfCurrentHistory() {
+    return Optional.of(cache.getCommitPoint())
+        .filter(point -> Terms.getRecoveryCount(point.term()) == getRecoveryCount())
+        .map(CommitPoint::cursor)
+        .filter(end -> !end.equals(LogState.NO_CURSOR));
   }
 
   @Override
@@ -531,15 +543,45 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
+  public void recheckDamage() {
+    SegmentReader.Location damage = reader.getDamage();
+    UnrepairableDamage marked = unrepairableDamage;
+    if (damage != null && isIntact(damage)) {
+      // Nothing would recheck a mark without damage. A read finds other damage again.
+      unrepairableDamage = null;
+      reader.clearDamage(damage);
+      logger.info("The change log is readable again after position={}", damage.cursor().position());
+    } else if (marked != null && !marked.location.equals(damage) && isIntact(marked.location)) {
+      unrepairableDamage = null;
+    }
+  }
+
+  private boolean isIntact(SegmentReader.Location location) {
+    return writer
+        .findSegment(location.cursor().position())
+        .filter(segment -> reader.isIntact(segment, location))
+        .isPresent();
+  }
+
+  @Override
+  public boolean isStartRevocablyPinned() {
+    return getBounds()
+        .filter(bounds -> retention.hasRevocablePinBefore(bounds.start().position().plus(1)))
+        .isPresent();
+  }
+
+  @Override
   public void markUnrepairable(Cursor damage) {
     int sequence = resetSequence.get();
-    if (findDamage().equals(Optional.of(damage))
+    SegmentReader.Location location = reader.getDamage();
+    if (location != null
+        && location.cursor().equals(damage)
         && findUnrepairableEnd()
             .filter(end -> end.position().isAfter(damage.position()))
             .isEmpty()) {
       listCursorsAfter(damage.position()).stream()
           .findFirst()
-          .ifPresent(end -> unrepairableDamage = new UnrepairableDamage(end, sequence));
+          .ifPresent(end -> unrepairableDamage = new UnrepairableDamage(location, end, sequence));
     }
   }
 
@@ -566,7 +608,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
-  public void discardDamage() {
+  public void discardDamage(
+      LogPosition peerPosition, LogPosition appliedPosition, boolean canRevokePins) {
     synchronized (maintenanceLock) {
       Optional<LogPosition> damaged = findDamage().map(Cursor::position);
       Segment segment = damaged.flatMap(writer::findSegment).orElse(null);
@@ -574,13 +617,23 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         return;
       }
       LogPosition damageEnd = listCursorsAfter(damaged.get()).getFirst().position();
-      if (!retention.getPinnedPosition().isBefore(damageEnd)
-          && retention.hasPinBefore(segment.end().position())) {
+      boolean isDamageAwaited =
+          retention.getPinnedPosition().isBefore(damageEnd) && appliedPosition.isBefore(damageEnd);
+      if (!isDamageAwaited && retention.hasPinBefore(segment.end().position())) {
         // The intact entries can be the only durable copy of their commits.
         return;
       }
-      writer.startSegment(cache.getReadablePosition());
+      if (segment.start().equals(writer.getSegments().getLast().start())) {
+        writer.startSegment(cache.getReadablePosition());
+      }
       sync();
+      // A concurrent flush can have extended the segment.
+      LogPosition end = writer.findSegment(damaged.get()).orElseThrow().end().position();
+      if (end.isAfter(peerPosition)
+          || (!isDamageAwaited && retention.hasPinBefore(end))
+          || (!canRevokePins && retention.hasRevocablePinBefore(end))) {
+        return;
+      }
       // A segment that still has uncommitted batches is the manifest's last, until a later call.
       LogPosition lastStart = manifest.segments().getLast().start().position();
       if (damaged.get().isBefore(lastStart)) {

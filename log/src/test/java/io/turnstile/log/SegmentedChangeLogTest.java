@@ -306,13 +306,85 @@ class SegmentedChangeLogTest {
       LogPosition position = chain.get(2).getPreviousCursor().position();
       ChangeLog.Pin pin = isRevocable ? log.createRevocablePin(position) : log.createPin(position);
 
-      log.discardDamage();
+      log.discardDamage(LogPosition.MAX, LogPosition.ZERO, /* canRevokePins= */ true);
       assertReadable(2);
 
       pin.moveTo(isRevocable ? LogPosition.MAX : LogPosition.ZERO);
-      log.discardDamage();
+      log.discardDamage(LogPosition.MAX, LogPosition.ZERO, /* canRevokePins= */ false);
       assertThat(log.read(INITIAL, 1)).isInstanceOf(ReadResult.Purged.class);
     }
+  }
+
+  @Test
+  void discardKeepsASegmentThatEndsAfterThePeerPosition() {
+    createLogWithDamageInSecondEntry(20);
+    var _ = log.createPin(LogPosition.ZERO);
+    LogPosition end = SegmentFile.getStart(SegmentFile.listFiles(disk, DIRECTORY).get(1));
+
+    log.discardDamage(end.plus(-1), LogPosition.ZERO, /* canRevokePins= */ true);
+    assertReadable(0);
+
+    log.discardDamage(end, LogPosition.ZERO, /* canRevokePins= */ true);
+    assertThat(getBounds().start().position()).isEqualTo(end);
+  }
+
+  @Test
+  void discardKeepsWhatTheShardsHaveAppliedButNotFlushed() {
+    createLogWithDamageInSecondEntry(20);
+    var _ = log.createPin(LogPosition.ZERO);
+
+    log.discardDamage(LogPosition.MAX, getBounds().end().position(), /* canRevokePins= */ true);
+
+    assertReadable(0);
+  }
+
+  @Test
+  void recheckClearsDamageAndItsMarkOnlyIfTheEntryIsIntact() {
+    createLogWithMarkedDamage();
+
+    log.recheckDamage();
+    assertThat(log.findDamage()).isPresent();
+    assertThat(log.getOfferedBounds()).isNotEqualTo(log.getBounds());
+
+    // The second inversion restores the byte.
+    corruptEntry(1);
+    log.recheckDamage();
+    assertThat(log.findDamage()).isEmpty();
+    assertThat(log.getOfferedBounds()).contains(getBounds());
+  }
+
+  @Test
+  void recheckClearsTheMarkOfAnIntactEntryBesideOtherDamage() {
+    createLogWithMarkedDamage();
+    corruptEntry(1);
+    corruptEntry(0);
+    assertDamaged(chain.getFirst());
+
+    log.recheckDamage();
+
+    assertThat(log.findDamage()).contains(INITIAL);
+    assertThat(log.getOfferedBounds()).contains(getBounds());
+  }
+
+  private void createLogWithMarkedDamage() {
+    createLogWithDamageInSecondEntry(20);
+    var _ = log.createPin(getBounds().end().position());
+    simulation.runFor(Duration.ofSeconds(10));
+    log.markUnrepairable(chain.getFirst().getEndCursor());
+  }
+
+  @Test
+  void failedReadAheadIsNoDamageOfTheRequestedEntry() {
+    createLog(1, 200, 300);
+    appendAll(chain);
+    openLog();
+    disk.injectErrors(
+        (operation, _) -> operation == SimulatedDisk.Operation.READ && disk.getErrorCount() == 0);
+
+    assertReadable(0);
+
+    assertThat(disk.getErrorCount()).isOne();
+    assertThat(log.findDamage()).isEmpty();
   }
 
   @Test

@@ -1,8 +1,10 @@
 package io.turnstile.replication;
 
 import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import java.io.UncheckedIOException;
@@ -14,24 +16,24 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Replaces damaged entries of the change log with a peer's. It asks the members in turn; if none
- * has the entry and a serving one has purged it, the damaged part of the log is purged here too.
- * Damage that stays is marked unrepairable, so that peers copy the shards instead of waiting.
- * Confined to the tail's event loop.
+ * has the entry, it reads the entry again. If the damage lasts, a serving member has purged the
+ * entry, and a peer's shards have applied this whole log, the damaged part of the log is purged
+ * here too. Damage that stays is marked unrepairable, so that peers copy the shards instead of
+ * waiting. Confined to the tail's event loop.
  */
 final class LogRepairer {
   private static final Logger logger = LoggerFactory.getLogger(LogRepairer.class);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** With unreachable members, damage is discarded only after this many rounds without a repair. */
-  private static final int MAX_PARTIAL_ROUND_COUNT = 10;
-
-  /** After this many rounds without a repair, the damage is marked unrepairable. */
+  /** After this many rounds without a repair, the damage is discarded or marked unrepairable. */
   private static final int UNREPAIRABLE_ROUND_COUNT = 10;
 
   /**
@@ -40,13 +42,19 @@ final class LogRepairer {
    */
   private static final int MAX_PINNED_ROUND_COUNT = 60;
 
+  /**
+   * A read error can end, and no shard replaces an archive's unread log. Damage that would cost
+   * that log is discarded or marked unrepairable only after this many rounds.
+   */
+  private static final int PIN_REVOCATION_ROUND_COUNT = 300;
+
   /** Reads start at this size and double with each success, so a slow link completes them too. */
   private static final int MIN_READ_BYTES = 16 << 10;
 
   private final TailContext context;
+  private volatile @Nullable ShardCopies shardCopies;
   private int readBytes = MIN_READ_BYTES;
   private boolean isRepairing;
-  private int failedRoundCount;
   private int pinnedRoundCount;
 
   /** By cursor, because the log reports only the damage that was read last. */
@@ -54,6 +62,10 @@ final class LogRepairer {
 
   LogRepairer(TailContext context) {
     this.context = context;
+  }
+
+  void enableDiscard(ShardCopies copies) {
+    shardCopies = copies;
   }
 
   void runTick() {
@@ -74,15 +86,8 @@ final class LogRepairer {
   private void askNext(
       Cursor cursor, Iterator<Member> members, boolean isPurgedOnPeer, boolean haveAllAnswered) {
     if (!members.hasNext()) {
-      if (isPurgedOnPeer && (haveAllAnswered || ++failedRoundCount >= MAX_PARTIAL_ROUND_COUNT)) {
-        failedRoundCount = 0;
-        modifyLog(
-            cursor,
-            context.changeLog()::discardDamage,
-            () -> finishFailedRound(cursor, haveAllAnswered));
-      } else {
-        finishFailedRound(cursor, haveAllAnswered);
-      }
+      Runnable finishRound = () -> finishFailedRound(cursor, haveAllAnswered);
+      recheckDamage(isPurgedOnPeer ? () -> discardIfReplaceable(cursor, finishRound) : finishRound);
       return;
     }
     Member member = members.next();
@@ -125,6 +130,51 @@ final class LogRepairer {
             });
   }
 
+  /** Runs {@code onDamaged} on the event loop if any damage remains. */
+  private void recheckDamage(Runnable onDamaged) {
+    context
+        .diskReaders()
+        .execute(
+            () -> {
+              context.changeLog().recheckDamage();
+              boolean isDamaged = context.changeLog().findDamage().isPresent();
+              context.eventLoop().execute(isDamaged ? onDamaged : this::startNextRepair);
+            });
+  }
+
+  private void discardIfReplaceable(Cursor cursor, Runnable onUnchanged) {
+    ChangeLog log = context.changeLog();
+    ShardCopies copies = shardCopies;
+    int roundCount = roundCountsByDamage.getOrDefault(cursor, 0);
+    long recoveryCount = log.getRecoveryCount();
+    Optional<Cursor> end = log.findEndOfCurrentHistory();
+    if (copies == null || end.isEmpty() || roundCount < UNREPAIRABLE_ROUND_COUNT) {
+      onUnchanged.run();
+      return;
+    }
+    Consumer<LogPosition> discard =
+        peerPosition -> {
+          log.recheckDamage();
+          if (log.findDamage().equals(Optional.of(cursor))
+              && log.getRecoveryCount() == recoveryCount) {
+            log.discardDamage(
+                peerPosition,
+                copies.getAppliedPosition(),
+                roundCount >= PIN_REVOCATION_ROUND_COUNT);
+          }
+        };
+    context
+        .eventLoop()
+        .onCompletion(
+            copies.findPeerPosition(end.get()),
+            result ->
+                result.ifPresentOrElse(
+                    peerPosition ->
+                        modifyLog(cursor, () -> discard.accept(peerPosition), onUnchanged),
+                    onUnchanged),
+            _ -> onUnchanged.run());
+  }
+
   /** Runs {@code onUnchanged} on the event loop if the damage after {@code cursor} remains. */
   private void modifyLog(Cursor cursor, Runnable modification, Runnable onUnchanged) {
     context
@@ -154,8 +204,13 @@ final class LogRepairer {
           "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards once every member has answered that it has no part of it",
           cursor.position());
     }
+    // The mark makes a lagging member discard its log, which can have an archive's unread entries.
+    int requiredRoundCount =
+        context.changeLog().isStartRevocablyPinned()
+            ? PIN_REVOCATION_ROUND_COUNT
+            : UNREPAIRABLE_ROUND_COUNT;
     // A member whose log ends inside the damage would discard the last copy of those entries.
-    if (roundCount >= UNREPAIRABLE_ROUND_COUNT && haveAllAnswered) {
+    if (roundCount >= requiredRoundCount && haveAllAnswered) {
       context.changeLog().markUnrepairable(cursor);
       boolean isPinned =
           context
@@ -169,7 +224,6 @@ final class LogRepairer {
   }
 
   private void startNextRepair() {
-    failedRoundCount = 0;
     isRepairing = false;
     runTick();
   }

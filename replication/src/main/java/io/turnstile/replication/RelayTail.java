@@ -46,6 +46,11 @@ public final class RelayTail implements Tail {
     context.eventLoop().scheduleRepeatedly(TailProtocol.TICK, this::runTick);
   }
 
+  /** Lets the log discard damage that no peer repairs, if a peer's shards can replace it. */
+  public void enableDamageDiscard(ShardCopies copies) {
+    repairer.enableDiscard(copies);
+  }
+
   @Override
   public void start(int nodeId, Consumer<Loss> onTailLost) {
     context

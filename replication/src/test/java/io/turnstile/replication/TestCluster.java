@@ -129,6 +129,7 @@ final class TestCluster implements AutoCloseable {
           PersistentMembershipView.open(
               environment, network, log, directory.resolve("membership-" + nodeId), seeds);
       tail = new RelayTail(environment, network, createTailLog(), view);
+      tail.enableDamageDiscard(new LogEndShardCopies());
     }
 
     /**
@@ -149,6 +150,26 @@ final class TestCluster implements AutoCloseable {
                   throw e.getCause();
                 }
               });
+    }
+
+    /** Stands for shards that apply each log at once. */
+    private final class LogEndShardCopies implements ShardCopies {
+      @Override
+      public LogPosition getAppliedPosition() {
+        return getEnd().position();
+      }
+
+      @Override
+      public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+        return CompletableFuture.completedFuture(
+            nodes.stream()
+                .filter(
+                    peer ->
+                        peer.nodeId != nodeId
+                            && !peer.getEnd().position().isBefore(cursor.position()))
+                .findAny()
+                .map(_ -> cursor.position()));
+      }
     }
 
     Path getLogDirectory() {

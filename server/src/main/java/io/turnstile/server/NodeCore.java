@@ -18,6 +18,7 @@ import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.replication.PersistentMembershipView;
 import io.turnstile.replication.RelayTail;
+import io.turnstile.replication.ShardCopies;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
@@ -149,6 +150,7 @@ public final class NodeCore {
             configuration.seedAddresses(),
             liveness,
             new LifecycleListener());
+    tail.enableDamageDiscard(new NodeShardCopies());
     origin.setFragmentCounter(tail::getFragmentCount);
     origin.setCongestionListener(lifecycle::pauseUploads);
     consensus.setAddressCheck(lifecycle::recheckAddress);
@@ -226,6 +228,18 @@ public final class NodeCore {
 
   public NodeLifecycle getLifecycle() {
     return lifecycle;
+  }
+
+  private final class NodeShardCopies implements ShardCopies {
+    @Override
+    public LogPosition getAppliedPosition() {
+      return store.getAppliedPosition();
+    }
+
+    @Override
+    public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+      return lifecycle.findPeerPosition(cursor);
+    }
   }
 
   private final class LifecycleListener implements NodeLifecycle.Listener {

@@ -2,6 +2,7 @@ package io.turnstile.join.copy;
 
 import io.turnstile.join.copy.ShardVerification.Status;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.EventLoop;
@@ -9,10 +10,12 @@ import io.turnstile.runtime.Futures;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -37,8 +40,14 @@ public final class PeerShards {
    *
    * @param isCurrent whether it is intact, and has applied the cursor of the query
    * @param digest its digest at that cursor, if that is a barrier
+   * @param durablePosition the member's log survives power loss through here
    */
-  public record ShardReport(int nodeId, Status status, boolean isCurrent, Optional<Long> digest) {}
+  public record ShardReport(
+      int nodeId,
+      Status status,
+      boolean isCurrent,
+      Optional<Long> digest,
+      LogPosition durablePosition) {}
 
   private record Query(int nodeId, Cursor cursor, List<Integer> shardIndexes) {}
 
@@ -104,6 +113,28 @@ public final class PeerShards {
                 "the other members lack a copy of some shard at position=" + cursor.position());
           }
         });
+  }
+
+  /**
+   * Returns the highest durable position, up to {@code cursor}, of the other members that have
+   * trusted copies of all shards at {@code cursor}.
+   */
+  public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+    int shardCount = node.membershipView().getMembership().orElseThrow().shardCount();
+    return findTrustedCopies(IntStream.range(0, shardCount).boxed().toList(), cursor)
+        .thenApply(
+            copies ->
+                copies.stream()
+                    .flatMap(List::stream)
+                    .collect(Collectors.groupingBy(ShardReport::nodeId))
+                    .values()
+                    .stream()
+                    .filter(reports -> reports.size() == shardCount)
+                    .map(
+                        reports ->
+                            LogPosition.min(
+                                cursor.position(), reports.getFirst().durablePosition()))
+                    .max(Comparator.naturalOrder()));
   }
 
   private CompletableFuture<List<List<ShardReport>>> findTrustedCopies(
@@ -178,11 +209,14 @@ public final class PeerShards {
   private CompletableFuture<ShardReport> describeShard(int shardIndex, Cursor cursor) {
     int nodeId = localShards.getNodeId();
     Status status = verification.getStatus(shardIndex);
-    var unusableCopy = new ShardReport(nodeId, status, false, Optional.empty());
+    var unusableCopy = new ShardReport(nodeId, status, false, Optional.empty(), LogPosition.ZERO);
     return canOfferShard(shardIndex)
         ? node.store()
             .getShardDigest(shardIndex, cursor)
-            .thenApply(digest -> new ShardReport(nodeId, status, true, digest))
+            .thenApply(
+                digest ->
+                    new ShardReport(
+                        nodeId, status, true, digest, node.changeLog().getDurablePosition()))
             .exceptionally(_ -> unusableCopy)
         : CompletableFuture.completedFuture(unusableCopy);
   }

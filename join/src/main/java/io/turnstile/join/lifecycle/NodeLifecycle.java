@@ -241,6 +241,12 @@ public final class NodeLifecycle {
     return CompletableFuture.allOf().thenComposeAsync(_ -> resolver.recheckAddress(), loop);
   }
 
+  /** See {@link PeerShards#findPeerPosition}. Callable on any thread. */
+  public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+    return CompletableFuture.completedFuture(cursor)
+        .thenComposeAsync(peerShards::findPeerPosition, loop);
+  }
+
   /** See {@link IdentityResolver#markRecovered}. Callable on any thread. */
   public CompletableFuture<Void> markRecovered() {
     return CompletableFuture.runAsync(resolver::markRecovered, loop);

@@ -1,0 +1,19 @@
+package io.turnstile.replication;
+
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reports which shards have the commits of a log that is to be discarded. Thread-safe. */
+public interface ShardCopies {
+  /** Returns the position that all of this node's shards have applied, or zero if one is closed. */
+  LogPosition getAppliedPosition();
+
+  /**
+   * Completes with the position, at most that of {@code cursor}, through which one peer durably has
+   * all commits. Empty unless a peer answers that its log has {@code cursor}, and that all of its
+   * shards are trusted and have applied it.
+   */
+  CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor);
+}
