@@ -129,6 +129,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`log archive` reported a false gap while a replica replayed up to a recovery](bug-archive-false-gap-during-replay.md)
 - [After `recover`, the archiver stopped at a damaged entry that it had already archived](bug-archiver-took-damage-for-divergence.md)
 - [After a restart, a damaged log entry made the rest of its segment unreadable](bug-damage-hides-rest-of-segment.md)
+- [One unreadable block hid the intact log entries after it](bug-unreadable-block-hid-log-entries.md)
 - [A log repair wrote batches of another history](bug-repair-mixed-histories.md)
 - [An archive did not continue after `recover` had discarded all of it](bug-discarded-archive-did-not-continue.md)
 - [`log archive --once` reported a gap while a node was only down](bug-archive-once-false-gap.md)

@@ -124,7 +124,7 @@ final class SegmentReader {
         if (batches.isEmpty() || totalBytes <= maxBytes) {
           batches.add(batch);
         }
-        batch = scanner.readNext(batch.getEndCursor());
+        batch = scanner.tryReadNext(batch.getEndCursor());
       }
       return isConfirmed ? batches : List.of();
     } catch (UncheckedIOException e) {
@@ -245,7 +245,7 @@ final class SegmentReader {
             new Location(
                 first.getPreviousCursor(), scanner.getOffset() - SegmentFile.getEntryBytes(first));
         Location end = start;
-        for (Batch batch = first; batch != null; batch = scanner.readNext(end.cursor)) {
+        for (Batch batch = first; batch != null; batch = scanner.tryReadNext(end.cursor)) {
           offset = scanner.getOffset();
           end = new Location(batch.getEndCursor(), offset);
         }
