@@ -271,6 +271,48 @@ class PostgresDifferentialTest {
     assertThat(String.join("\n", differences)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "date; ''::text::date",
+        "date; ''::varchar::date + 1",
+        "date; '2030-01-02'::text::date",
+        "time; ''::text::time",
+        "timestamp(0); ''::text::timestamp",
+        "interval; ('x' || ' minutes')::interval",
+        "int[]; ''::text::int[]",
+        "text[]; ''::text::text[]",
+        "date[]; ARRAY['']::text[]::date[]",
+        "int[]; '{x}'::text[]::int[]",
+        "int; ''::text::int",
+        "uuid; ''::text::uuid",
+        "jsonb; ''::text::jsonb",
+        "varchar(3); date '2030-01-02'",
+        "varchar(3); timestamp '2030-01-02'",
+        "varchar(3); time '10:00'",
+        "varchar(3); ARRAY[1, 2]",
+        "varchar(3); 'abcd'",
+        "varchar(3); 'a' || date '2030-01-02'",
+        "varchar(3); 'abc' || 1"
+      })
+  void stableConversionIsEvaluatedOnlyForARow(String type, String expression) {
+    compareOutcomes("CREATE TABLE booking (id int PRIMARY KEY, v " + type + ")");
+    for (String statement :
+        List.of(
+            "UPDATE booking SET v = %s WHERE id = 1",
+            "INSERT INTO booking SELECT id, %s FROM booking",
+            "INSERT INTO booking SELECT random(), %s FROM booking",
+            "INSERT INTO booking VALUES (1) ON CONFLICT (id) DO UPDATE SET v = %s",
+            "INSERT INTO booking VALUES (2, %s) RETURNING v",
+            "UPDATE booking SET v = %s WHERE id = 1 RETURNING v")) {
+      compareOutcomes(statement.replace("%s", expression));
+    }
+    compareOutcomes("DROP TABLE booking");
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
   @Test
   void invalidConstantFailsAnUpdateWithoutRows() {
     compareOutcomes("CREATE TABLE coupon (id int PRIMARY KEY, code varchar(3), amount smallint)");

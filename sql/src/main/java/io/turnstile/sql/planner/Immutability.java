@@ -45,6 +45,43 @@ public final class Immutability {
     };
   }
 
+  /**
+   * Like {@link #isImmutable}, but excludes the text conversions that PostgreSQL declares stable
+   * and therefore evaluates only for a row. Stored indexes can contain them.
+   */
+  static boolean isFoldable(Expression expression) {
+    return isImmutable(expression) && !hasStableConversion(expression);
+  }
+
+  private static boolean hasStableConversion(Expression expression) {
+    boolean convertsOperands =
+        expression instanceof Operations.Conversion
+            || (expression instanceof Operations.Call call
+                && call.type() == SqlType.TEXT
+                && call.function().name().equals("||"));
+    return expression.operands().stream()
+        .anyMatch(
+            operand ->
+                (convertsOperands && isStableConversion(operand.type(), expression.type()))
+                    || hasStableConversion(operand));
+  }
+
+  private static boolean isStableConversion(SqlType source, SqlType target) {
+    if (source.isArray() && target.isArray()) {
+      return isStableConversion(source.getElementType(), target.getElementType());
+    }
+    if (source.getCategory() == SqlType.Category.STRING) {
+      return switch (target.getKind()) {
+        case DATE, TIME, TIMESTAMP, INTERVAL, ARRAY, RECORD -> true;
+        default -> false;
+      };
+    }
+    return switch (source.getKind()) {
+      case DATE, TIMESTAMP, ARRAY, RECORD -> target.getCategory() == SqlType.Category.STRING;
+      default -> false;
+    };
+  }
+
   static boolean dependsOnIntervalStyle(Expression expression) {
     return printsIntervals(expression)
         || expression.operands().stream().anyMatch(Immutability::dependsOnIntervalStyle);

@@ -30,6 +30,7 @@ import io.turnstile.sql.parser.Statement.Values;
 import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.planner.QueryPlanner.Planned;
 import io.turnstile.sql.systemcatalog.SystemRelations;
+import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -98,8 +99,17 @@ final class ModificationPlanner {
       if (outputs.stream().noneMatch(Expression::isVolatile)) {
         return new Planned(query.root(), new SelectList(outputs, List.of()));
       }
+      for (int i = 0; i < outputs.size(); i++) {
+        // PostgreSQL converts the typed outputs of a volatile select list only for a row.
+        Expression output = query.outputs().get(i);
+        outputs.set(
+            i,
+            output.type() == SqlType.UNKNOWN
+                ? state.foldConstant(outputs.get(i))
+                : assignValue(
+                    state.foldConstant(output), columns.get(i), insert.isOverridingSystemValue()));
+      }
       // The select list runs in its written order, before the defaults of the other columns.
-      outputs.replaceAll(state::foldConstant);
       List<Leaves.Column> results =
           outputs.stream().map(output -> state.allocateColumn(output, "value")).toList();
       return new Planned(

@@ -281,7 +281,7 @@ final class PlanningState {
   Expression foldConstant(Expression expression) {
     if (expression.stripRelabeling().operands().isEmpty()
         || !expression.getSlots().isEmpty()
-        || !Immutability.isImmutable(expression)) {
+        || !Immutability.isFoldable(expression)) {
       return expression;
     }
     int slot = allocateSlots(1);
