@@ -58,6 +58,10 @@ public final class InMemoryTransactionManager implements TransactionManager {
   /** The failures of the next attempts to stage writes. */
   public final Queue<TransactionException.Reason> stagingFailures = new ConcurrentLinkedQueue<>();
 
+  /** The results of the next calls of {@code lockRelations}; an empty element lets one succeed. */
+  public final Queue<Optional<TransactionException.Reason>> relationLockFailures =
+      new ConcurrentLinkedQueue<>();
+
   private final AtomicBoolean isNextCommitBlocked = new AtomicBoolean();
 
   /** Makes each commit with writes wait, as if another transaction had protected its keys. */
@@ -226,6 +230,7 @@ public final class InMemoryTransactionManager implements TransactionManager {
     private final NavigableMap<Integer, KeyRange> rangeDeletions = new TreeMap<>();
 
     private final List<AtomicReference<KeyRange>> reads = new ArrayList<>();
+    private final List<AtomicReference<KeyRange>> revocableReads = new ArrayList<>();
     private final Freshness freshness;
     private long snapshot;
     private Mark visibleEnd;
@@ -253,6 +258,13 @@ public final class InMemoryTransactionManager implements TransactionManager {
     public byte[] get(byte[] key) {
       reads.add(new AtomicReference<>(new KeyRange(key, KeyLayout.getSuccessor(key))));
       return getUntracked(key);
+    }
+
+    @Override
+    public byte[] getRevocably(byte[] key) {
+      byte[] value = get(key);
+      revocableReads.add(reads.getLast());
+      return value;
     }
 
     @Override
@@ -423,6 +435,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public void rollbackWritesTo(Savepoint savepoint) {
+      for (AtomicReference<KeyRange> read : revocableReads) {
+        if (reads.indexOf(read) >= ((Mark) savepoint).readCount) {
+          read.set(new KeyRange(read.get().start(), read.get().start()));
+        }
+      }
       rangeDeletions.tailMap(((Mark) savepoint).writeCount()).clear();
       while (undoLog.size() > ((Mark) savepoint).writeCount) {
         Write write = undoLog.removeLast();
@@ -549,7 +566,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
 
     @Override
     public CompletableFuture<Void> lockRelations(Set<Long> relationIds) {
-      return CompletableFuture.completedFuture(null);
+      Optional<TransactionException.Reason> failure =
+          Objects.requireNonNullElse(relationLockFailures.poll(), Optional.empty());
+      return failure.isEmpty()
+          ? CompletableFuture.completedFuture(null)
+          : createFailure(failure.get());
     }
 
     @Override

@@ -297,6 +297,49 @@ class SequenceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "CACHE 1; ALTER SEQUENCE s CACHE 5",
+        "ORDER; ALTER SEQUENCE s CACHE 5",
+        "CACHE 1; SELECT setval('s', nextval('s') + 50)",
+        "ORDER; SELECT setval('s', nextval('s') + 50)"
+      })
+  void rolledBackChangeDoesNotConflictWithLaterReservations(String option, String change) {
+    database.query("CREATE SEQUENCE s " + option);
+    database.query("CREATE TABLE t (id bigint DEFAULT nextval('s'))");
+    List<Long> values = new ArrayList<>(takeValues(database, 1));
+    try (Transaction transaction = database.begin()) {
+      Transaction.Savepoint savepoint = transaction.createSavepoint();
+      database.query(transaction, change);
+      transaction.rollbackTo(savepoint);
+      database.query(transaction, "INSERT INTO t DEFAULT VALUES");
+      values.addAll(takeValues(otherNode, 100));
+      transaction.commit().join();
+    }
+    values.addAll(parseValues(database.query("SELECT id FROM t")));
+    values.addAll(takeValues(database, 100));
+    assertThat(values).hasSize(202).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeBesideARolledBackOneConflictsWithALaterReservation(boolean isBeforeSavepoint) {
+    database.query("CREATE SEQUENCE s");
+    String change = "ALTER SEQUENCE s CACHE 5";
+    try (Transaction transaction = database.begin()) {
+      database.query(transaction, isBeforeSavepoint ? change : "SELECT 1");
+      Transaction.Savepoint savepoint = transaction.createSavepoint();
+      database.query(transaction, change);
+      transaction.rollbackTo(savepoint);
+      database.query(transaction, isBeforeSavepoint ? "SELECT 1" : change);
+      takeValues(otherNode, 1);
+      assertThatThrownBy(() -> transaction.commit().join())
+          .hasCauseInstanceOf(TransactionException.class);
+    }
+  }
+
   @Test
   void nodeLeavesMostOfABoundedSequenceToTheOthers() {
     database.query("CREATE SEQUENCE s AS smallint");

@@ -43,6 +43,14 @@ public interface Transaction extends AutoCloseable {
   byte @Nullable [] get(byte[] key);
 
   /**
+   * Like {@link #get}, for a read that only guards the writes that follow it. A rollback to an
+   * earlier savepoint discards this read together with those writes.
+   */
+  default byte @Nullable [] getRevocably(byte[] key) {
+    return get(key);
+  }
+
+  /**
    * Returns whether {@code key} has a value. A concurrent change of that value need not conflict,
    * as it would after {@link #get}.
    */
@@ -97,7 +105,7 @@ public interface Transaction extends AutoCloseable {
 
   /**
    * Discards the later writes, and releases the later locks on keys. The later reads stay recorded,
-   * because the client saw them.
+   * because the client saw them, except those of {@link #getRevocably}.
    */
   void rollbackTo(Savepoint savepoint);
 

@@ -78,6 +78,39 @@ final class StagingTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"revoked, false", "beforeSavepoint, true", "afterRollback, true", "alsoPlain, true"})
+  void rollbackDiscardsOnlyTheLaterRevocableReads(String mode, boolean hasConflict) {
+    for (int writeCount : List.of(1, 100)) {
+      byte[] key = createKey(1, writeCount);
+      Transaction transaction = cluster.beginStrict(1);
+      if (mode.equals("beforeSavepoint")) {
+        assertThat(transaction.getRevocably(key)).isNull();
+      }
+      Transaction.Savepoint savepoint = transaction.createSavepoint();
+      assertThat(transaction.getRevocably(key)).isNull();
+      if (mode.equals("alsoPlain")) {
+        assertThat(transaction.get(key)).isNull();
+      }
+      for (int i = 0; i < writeCount; i++) {
+        transaction.put(createKey(2, i), encodeValue(1));
+      }
+      simulation.await(transaction.stageWritesIfNeeded());
+      transaction.rollbackTo(savepoint);
+      if (mode.equals("afterRollback")) {
+        assertThat(transaction.getRevocably(key)).isNull();
+      }
+      transaction.put(createKey(3, 0), encodeValue(1));
+      cluster.commitPut(2, key, 1);
+      if (hasConflict) {
+        cluster.assertFails(transaction.commit(), Reason.CONFLICT);
+      } else {
+        simulation.await(transaction.commit());
+      }
+      transaction.close();
+    }
+  }
+
   private static void assertProbeIsEmpty(Transaction transaction, int keyIndex) {
     var range = new KeyRange(createKey(1, keyIndex), createKey(1, keyIndex + 2));
     try (KeyValueIterator entries = transaction.probeRange(range, () -> {})) {

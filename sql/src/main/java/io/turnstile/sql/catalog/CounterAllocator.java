@@ -135,7 +135,8 @@ public final class CounterAllocator {
 
   /**
    * Returns how many numbers of the counter any node can have used, and gives up this node's later
-   * ones. Any further reservation makes the commit of {@code transaction} conflict.
+   * ones. Any further reservation makes the commit of {@code transaction} conflict, unless it rolls
+   * back to an earlier savepoint.
    */
   public long countUsedNumbers(long counterId, Transaction transaction, FunctionContext context) {
     // The snapshot must include the reservations for this transaction's own calls.
@@ -147,13 +148,14 @@ public final class CounterAllocator {
       // to protect a read of the counter itself.
       if (transaction.isSnapshotStrict() && !transaction.isStarving()) {
         long reservedCount = watchCounter(counterId, context);
-        if (transaction.get(encodeKey(counterId, MARKER_COMPONENT, reservedCount)) == null) {
+        if (transaction.getRevocably(encodeKey(counterId, MARKER_COMPONENT, reservedCount))
+            == null) {
           return releaseBlocks(counterId, reservedCount);
         }
       }
       context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
     }
-    return releaseBlocks(counterId, readReservedCount(counterId, transaction::get));
+    return releaseBlocks(counterId, readReservedCount(counterId, transaction::getRevocably));
   }
 
   /** Returns how many numbers this node has handed out from blocks since it cached the counter. */

@@ -102,6 +102,14 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public byte @Nullable [] getRevocably(byte[] key) {
+    Snapshot current = getActiveSnapshot();
+    return (writes.findMutation(key) == null && canTrackReads())
+        ? reads.readRevocably(current, key)
+        : get(key);
+  }
+
+  @Override
   public boolean containsKey(byte[] key) {
     Snapshot current = getActiveSnapshot();
     return (writes.findMutation(key) == null && canTrackReads())
@@ -221,6 +229,7 @@ public final class OriginTransaction implements Transaction {
     readCountAfterRollback.ifPresent(reads::truncate);
     readCountAfterRollback = OptionalInt.empty();
     writes.rollbackTo((WriteSet.Mark) savepoint);
+    reads.revokeReadsFrom(((WriteSet.Mark) savepoint).getReadCount());
   }
 
   @Override

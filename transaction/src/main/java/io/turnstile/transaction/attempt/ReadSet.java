@@ -60,7 +60,7 @@ public final class ReadSet {
       return switch (read) {
         case PointRead point -> point.digest() == point.seed();
         case RangeRead scan -> scan.lastKey == null;
-        case ExistenceRead _ -> false;
+        case ExistenceRead _, RevocableRead _ -> false;
       };
     }
 
@@ -118,6 +118,40 @@ public final class ReadSet {
     @Override
     public void addTo(CommitPlan plan) {
       plan.addPointRead(key, keyHash);
+    }
+  }
+
+  /**
+   * A read of one key that is validated only until {@link #revokeReadsFrom}. It is never staged.
+   */
+  private static final class RevocableRead implements Read {
+    private final PointRead point;
+    private boolean isRevoked;
+
+    RevocableRead(PointRead point) {
+      this.point = point;
+    }
+
+    @Override
+    public byte[] getFirstKey() {
+      return point.key();
+    }
+
+    @Override
+    public @Nullable KeyRange getPassedRange() {
+      return isRevoked ? null : point.getPassedRange();
+    }
+
+    @Override
+    public boolean hasSameResult(Snapshot snapshot) {
+      return isRevoked || point.hasSameResult(snapshot);
+    }
+
+    @Override
+    public void addTo(CommitPlan plan) {
+      if (!isRevoked) {
+        point.addTo(plan);
+      }
     }
   }
 
@@ -233,6 +267,9 @@ public final class ReadSet {
   private long cachedValueBytes;
   private boolean isIncomplete;
 
+  /** No {@link RevocableRead} from this index on is still validated. */
+  private int revocableEndIndex;
+
   /** Creates an empty set. A secret {@code seed} keeps clients from choosing colliding values. */
   public ReadSet(long seed) {
     this.seed = seed;
@@ -305,6 +342,26 @@ public final class ReadSet {
     pointsByHash.put(keyHash, read);
     addRead(read);
     return value;
+  }
+
+  /** Like {@link #read}, but shares its record with no other read of {@code key}. */
+  byte @Nullable [] readRevocably(Snapshot snapshot, byte[] key) {
+    byte[] value = snapshot.get(key);
+    addRead(
+        new RevocableRead(
+            new PointRead(key, KeyHashes.hashKey(key), seed, digestValue(seed, value), null)));
+    revocableEndIndex = reads.size();
+    return value;
+  }
+
+  /** Ends the validation of the {@link #readRevocably} calls from {@code fromIndex} on. */
+  void revokeReadsFrom(int fromIndex) {
+    for (int i = fromIndex; i < Math.min(revocableEndIndex, reads.size()); i++) {
+      if (reads.get(i) instanceof RevocableRead read) {
+        read.isRevoked = true;
+      }
+    }
+    revocableEndIndex = Math.min(revocableEndIndex, fromIndex);
   }
 
   /** Returns whether {@code snapshot} has {@code key}, and records only that. */
@@ -381,7 +438,9 @@ public final class ReadSet {
     cachedValueBytes = 0;
     List<PrefixRead> removed = new ArrayList<>();
     for (Read read : candidates) {
-      if (read instanceof RangeRead scan && !(scan.isComplete && Keys.isPrefixRange(scan.range))) {
+      if (read instanceof RevocableRead
+          || (read instanceof RangeRead scan
+              && !(scan.isComplete && Keys.isPrefixRange(scan.range)))) {
         addRead(read);
       } else {
         removed.add(new PrefixRead(read));
