@@ -396,6 +396,9 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Dropped expression indexes counted toward the column limit](bug-dropped-index-counts-as-column.md)
 - [Three forms in PostgreSQL's dumps did not restore](bug-dump-forms-refused.md)
 - [An invalid constant in `SET`, and a type change beside a `NULL` argument, succeeded](bug-unchecked-constants.md)
+- [A cast in a `SET` that applied to no row failed the statement](bug-stable-cast-folded.md)
+- [After `ROLLBACK TO` undid a sequence change, the block conflicted with its own `nextval`](bug-rolled-back-sequence-change-conflicts.md)
+- [A deadlock at the start of a retry reached the client](bug-deadlock-at-restart-not-retried.md)
 - [SQLAlchemy reflected enum labels in a scrambled order](bug-enum-label-oids.md)
 - [Only 300 enum labels fitted beside one](bug-enum-labels-beside-one.md)
 - [Two volatile calls got one value](bug-equal-volatile-calls-merged.md)

@@ -74,8 +74,12 @@ final class RetryingExecutor {
     }
     session.startStatement();
     List<Runnable> attempt = List.of(step);
-    while (true) {
+    for (boolean isRetry = false; ; isRetry = true) {
       try {
+        if (isRetry) {
+          // The restart can request table locks, and so become the victim of a deadlock.
+          session.restartTransaction();
+        }
         runAttempt(attempt);
         return;
       } catch (TransactionException exception) {
@@ -83,7 +87,6 @@ final class RetryingExecutor {
           throw exception;
         }
         undoSteps();
-        session.restartTransaction();
         attempt = List.copyOf(steps);
       }
     }

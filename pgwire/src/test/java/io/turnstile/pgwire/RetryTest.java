@@ -28,6 +28,16 @@ final class RetryTest extends ServerTestBase {
   }
 
   @Test
+  void deadlockWhileARetryLocksItsTablesIsRetried() throws IOException {
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+    replica.relationLockFailures.add(Optional.empty());
+    replica.relationLockFailures.add(Optional.of(TransactionException.Reason.DEADLOCK));
+    assertThat(client.query(INCREMENT)).isEqualTo("T D:11 C:UPDATE 1 Z:I");
+    assertThat(replica.relationLockFailures).isEmpty();
+    assertThat(client.query("SELECT total FROM items")).isEqualTo("T D:11 C:SELECT 1 Z:I");
+  }
+
+  @Test
   void staleRowIsNotRevealed() throws IOException {
     commitAfterFreezing("UPDATE items SET total = 20");
     assertThat(client.query(INCREMENT)).isEqualTo("T D:21 C:UPDATE 1 Z:I");
