@@ -11,4 +11,5 @@ Rejected: one key for each object, whose read is not validated after the same tr
 
 **Cost.** One small key for each reference.
 
-**Test.** `ConcurrentSchemaChangeTest.newColumnConflictsWithAConcurrentViewOnItsTableOnly`.
+**Tests.** `ConcurrentSchemaChangeTest.newColumnConflictsWithAConcurrentViewOnItsTableOnly`, and `newViewConflictsWithAConcurrentColumnOfItsTable` for the other commit order.
+On a real node, the second commit gets `40001` in both orders.

@@ -262,6 +262,15 @@ class ConcurrentSchemaChangeTest {
   }
 
   @Test
+  void newViewConflictsWithAConcurrentColumnOfItsTable() {
+    database.query("CREATE TABLE u (id int)");
+    database.query("CREATE TABLE w (v int)");
+    assertSecondCommitFails(
+        "ALTER TABLE u ADD v int",
+        "CREATE VIEW joined AS SELECT v FROM t JOIN u USING (id) JOIN w USING (v)");
+  }
+
+  @Test
   void newColumnConflictsWithAConcurrentViewOnItsTableOnly() {
     database.query("CREATE TABLE u (id int)");
     database.query("CREATE TABLE w (v int)");
