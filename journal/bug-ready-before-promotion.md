@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** A node that can vote and begins to serve beside exactly two voters is ready only once it is promoted. Four voters tolerate a stop, so there it does not wait.
 
-**Cost.** Such a node is ready up to 10 s later. The wait ends then, because the sequencer may never promote it, for example if it is small. [A later fix](bug-ready-with-one-voter.md) removed that timeout.
+**Cost.** Such a node is ready up to 10 s later. The wait ends then, because the sequencer may never promote it, for example if it is small. [A later fix](bug-ready-with-one-voter.md) raised that timeout.
 
 **Test.** `PromotionMonitorTest`. It tests a new class, so only the tester's script was seen to fail without the fix.

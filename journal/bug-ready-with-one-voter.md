@@ -14,7 +14,10 @@
 **Fix.** Only live voters count, and the third node waits too. The timeout existed for nodes that are never promoted, but `VoterEligibility` tells those from the view.
 So a candidate waits until the voters tolerate a stop. A voter still waits at most 10 s, so a faulty candidate cannot make all nodes unready.
 
-**Cost.** A replica that starts while one of three voters is down is ready only after the replacement, about 15 s after the failure. It stays unready if no candidate can be promoted.
+**Failed attempt.** Without any timeout, a healthy third node stayed unready while the second had a full disk, as an independent tester (a model) showed: an only voter grows only by two.
+A candidate therefore waits at most 60 s.
+
+**Cost.** A replica that starts while one of three voters is down is ready only after the replacement, about 15 s after the failure. It is unready for 60 s if no candidate can be promoted.
 It answers SQL meanwhile. A voter is listed as down only after 5 s, so a node that begins to serve sooner does not wait.
 
 **Test.** `PromotionMonitorTest`.

@@ -14,16 +14,22 @@ import java.util.OptionalLong;
  * for a copy, or beside a voter that is down or displaced. Thread-safe.
  */
 final class PromotionMonitor {
+  /**
+   * Covers a replacement and a slow learner. The promotion may never come, for example if the other
+   * candidate beside an only voter has a full disk.
+   */
+  private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(60);
+
   /** Bounds the wait of a voter, which depends on another node's progress. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private OptionalLong timeoutStartNanos = OptionalLong.empty();
-  private boolean hasWaitedAsCandidate;
+  private OptionalLong candidacyStartNanos = OptionalLong.empty();
   private boolean hasWaitEnded;
 
   synchronized void recordNotServing() {
     timeoutStartNanos = OptionalLong.empty();
-    hasWaitedAsCandidate = false;
+    candidacyStartNanos = OptionalLong.empty();
     hasWaitEnded = false;
   }
 
@@ -50,7 +56,7 @@ final class PromotionMonitor {
       boolean hasTimedOut = nowNanos - startNanos >= TIMEOUT.toNanos();
       // Growth adds two voters, and a replacement ends with a removal.
       return !hasTimedOut
-          && (hasWaitedAsCandidate || voters.stream().anyMatch(Member::isDisplaced));
+          && (candidacyStartNanos.isPresent() || voters.stream().anyMatch(Member::isDisplaced));
     }
     List<Member> eligibleMembers =
         view.members().stream()
@@ -63,8 +69,9 @@ final class PromotionMonitor {
         || (voters.size() == 1 && others.stream().noneMatch(Member::isServing))) {
       return false;
     }
-    hasWaitedAsCandidate = true;
+    long candidacyNanos = candidacyStartNanos.orElse(nowNanos);
+    candidacyStartNanos = OptionalLong.of(candidacyNanos);
     timeoutStartNanos = OptionalLong.empty();
-    return true;
+    return nowNanos - candidacyNanos < CANDIDATE_TIMEOUT.toNanos();
   }
 }

@@ -30,9 +30,10 @@ final class PromotionMonitorTest {
   }
 
   @Test
-  void candidateWaitsWithoutATimeout() {
+  void stopsWaitingAfterTheTimeout() {
     assertThat(isWaiting(2, true, 0)).isTrue();
-    assertThat(isWaiting(2, true, 100)).isTrue();
+    assertThat(isWaiting(2, true, 59)).isTrue();
+    assertThat(isWaiting(2, true, 60)).isFalse();
   }
 
   @Test
