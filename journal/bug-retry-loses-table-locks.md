@@ -16,6 +16,7 @@ Found by reading, after [a variant of `SerializabilityTest`](serializability-tes
 
 **Cost.** Two round trips for each retry under table locks.
 
-**Not changed.** On another node, an ended transaction's stage counts as concurrent until it is deleted. The fourth attempt discards it.
+**On another node,** an ended transaction's stage counts as concurrent until it is deleted. That waited for the move of an earlier load, so an independent tester (a model) got `40001` 40 times in 7.7 s.
+The next maintenance step now deletes released stages first (`StarvationTest.loadOnAnotherNodeAwaitsNoMoveAfterARollback`).
 
 **Tests.** `StarvationTest.retryLocksItsTablesAgainAfterAFailover`, `retryUnderATableLockWinsAgainstALoadThatWaitsForIt` and `loadWinsAgainstItsRolledBackAttempt`.

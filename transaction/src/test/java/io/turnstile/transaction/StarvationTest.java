@@ -194,9 +194,22 @@ final class StarvationTest {
     assertThat(tryLoadAndIncrement(retry)).isTrue();
   }
 
-  /** The node deletes the first attempt's stage only after it has moved the published one. */
   @Test
   void loadWinsAgainstItsRolledBackAttempt() {
+    rollBackLoadDuringAMove();
+
+    checkLoadCommits(1);
+  }
+
+  @Test
+  void loadOnAnotherNodeAwaitsNoMoveAfterARollback() {
+    rollBackLoadDuringAMove();
+    simulation.runFor(Duration.ofMillis(50));
+
+    checkLoadCommits(2);
+  }
+
+  private void rollBackLoadDuringAMove() {
     Transaction published = cluster.beginStrict(1);
     for (int i = 0; i < 50 * ROW_COUNT; i++) {
       published.put(createKey(3, i), encodeValue(1));
@@ -206,8 +219,10 @@ final class StarvationTest {
     try (Transaction rolledBack = cluster.beginStrict(1)) {
       loadRows(rolledBack, () -> {});
     }
+  }
 
-    Transaction load = cluster.beginStrict(1);
+  private void checkLoadCommits(int nodeIndex) {
+    Transaction load = cluster.beginStrict(nodeIndex);
     loadRows(load, () -> {});
     simulation.await(load.commit());
 

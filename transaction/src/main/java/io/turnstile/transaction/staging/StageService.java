@@ -11,6 +11,7 @@ import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.SnapshotSource;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,6 +230,8 @@ public final class StageService {
       List<Stage> readyStages =
           directory.stages().stream()
               .filter(stage -> isReadyForMaintenance(stage, directory))
+              // A released stage aborts the loads of other nodes until it is deleted.
+              .sorted(Comparator.comparing(stage -> stage.state() != Stage.State.OPEN))
               .limit(MAX_STAGES_PER_STEP)
               .toList();
       for (Stage stage : readyStages) {
