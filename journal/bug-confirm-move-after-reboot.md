@@ -12,6 +12,9 @@
 **Fix.** The first confirmation of a move fails while a member with data is silent, or an unconfirmed process of the cluster has later commits. A member that has moved too
 counts as present, so a move of a whole intact cluster still takes one command. A mark with another fingerprint is a lower bound: it can prove a log old, never current.
 
+An independent tester (a model) then used a replica that joined after the image, so a silent `--join` address counts as a missing member too (`confirmationReportsASilentSeedThatJoinedAfterTheImage`).
+A second running copy of the same image still passes for the missing member, because an unconfirmed process reports no identity. The fault model excludes that confirmation.
+
 **What cannot be fixed.** Take a single node whose directory is rolled back, and whose state directory is lost or rolled back too. Every input of its start equals
 that after a power loss at the time of the image, and that start must serve.
 

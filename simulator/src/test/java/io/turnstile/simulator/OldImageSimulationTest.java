@@ -199,6 +199,23 @@ final class OldImageSimulationTest {
   }
 
   @Test
+  void confirmationReportsASilentSeedThatJoinedAfterTheImage() {
+    addNodes(1, 1);
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    voter.saveImage();
+    addNodes(1, 1);
+    commitBarriers(voter, 20);
+    cluster.getNodes().forEach(SimulatedNode::killProcess);
+    voter.restoreImage(/* isWholeMachine= */ true);
+    voter.moveToHost("moved", /* isRebooted= */ true);
+    voter.startProcess();
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThatThrownBy(() -> confirmMove(voter)).hasMessageContaining("may have later commits");
+    assertThat(confirmMove(voter)).isEqualTo(1);
+  }
+
+  @Test
   void confirmationReportsLostCommitsAfterAReboot() {
     addNodes(2, 1);
     SimulatedNode voter = cluster.getNodes().getFirst();

@@ -83,6 +83,11 @@ record RollbackCheck(
             .filter(this::isOtherMemberWithData)
             .filter(member -> !answeringNodeIds.contains(member.nodeId()))
             .count();
+    // The view of an old image lacks the members that joined later.
+    List<Address> memberAddresses = view.members().stream().map(Member::getPeerAddress).toList();
+    Stream<Address> otherSeeds =
+        survey.getSeeds().stream().filter(seed -> !memberAddresses.contains(seed));
+    missingCount += survey.describePossibleMatches(otherSeeds, _ -> false).size();
     return hasNewerUnassignedPeer(survey)
         || listUnassignedPeers(survey).map(Description::processId).distinct().count()
             < missingCount;
