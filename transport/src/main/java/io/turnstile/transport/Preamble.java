@@ -22,8 +22,8 @@ import java.util.Optional;
  * @param isJoiner whether the caller is a joiner; an answer repeats it if that caller is admitted
  */
 record Preamble(int version, TrafficClass trafficClass, boolean usesTls, boolean isJoiner) {
-  static final int MIN_VERSION = 4;
-  static final int MAX_VERSION = 4;
+  static final int MIN_VERSION = 5;
+  static final int MAX_VERSION = 5;
 
   private static final int MAGIC = 0x54_52_4E_53;
   private static final int SIZE_BYTES = 8;

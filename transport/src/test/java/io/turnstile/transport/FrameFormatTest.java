@@ -16,12 +16,12 @@ class FrameFormatTest {
       RpcMethod.of("number", TrafficClass.COMMIT, Integer.class, Integer.class);
 
   @Test
-  void answersTheBytesOfVersion4() throws IOException {
+  void answersTheBytesOfVersion5() throws IOException {
     try (var server = NettyNetwork.listen(new Address("127.0.0.1", 0), Optional.empty());
         var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getPort())) {
       server.register(NUMBER, Runnable::run, value -> CompletableFuture.completedFuture(value + 1));
       socket.setSoTimeout(30_000);
-      assertAnswer(socket, "54524e53 0004 01 00", "54524e53 0004 01 00");
+      assertAnswer(socket, "54524e53 0005 01 00", "54524e53 0005 01 00");
       // Body length, type, call ID, tag and body.
       assertAnswer(
           socket,

@@ -270,7 +270,7 @@ class NettyNetworkTest {
 
   @Test
   void namesTheVersionOfAnIncompatibleServer() throws Exception {
-    for (int version : List.of(1, 2, 3, Preamble.MAX_VERSION + 1)) {
+    for (int version : List.of(1, 2, 3, 4, Preamble.MAX_VERSION + 1)) {
       try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         var call =
             client.call(
