@@ -9,6 +9,6 @@ A large copy takes hours.
 
 **Fix.** An only voter never waits. Growing to two voters and waiting there was rejected without a trial: a failure of either would stop writes.
 
-**Cost.** The first three voters are more often in one zone. With five nodes, that zone then keeps a majority until a further node has served for a day.
+**Cost.** The first three voters are more often in one zone. That zone then keeps a majority until there are five voters, and a further node of another zone has served for a day.
 
 **Test.** `VoterPlannerTest.onlyVoterWaitsForNoJoinerInAnotherZone`.
