@@ -265,6 +265,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A backlog of compressible rows ended a restarted node or a joiner](bug-compressible-backlog.md)
 - [A read error made a node delete its intact log](bug-read-error-discarded-log.md)
 - [A repair deletes a shard's table files before it has a replacement](bug-repair-deletes-files-before-replacement.md)
+- [A repair on a nearly full disk discarded intact shards, or stalled](bug-repair-on-a-small-disk.md)
 - [Without a sequencer, an intact shard is not reopened after `EIO`](bug-shard-not-reopened-without-sequencer.md)
 - [A damaged backlog stalled a returning replica](bug-damaged-backlog-stalls-replica.md)
 - [Damage that the page cache hid blocked every join](bug-damage-below-page-cache.md)

@@ -17,7 +17,8 @@ an installed copy was unverified until a peer had confirmed its digest, and coul
 
 - A verified shard that is open or can be reopened stays in place during the download, with its log. If no source delivers, `ShardCopy` returns to it.
 - The installation waits until the log is durable through the copy's cursor. `DigestReplay` advances the earlier of the two digests through the log. If they match, the copy keeps the
-  old shard's verification status. A peer's digests are still compared if one answers.
+  old shard's verification status. A peer's digests are still compared if one answers, unless the node restarts first.
+  That omission is safe: the copy has the digest that the verified old shard would have reached, and a restart does not compare that one either.
 - The old directory is `shard-INDEX.old` until the copy has opened. A failure or a crash restores it.
 - Repairs that do not all fit on the disk run one at a time.
 - A failed repair backs off, because each attempt makes its source find its own damage and start a repair.
@@ -32,11 +33,14 @@ until it finds the damage again. The backoff delays the next repair of an open s
 `installedReplacementSurvivesTheLossOfItsSourceBeforeTheDigestCheck`, `votersWithDamageInTheSameShardServeAgain` and `repairsShardByShardIfTheDiskHoldsOnlyOneMore`.
 `FileReuseTest`: `keepsTheOldShardDuringTheFetchAndAfterAFailedInstallation` and `reopensWithoutCompactionAShardWhoseCompactionReadsADamagedBlock`.
 `deletesOldFilesThatAreNotNeededBeforeTheFetch` asserted the bug for an open shard. Its assertions now apply to a discarded and to a stale shard.
+The power loss test first stopped at 100 disk changes, before the end of the repair. It now asserts that its last step follows that end.
 
 ## Limits
 
-- If the disk cannot hold one shard twice, the old one is discarded after 10 s, provided that the source still answers. Waiting instead would never repair such a node.
+- If the disk cannot hold one shard twice beside the log that the closed shards keep, [those that do not reopen](bug-repair-on-a-small-disk.md) are discarded, provided that a source still answers.
+  Waiting instead would never repair such a node. Expected failure: `DamagedSurvivorTest.shardThatTheDiskCannotHoldTwiceSurvivesTheLossOfItsSource`.
 - A node that is behind the log retention still discards its shards with its log, once other members have a current copy of each. They lack acknowledged commits, and are usable only all
-  together and with the old log, so keeping them would need twice the data's space.
+  together and with the old log, so keeping them would need twice the data's space. Expected failure: `PendingDiscardTest.replicaBehindTheLogRetentionSurvivesTheLossOfItsSource`.
 - A copy is unverified until a peer confirms it, if the old shard's digest differs or is unreadable, or if the log lacks the batches between the two.
 - A block that a client's read has found damaged keeps its shard closed until a restart, which must then precede `recover --skip-table-check`.
+  Expected failure: `FileReuseTest.reopensAShardWhoseDamagedBlockFailedARead`.

@@ -31,6 +31,7 @@ final class DamagedSurvivorTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
   private static final int SHARD_COUNT = 3;
+  private static final int MAX_DISK_CHANGE_COUNT = 120;
   private static final int LARGE_ROW_BYTES = 1 << 20;
 
   private final Simulation simulation = new Simulation(1);
@@ -274,6 +275,13 @@ final class DamagedSurvivorTest {
     process.crashAfterDiskChanges(
         diskChangeCount, () -> survivor.restartAfterExit(process, /* losesPower= */ true));
     simulation.runUntil(() -> !process.isAlive() || survivor.isServing(), TIMEOUT);
+    if (diskChangeCount == 1) {
+      assertThat(process.isAlive()).as("the first crash interrupts the repair").isFalse();
+    } else if (diskChangeCount == MAX_DISK_CHANGE_COUNT) {
+      assertThat(process.isAlive()).as("the repair ends before the last crash").isTrue();
+    }
+    // A crash after the repair would interrupt this test's recovery command.
+    process.crashAfterDiskChanges(Long.MAX_VALUE, () -> {});
     nodes.getFirst().killProcess();
     simulation.runFor(TIMEOUT);
 
@@ -281,7 +289,7 @@ final class DamagedSurvivorTest {
   }
 
   static IntStream listDiskChangeCounts() {
-    return IntStream.rangeClosed(1, 100);
+    return IntStream.rangeClosed(1, MAX_DISK_CHANGE_COUNT);
   }
 
   @Test

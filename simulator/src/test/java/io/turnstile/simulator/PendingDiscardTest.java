@@ -1,6 +1,7 @@
 package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.recovery.RecoveryPlan;
@@ -10,6 +11,7 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -78,6 +80,24 @@ final class PendingDiscardTest {
     assertThat(replica.isServing()).isFalse();
     assertThat(getEnd(replica).position().isBefore(end.position().plus(100))).isTrue();
     assertThat(replica.getCore().getStore().findShardCursor(0)).isPresent();
+  }
+
+  @Test
+  void replicaBehindTheLogRetentionSurvivesTheLossOfItsSource() {
+    startNodes(2);
+    SimulatedNode voter = nodes.getFirst();
+    SimulatedNode replica = nodes.getLast();
+    replica.getProcess().setPaused(true);
+    purgeBeyond(voter, getEnd(replica).position().plus(100));
+    replica.getProcess().setPaused(false);
+    simulation.runUntil(() -> getPhase(replica) == Phase.COPYING, TIMEOUT);
+    voter.killProcess();
+    simulation.runFor(TIMEOUT);
+
+    Throwable failure = catchThrowable(() -> planRecovery(replica));
+
+    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("no complete and verified copy");
   }
 
   @Test

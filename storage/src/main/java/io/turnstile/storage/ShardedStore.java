@@ -429,6 +429,20 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Boolean> tryReopenIntactShard(int shardIndex) {
+    return callOnEventLoop(
+        () ->
+            enqueueOperation(
+                shardIndex,
+                () -> {
+                  LostShard lost = lostShards.get(shardIndex);
+                  return lost == null || lost.hasCompactionFailed()
+                      ? CompletableFuture.completedFuture(false)
+                      : reopenLostShard(shardIndex);
+                }));
+  }
+
+  @Override
   public CompletableFuture<Boolean> isShardRecoverable(int shardIndex) {
     return callOnEventLoop(
         () ->

@@ -49,11 +49,25 @@ final class SpareFiles {
   /** See {@link Store#sampleReusableFiles}. */
   FileSample sampleFiles(int shardIndex, Optional<FileInventory> openInventory) {
     List<FileInventory> inventories = loadInventories(shardIndex);
+    Path shardDirectory = directories.getDirectory(shardIndex);
+    List<FileSample.SampledFile> files = new ArrayList<>();
     openInventory
-        .or(() -> loadInventory(directories.getDirectory(shardIndex)))
-        .ifPresent(inventories::add);
-    return FileSample.selectFrom(
-        listFiles(inventories).stream().map(SpareFile::describeFile).distinct().toList());
+        .or(() -> loadInventory(shardDirectory))
+        .ifPresentOrElse(
+            inventories::add, () -> files.addAll(describeFilesWithoutHashes(shardDirectory)));
+    listFiles(inventories).stream().map(SpareFile::describeFile).distinct().forEach(files::add);
+    return FileSample.selectFrom(files);
+  }
+
+  /** The table files in {@code directory} take disk space even if its inventory is unreadable. */
+  private List<FileSample.SampledFile> describeFilesWithoutHashes(Path directory) {
+    List<FileSample.SampledFile> files = new ArrayList<>();
+    for (String name : tryOperation(() -> context.listTableFiles(directory)).orElse(List.of())) {
+      tryOperation(() -> context.disk().getStatus(directory.resolve(name)))
+          .map(status -> new FileSample.SampledFile(name, status.sizeBytes(), Optional.empty()))
+          .ifPresent(files::add);
+    }
+    return files;
   }
 
   /** See {@link Store#linkReusableFiles}. */

@@ -145,6 +145,12 @@ public interface Store {
    */
   CompletableFuture<Boolean> tryReopenShard(int shardIndex);
 
+  /**
+   * Like {@link #tryReopenShard}, but completes with false for a shard that can be open despite
+   * damage: one that was never closed, or whose compaction has failed.
+   */
+  CompletableFuture<Boolean> tryReopenIntactShard(int shardIndex);
+
   /** Returns whether the shard is open, or {@link #tryReopenShard} may open it. */
   CompletableFuture<Boolean> isShardRecoverable(int shardIndex);
 

@@ -12,6 +12,7 @@ import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
+import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -291,6 +292,7 @@ final class FileReuseTest {
 
     waitUntil(() -> getResult(joiner.store.tryReopenShard(0)));
 
+    assertThat(getResult(joiner.store.tryReopenIntactShard(0))).isFalse();
     joiner.lostShards.clear();
     // More files than level 0 admits while compaction is enabled.
     for (int i = 0; i < 70; i++) {
@@ -309,6 +311,21 @@ final class FileReuseTest {
     waitUntil(() -> joiner.lostShards.containsKey(0));
     assertThat(copyShard(0)).containsExactly(getName(table));
     joiner.checkContents(history);
+  }
+
+  /** {@code recover --skip-table-check} counts a lost shard only once it is open again. */
+  @Test
+  void reopensAShardWhoseDamagedBlockFailedARead() throws IOException {
+    flipBitSilently(findLargestTables(getShardDirectory()).getFirst());
+    assertThatThrownBy(() -> joiner.checkContents(history)).isInstanceOf(ShardException.class);
+    waitUntil(() -> joiner.lostShards.containsKey(0));
+    // The store makes no attempt during its LOST_SHARD_RETRY_INTERVAL.
+    long lossNanos = System.nanoTime();
+    waitUntil(() -> System.nanoTime() - lossNanos > Duration.ofSeconds(5).toNanos());
+
+    boolean isOpen = getResult(joiner.store.tryReopenShard(0));
+
+    KnownIssue.expectFailure(() -> assertThat(isOpen).isTrue());
   }
 
   @Test

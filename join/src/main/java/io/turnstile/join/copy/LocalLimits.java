@@ -28,10 +28,15 @@ final class LocalLimits {
   /** For each copy that runs beside its old shard, the size of that shard. */
   private final Map<Integer, Long> replacementBytes = new TreeMap<>();
 
-  /** Since when the copy has lacked only space that old shards and their log take. */
+  /** Since when the copy has lacked disk space. */
   private OptionalLong shortageStartNanos = OptionalLong.empty();
 
   private boolean isBlockedByLog;
+  private boolean isBlockedByOldShards;
+  private boolean needsSpaceOfLog;
+
+  /** From a lasting shortage until all copies have ended, only one replacement is admitted. */
+  private boolean areRepairsSerial;
 
   LocalLimits(CopyContext context) {
     this.context = context;
@@ -59,10 +64,11 @@ final class LocalLimits {
     boolean isAdmitted =
         replacementBytes.isEmpty()
             || replacementBytes.containsKey(shardIndex)
-            || context.hasDiskSpace(
-                sumValues(replacementBytes)
-                    + sizeBytes
-                    + CopyContext.computeReservedBytes(totalBytes + sumValues(oldFileBytes)));
+            || (!areRepairsSerial
+                && context.hasDiskSpace(
+                    sumValues(replacementBytes)
+                        + sizeBytes
+                        + CopyContext.computeReservedBytes(totalBytes + sumValues(oldFileBytes))));
     if (isAdmitted) {
       addReplacement(shardIndex, sizeBytes);
     }
@@ -78,9 +84,9 @@ final class LocalLimits {
   }
 
   /**
-   * Returns true once for each {@link #MIN_SPACE_SHORTAGE_DURATION} that old shards stop the copy.
+   * Returns true once for each {@link #MIN_SPACE_SHORTAGE_DURATION} that the copy lacks disk space.
    */
-  boolean pollShortageByOldShards() {
+  boolean pollSpaceShortage() {
     boolean hasLasted =
         shortageStartNanos.isPresent()
             && context
@@ -104,7 +110,10 @@ final class LocalLimits {
     long logBytes =
         hasSpace ? 0 : context.changeLog().getSegmentBytesThrough(new LogPosition(Long.MAX_VALUE));
     isBlockedByLog = !hasSpace && freeBytes + logBytes >= requiredBytes;
-    if (hasSpace || freeBytes + logBytes + sumValues(replacementBytes) < requiredBytes) {
+    long freeBytesAfterDiscard = hasSpace ? freeBytes : freeBytes + sumValues(replacementBytes);
+    isBlockedByOldShards = !hasSpace && freeBytesAfterDiscard + logBytes >= requiredBytes;
+    needsSpaceOfLog = isBlockedByOldShards && freeBytesAfterDiscard < requiredBytes;
+    if (hasSpace) {
       shortageStartNanos = OptionalLong.empty();
     } else if (shortageStartNanos.isEmpty()) {
       shortageStartNanos = OptionalLong.of(context.transfer().getNowNanos());
@@ -135,11 +144,30 @@ final class LocalLimits {
     return isBlockedByLog;
   }
 
+  /** Like {@link #isBlockedByLog}, but also counts the old shards of the admitted replacements. */
+  boolean isBlockedByOldShards() {
+    return isBlockedByOldShards;
+  }
+
+  /** Returns whether {@link #isBlockedByOldShards} holds only because it counts the log. */
+  boolean needsSpaceOfLog() {
+    return needsSpaceOfLog;
+  }
+
+  boolean areRepairsSerial() {
+    return areRepairsSerial;
+  }
+
+  void serializeRepairs() {
+    areRepairsSerial = true;
+  }
+
   private static long sumValues(Map<Integer, Long> bytesByShard) {
     return bytesByShard.values().stream().mapToLong(Long::longValue).sum();
   }
 
   void clearWaitReasons() {
+    areRepairsSerial = false;
     shortageStartNanos = OptionalLong.empty();
     context.transfer().progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
     context.transfer().progress().clearWaitReason(CopyLimit.DISK_SPACE);

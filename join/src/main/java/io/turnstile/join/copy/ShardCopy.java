@@ -84,7 +84,6 @@ final class ShardCopy {
   private final Runnable onInstalled;
   private final StepRunner steps;
   private final long createdNanos;
-  private final long oldFileBytes;
 
   /** Keeps the log that continues from the snapshot, or from any snapshot that may be offered. */
   private final ChangeLog.Pin pin;
@@ -100,6 +99,7 @@ final class ShardCopy {
   /** The next snapshot must not be older, because the log before it is no longer pinned. */
   private LogPosition minimumPosition = LogPosition.ZERO;
 
+  private long oldFileBytes;
   private int installationFailureCount;
   private int sourceFailureCount;
   private boolean wasInstalled;
@@ -108,6 +108,9 @@ final class ShardCopy {
   private boolean hasOldShard;
 
   private boolean needsSpaceOfOldShard;
+  private boolean isAwaitingAdmission;
+  private boolean isReopeningRequested;
+  private boolean hasTriedRequestedReopening;
   private boolean wasLostSinceReopening;
   private boolean isCancelled;
   private State state = State.PREPARING;
@@ -129,11 +132,24 @@ final class ShardCopy {
     steps.runStep(
         "open a snapshot of shardIndex=" + shardIndex,
         () -> {
-          if (oldFileBytes > 0
+          isAwaitingAdmission = false;
+          if (isReopeningRequested && !hasTriedRequestedReopening && shouldKeepOldShard()) {
+            return reopenIfIntact();
+          }
+          if ((oldFileBytes > 0 || services.localLimits().areRepairsSerial())
               && shouldKeepOldShard()
               && !services.localLimits().tryAddReplacement(shardIndex, oldFileBytes)) {
-            return CompletableFuture.<Optional<SnapshotManifest>>failedFuture(
-                new IllegalStateException("the copies of other shards need the free disk space"));
+            isAwaitingAdmission = true;
+            // The admitted copy never ends if it has no source and its old shard is damaged.
+            return services
+                .sources()
+                .findAvailableSource(shardIndex)
+                .<Optional<SnapshotManifest>>thenApply(
+                    _ -> {
+                      throw new IllegalStateException(
+                          "the copies of other shards need the free disk space");
+                    })
+                .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop());
           }
           return openSnapshot()
               .thenApply(Optional::of)
@@ -150,6 +166,83 @@ final class ShardCopy {
 
   boolean isDownloadingBesideOldShard() {
     return hasOldShard && state == State.DOWNLOADING;
+  }
+
+  /** Includes an attempt to reopen the old shard. */
+  boolean isInstalling() {
+    return state == State.INSTALLING;
+  }
+
+  /** Deletes the download, and waits for a new admission. */
+  void suspendDownload() {
+    Download suspended = Objects.requireNonNull(download);
+    stopDownload();
+    snapshot = null;
+    transfer.deleteDirectory(suspended.getSnapshot().getDirectory());
+    resetProgress(suspended.getManifest());
+    services.localLimits().setOldFileBytes(shardIndex, oldFileBytes);
+    services.localLimits().removeReplacement(shardIndex);
+    restart("the copy of another shard needs the disk space of its download");
+  }
+
+  /**
+   * Makes the copy try once to end with its closed old shard. Returns whether this call has caused
+   * such an attempt.
+   */
+  boolean requestReopening() {
+    if (hasTriedRequestedReopening || !shouldKeepOldShard() || isOldShardOpen()) {
+      return false;
+    }
+    boolean isFirstRequest = !isReopeningRequested;
+    isReopeningRequested = true;
+    if (isDownloadingBesideOldShard()) {
+      restart("its copy lacks disk space, so its old files are checked first");
+      return true;
+    }
+    return isFirstRequest && state == State.PREPARING;
+  }
+
+  /**
+   * Lets a waiting copy skip the admission, and discard its closed shard once it has a snapshot.
+   */
+  void allowDiscardIfPinningLog() {
+    if (state == State.PREPARING && shouldKeepOldShard() && !isOldShardOpen()) {
+      logger.warn(
+          "Discarding the old files of shardIndex={} once a node offers it, because the copy needs the disk space of their log",
+          shardIndex);
+      needsSpaceOfOldShard = true;
+    }
+  }
+
+  private boolean isOldShardOpen() {
+    return context.store().findShardCursor(shardIndex).isPresent();
+  }
+
+  /** Completes empty if the old shard is open again, and fails otherwise. */
+  private CompletableFuture<Optional<SnapshotManifest>> reopenIfIntact() {
+    hasTriedRequestedReopening = true;
+    return awaitReopening(
+        lastOperation
+            .handle((_, _) -> true)
+            .thenCompose(_ -> measureOldFilesIfUnknown())
+            .handle((_, _) -> true)
+            .thenCompose(_ -> context.store().tryReopenIntactShard(shardIndex)),
+        new IllegalStateException("the old files are not intact"));
+  }
+
+  /** The errors that lost the shard can have failed the first measurement. */
+  private CompletableFuture<Void> measureOldFilesIfUnknown() {
+    return context
+        .store()
+        .sampleReusableFiles(shardIndex)
+        .thenAcceptAsync(
+            sample -> {
+              if (oldFileBytes == 0 && !isCancelled) {
+                oldFileBytes = sample.totalBytes();
+                services.localLimits().setOldFileBytes(shardIndex, oldFileBytes);
+              }
+            },
+            transfer.loop());
   }
 
   /** The disk cannot hold both. Discards the old shard if the source still has its snapshot. */
@@ -199,6 +292,10 @@ final class ShardCopy {
    * complete files are reused.
    */
   void releasePinnedLog() {
+    if (isAwaitingAdmission) {
+      minimumPosition = context.changeLog().getLastBounds().end().position();
+      pin.moveTo(minimumPosition);
+    }
     if (download == null || state == State.INSTALLING || state == State.LOST_WHILE_INSTALLING) {
       return;
     }
@@ -299,8 +396,13 @@ final class ShardCopy {
         || !(Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException)) {
       return CompletableFuture.failedFuture(failure);
     }
+    return awaitReopening(context.store().tryReopenShard(shardIndex), failure);
+  }
+
+  /** Completes empty if {@code reopening} opens the shard, and with {@code failure} otherwise. */
+  private CompletableFuture<Optional<SnapshotManifest>> awaitReopening(
+      CompletableFuture<Boolean> reopening, Throwable failure) {
     state = State.INSTALLING;
-    CompletableFuture<Boolean> reopening = context.store().tryReopenShard(shardIndex);
     lastOperation = reopening;
     return reopening.thenComposeAsync(
         isOpen -> {
@@ -319,17 +421,19 @@ final class ShardCopy {
       return;
     }
     logger.info(
-        "Using the old files of shardIndex={} again, because no other node offers it", shardIndex);
+        "Using the old files of shardIndex={} again, because no other node offers it{}",
+        shardIndex,
+        isReopeningRequested ? ", or its copy lacks disk space" : "");
     if (hasOldShard) {
       stopDownload();
       Optional.ofNullable(snapshot)
           .map(PartialSnapshot::getDirectory)
           .ifPresent(transfer::deleteDirectory);
-      transfer
-          .progress()
-          .setShard(shardIndex, new CopyProgress.Shard(0, oldFileBytes, 0, 0, oldFileBytes));
       transfer.progress().clearWaitReason(CopyLimit.DISK_ERROR);
     }
+    transfer
+        .progress()
+        .setShard(shardIndex, new CopyProgress.Shard(0, oldFileBytes, 0, 0, oldFileBytes));
     pin.cancel();
     onInstalled.run();
   }
@@ -380,13 +484,17 @@ final class ShardCopy {
     finishReopening();
   }
 
-  private void createSnapshot(SnapshotManifest manifest) {
-    transfer.progress().setEstimatedBytes(manifest.sourceStoreBytes());
+  private void resetProgress(SnapshotManifest manifest) {
     transfer
         .progress()
         .setShard(
             shardIndex,
             new CopyProgress.Shard(manifest.sourceNodeId(), 0, 0, 0, manifest.getSizeBytes()));
+  }
+
+  private void createSnapshot(SnapshotManifest manifest) {
+    transfer.progress().setEstimatedBytes(manifest.sourceStoreBytes());
+    resetProgress(manifest);
     // The name is unique, so that the deletion of an earlier attempt cannot affect this one.
     Path directory =
         SnapshotCopier.getIncomingDirectory(context)

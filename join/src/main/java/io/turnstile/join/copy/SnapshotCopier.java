@@ -359,12 +359,70 @@ public final class SnapshotCopier {
       isLogReleaseDue = false;
       copies.values().forEach(ShardCopy::releasePinnedLog);
     }
-    copies.values().stream()
-        .filter(ShardCopy::isDownloadingBesideOldShard)
-        .findFirst()
-        .filter(_ -> localLimits.pollShortageByOldShards())
-        .ifPresent(ShardCopy::discardOldShardForSpace);
+    if (localLimits.pollSpaceShortage() && !tryFreeSpaceWithoutDiscard()) {
+      discardOldShardsForSpace();
+    }
     startQueuedCopies();
+  }
+
+  /**
+   * Reopens the lost shards that are intact, and suspends all repairs but one. Returns false if
+   * nothing of that remains to be done.
+   */
+  private boolean tryFreeSpaceWithoutDiscard() {
+    boolean canFreeSpace = !localLimits.areRepairsSerial() && !queuedShards.isEmpty();
+    localLimits.serializeRepairs();
+    List.copyOf(queuedShards).forEach(this::dequeueIfPinningLog);
+    for (ShardCopy copy : listDownloadsBesideOldShards().stream().skip(1).toList()) {
+      copy.suspendDownload();
+      canFreeSpace = true;
+    }
+    for (Map.Entry<Integer, ShardCopy> entry : copies.entrySet()) {
+      canFreeSpace |= requestReopening(entry.getKey(), entry.getValue());
+      canFreeSpace |= entry.getValue().isInstalling();
+    }
+    return canFreeSpace;
+  }
+
+  /** A closed shard that can be reopened pins the whole log, and only its copy can release that. */
+  private void dequeueIfPinningLog(int shardIndex) {
+    steps.runStep(
+        "look up the old shardIndex=" + shardIndex,
+        () -> context.store().isShardRecoverable(shardIndex),
+        isRecoverable -> {
+          if (isRecoverable
+              && context.store().findShardCursor(shardIndex).isEmpty()
+              && queuedShards.remove(shardIndex)) {
+            ShardCopy copy = createCopy(shardIndex);
+            var _ = requestReopening(shardIndex, copy);
+            copy.start();
+          }
+        });
+  }
+
+  /** A shard that is lost again soon after its reopening needs a copy, although its files open. */
+  private boolean requestReopening(int shardIndex, ShardCopy copy) {
+    FailedRepair repair = failedRepairs.get(shardIndex);
+    return (repair == null || transfer.hasElapsed(MAX_REPAIR_BACKOFF, repair.endNanos()))
+        && copy.requestReopening();
+  }
+
+  private void discardOldShardsForSpace() {
+    List<ShardCopy> downloads = listDownloadsBesideOldShards();
+    if (localLimits.isBlockedByOldShards() && !downloads.isEmpty()) {
+      downloads.getFirst().discardOldShardForSpace();
+      if (localLimits.needsSpaceOfLog()) {
+        copies.values().forEach(ShardCopy::allowDiscardIfPinningLog);
+      }
+    }
+  }
+
+  /** The download with the fewest missing bytes comes first. */
+  private List<ShardCopy> listDownloadsBesideOldShards() {
+    return copies.values().stream()
+        .filter(ShardCopy::isDownloadingBesideOldShard)
+        .sorted(Comparator.comparingLong(copy -> copy.getMissingBytes().orElse(0)))
+        .toList();
   }
 
   private ShardCopy createCopy(int shardIndex) {
