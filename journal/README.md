@@ -463,6 +463,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A load ignores protected ranges after eight waits](bug-load-ignores-ninth-protected-range.md)
 - [An update of a parent row can wait for a commit with many foreign key checks](bug-parent-update-awaits-commit.md)
 - [A staged update of a parent row aborted a load of its children](bug-staged-parent-update-aborts-load.md)
+- [A staged schema change made large statements retry without end](bug-staged-schema-change-livelock.md)
 - [A staged write ignored row locks](bug-staged-write-ignores-row-locks.md)
 - [The background scan of advisory leases always failed](bug-lease-scan-always-failed.md)
 - [A rolling restart stopped the cluster after a voter had copied its data](bug-ready-before-promotion.md)

@@ -87,6 +87,13 @@ public interface Transaction extends AutoCloseable {
    */
   CompletableFuture<Void> stageWritesIfNeeded();
 
+  /**
+   * Excludes the first 4,096 keys that {@link #get} reads in {@code relationId} from staging. The
+   * commit validates them, so they conflict with committed writes only, and not with open stages.
+   * Replaces the argument of an earlier call.
+   */
+  default void retainPointReads(long relationId) {}
+
   Savepoint createSavepoint();
 
   /**

@@ -163,6 +163,30 @@ final class SlowRefreshTest {
     KnownIssue.expectFailure(() -> assertThat(wasUpdateBlocked).containsOnly(false));
   }
 
+  @Test
+  void updatesOfTheOnlyParentRowAwaitNoUnstagedLoad() {
+    cluster.commitPut(1, PARENT_KEY, 0);
+    Transaction load = cluster.beginStrict(1);
+    assertThat(load.containsKey(PARENT_KEY)).isTrue();
+    load.put(createKey(1, 1), TestKeys.encodeValue(1));
+    // Simulates the time that a load of many rows takes to repeat its reads and build its commit.
+    cluster.nodes.get(1).environment.setWorkerDelay(() -> Duration.ofSeconds(2));
+    cluster.commitPut(2, PARENT_KEY, 1);
+    CompletableFuture<LogPosition> commit = load.commit();
+    List<Boolean> wasUpdateBlocked = new ArrayList<>();
+
+    for (int i = 0; i < 120 && !commit.isDone(); i++) {
+      CompletableFuture<LogPosition> update =
+          cluster.runWithRetries(2, writer -> writer.put(PARENT_KEY, TestKeys.encodeValue(2)));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      wasUpdateBlocked.add(!update.isDone());
+    }
+
+    assertThat(commit).isCompleted();
+    assertThat(wasUpdateBlocked).startsWith(false);
+    KnownIssue.expectFailure(() -> assertThat(wasUpdateBlocked).containsOnly(false));
+  }
+
   /** The mover rewrites the range with the values that its readers already see. */
   @Test
   void moverDoesNotAbortAProtectedRead() {

@@ -220,6 +220,32 @@ final class StagedLockingTest {
     cluster.assertFails(reader.commit(), Reason.CONFLICT);
   }
 
+  /** Relation 1 stands for the catalog. The fourth attempt should either wait or commit. */
+  @Test
+  void fourthAttemptDoesNotLoseToAStageInAnUnlockableRelation() {
+    Transaction migration = stageRows();
+    cluster.simulation.runFor(WAIT_DURATION);
+    var history = ClientHistory.create(relationId -> relationId != 1);
+    boolean[] hasAttemptFailed = new boolean[4];
+
+    for (int i = 0; i < hasAttemptFailed.length; i++) {
+      try (Transaction attempt = cluster.beginStrict(2, history)) {
+        cluster.simulation.await(attempt.lockRelations(Set.of()));
+        attempt.put(createKey(1, LISTED_ROW), new byte[1500]);
+        attempt.put(createKey(2, 0), encodeValue(2));
+        CompletableFuture<?> commit = attempt.commit();
+        cluster.simulation.runFor(WAIT_DURATION);
+        hasAttemptFailed[i] = commit.isCompletedExceptionally();
+        if (hasAttemptFailed[i]) {
+          cluster.assertFails(commit, Reason.CONFLICT);
+        }
+      }
+    }
+
+    cluster.simulation.await(migration.commit());
+    KnownIssue.expectFailure(() -> assertThat(hasAttemptFailed).contains(false));
+  }
+
   private Transaction protectRange(ClientHistory history) {
     Transaction reader = cluster.beginStrict(2, history);
     cluster.simulation.await(cluster.runStatement(reader, 1, () -> scanRow(reader, LISTED_ROW)));

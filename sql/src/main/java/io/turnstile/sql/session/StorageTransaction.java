@@ -311,6 +311,8 @@ final class StorageTransaction {
     }
     Transaction started = StatementContext.getResult(future);
     transaction = started;
+    // No retry can lock the catalog, so a staged read would lose to an open stage on every attempt.
+    started.retainPointReads(Catalog.RELATION_ID);
     initialSavepoint = started.createSavepoint();
     started.setLockTimeout(settings.getLockTimeout());
     context.await(started.lockRelations(Set.of()));

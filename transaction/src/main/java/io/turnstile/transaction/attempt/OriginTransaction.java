@@ -185,6 +185,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void retainPointReads(long relationId) {
+    reads.retainPointReads(relationId);
+  }
+
+  @Override
   public Savepoint createSavepoint() {
     return writes.createMark(remote.getKeyLockCount());
   }

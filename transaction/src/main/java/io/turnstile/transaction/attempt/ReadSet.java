@@ -31,6 +31,7 @@ public final class ReadSet {
   private static final int MAX_CACHED_VALUE_BYTES = 256 << 10;
   private static final int MAX_RECORDED_PROBE_COUNT = 20_000;
   private static final int RELATION_READ_SLICE_BYTES = 1 << 20;
+  private static final int MAX_RETAINED_READ_COUNT = 4096;
 
   /** One recorded read. */
   sealed interface Read {
@@ -266,6 +267,7 @@ public final class ReadSet {
   private long heapBytes;
   private long cachedValueBytes;
   private boolean isIncomplete;
+  private OptionalLong retainedRelationId = OptionalLong.empty();
 
   /** No {@link RevocableRead} from this index on is still validated. */
   private int revocableEndIndex;
@@ -428,6 +430,17 @@ public final class ReadSet {
     }
   }
 
+  /** Makes {@link #removePrefixReads} keep the first point reads of {@code relationId}. */
+  void retainPointReads(long relationId) {
+    retainedRelationId = OptionalLong.of(relationId);
+  }
+
+  private boolean isRetainable(Read read) {
+    return read instanceof PointRead point
+        && retainedRelationId.isPresent()
+        && Keys.getRelationId(point.key()) == retainedRelationId.getAsLong();
+  }
+
   /** Removes and returns the reads from {@code fromIndex} on that markers can stand for. */
   List<PrefixRead> removePrefixReads(int fromIndex) {
     List<Read> candidates = List.copyOf(getReadsFrom(fromIndex));
@@ -437,8 +450,16 @@ public final class ReadSet {
     coveringReadsByRelationId.putAll(coveringReads);
     cachedValueBytes = 0;
     List<PrefixRead> removed = new ArrayList<>();
+    long retainedCount = reads.stream().filter(this::isRetainable).count();
     for (Read read : candidates) {
-      if (read instanceof RevocableRead
+      if (read instanceof PointRead point
+          && isRetainable(point)
+          && retainedCount < MAX_RETAINED_READ_COUNT) {
+        var uncached = new PointRead(point.key(), point.keyHash(), seed, point.digest(), null);
+        pointsByHash.put(point.keyHash(), uncached);
+        addRead(uncached);
+        retainedCount++;
+      } else if (read instanceof RevocableRead
           || (read instanceof RangeRead scan
               && !(scan.isComplete && Keys.isPrefixRange(scan.range)))) {
         addRead(read);
