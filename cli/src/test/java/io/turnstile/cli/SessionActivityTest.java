@@ -152,6 +152,7 @@ final class SessionActivityTest {
     "SELECT * FROM stock WHERE id = 1 FOR UPDATE NOWAIT, 55P03, 00000",
     "SET LOCAL lock_timeout = 50; UPDATE stock SET amount = 5 WHERE id < 2, 55P03, 00000",
     "SET LOCAL statement_timeout = 500; SELECT * FROM stock FOR UPDATE, 57014, 00000",
+    "SELECT nextval('tickets') + (SELECT amount FROM stock WHERE id = 1 FOR UPDATE NOWAIT), 55P03, 40001",
     "SELECT 1 / amount FROM stock WHERE id = 1, 22012, 40001"
   })
   void readsOfAFailedStatementConflictOnlyIfItsErrorIsAResult(
@@ -161,6 +162,7 @@ final class SessionActivityTest {
     Queries.execute(
         holder,
         "DROP TABLE IF EXISTS stock; CREATE TABLE stock (id int PRIMARY KEY, amount int); INSERT INTO stock VALUES (1, 0), (2, 0); SET turnstile.idle_lock_timeout = '10min'");
+    Queries.execute(holder, "CREATE SEQUENCE IF NOT EXISTS tickets");
     Queries.execute(holder, "BEGIN; UPDATE stock SET amount = 1 WHERE id = 1");
     Queries.execute(buyer, "BEGIN; UPDATE stock SET amount = 1 WHERE id = 2; SAVEPOINT a");
     assertThat(tryExecute(buyer, statement)).isEqualTo(expectedState);

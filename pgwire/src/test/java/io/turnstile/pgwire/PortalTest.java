@@ -447,6 +447,7 @@ final class PortalTest extends ServerTestBase {
   @ValueSource(
       strings = {
         "id FROM items WHERE id + 0 = current_setting('app.id')::int FOR UPDATE",
+        "current_setting('app.id') FROM (SELECT * FROM items ORDER BY total FOR UPDATE) q",
         "* FROM (SELECT current_setting('app.id') FROM items FOR UPDATE) q"
       })
   void conditionsAndSubqueriesOfALockingCursorStillIgnoreALaterSetting(String query)

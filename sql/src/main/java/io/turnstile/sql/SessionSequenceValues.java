@@ -24,6 +24,7 @@ public final class SessionSequenceValues {
 
   private Map<Long, Entry> valuesBySequenceId = Map.of();
   private boolean isMapShared = true;
+  private long changeCount;
 
   private @Nullable SequenceDefinition lastSequence;
 
@@ -52,6 +53,12 @@ public final class SessionSequenceValues {
       isMapShared = false;
     }
     valuesBySequenceId.put(sequenceId, entry);
+    changeCount++;
+  }
+
+  /** Returns a number that increases with each recorded value. */
+  long getChangeCount() {
+    return changeCount;
   }
 
   /** Records a result of {@code nextval}, which also selects the sequence of {@code lastval}. */

@@ -43,10 +43,14 @@ public final class StatementRepeater {
             transaction,
             context,
             start -> {
+              long sequenceChangeCount = context.getSequenceValues().getChangeCount();
               try {
                 return finishRun(transaction, context, start, shouldLock, statement.get());
               } catch (SqlException | TransactionException e) {
-                if (canDiscardReads && canEndLockWait(e)) {
+                // After the rollback, currval still shows how often the reads led to nextval.
+                if (canDiscardReads
+                    && canEndLockWait(e)
+                    && context.getSequenceValues().getChangeCount() == sequenceChangeCount) {
                   transaction.discardReadsAtRollback(start);
                 }
                 throw e;
