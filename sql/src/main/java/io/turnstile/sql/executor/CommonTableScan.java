@@ -31,11 +31,12 @@ public record CommonTableScan(
   }
 
   /** The rows that any scan has read so far. */
-  private static final class LazyRows {
+  private static final class LazyRows implements CachedRows, ResultCache.CursorOwner {
     private final Frame frame;
     private final QueryPlan query;
     private final MemoryReservation memory;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
+    private final Runnable cursorCloser = this::closeCursor;
     private @Nullable RowCursor cursor;
     private @Nullable SqlException error;
 
@@ -44,11 +45,12 @@ public record CommonTableScan(
       this.query = query;
       this.memory = memory;
       cursor = query.root().open(frame);
-      frame.addCursorCloser(this::closeCursor);
+      frame.addCursorCloser(cursorCloser);
     }
 
     /** Returns null after the last row; {@code index} is at most the number of rows read so far. */
-    @Nullable Object @Nullable [] findRow(int index) {
+    @Override
+    public @Nullable Object @Nullable [] findRow(int index) {
       if (index == rows.size() && cursor != null) {
         // If the error was deferred, the cursor would continue after the row that failed.
         if (error != null) {
@@ -69,10 +71,12 @@ public record CommonTableScan(
       return index < rows.size() ? rows.get(index) : null;
     }
 
-    private void closeCursor() {
+    @Override
+    public void closeCursor() {
       if (cursor != null) {
         cursor.close();
         cursor = null;
+        frame.removeCursorCloser(cursorCloser);
       }
     }
   }
@@ -90,7 +94,7 @@ public record CommonTableScan(
             frame,
             memory -> {
               if (shouldComputeLazily) {
-                return new LazyRows(frame, query, memory)::findRow;
+                return new LazyRows(frame, query, memory);
               }
               List<@Nullable Object[]> allRows = query.collectRows(frame, memory);
               return index -> index < allRows.size() ? allRows.get(index) : null;

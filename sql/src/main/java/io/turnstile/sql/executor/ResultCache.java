@@ -14,7 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param slot where the result is kept
  */
 public record ResultCache(int slot, int[] dependencySlots) {
-  private record Entry(@Nullable Object[] dependencies, Object result, MemoryReservation memory) {}
+  /** A result whose cursor must close when the cache discards it. */
+  interface CursorOwner {
+    void closeCursor();
+  }
+
+  private record Entry(@Nullable Object[] dependencies, Object result, MemoryReservation memory) {
+    void releaseResources() {
+      if (result instanceof CursorOwner owner) {
+        owner.closeCursor();
+      }
+      memory.close();
+    }
+  }
 
   @SuppressWarnings("unchecked") // Each slot belongs to one caller, with one result type.
   <T> T getResult(Frame frame, Function<MemoryReservation, T> computation) {
@@ -25,7 +37,7 @@ public record ResultCache(int slot, int[] dependencySlots) {
         }
         return (T) entry.result;
       }
-      entry.memory.close();
+      entry.releaseResources();
     }
     var memory = new MemoryReservation(frame);
     T result;
@@ -57,7 +69,7 @@ public record ResultCache(int slot, int[] dependencySlots) {
 
   void discardResult(Frame frame) {
     if (frame.getSlots()[slot] instanceof Entry entry) {
-      entry.memory.close();
+      entry.releaseResources();
       frame.getSlots()[slot] = null;
     }
   }
