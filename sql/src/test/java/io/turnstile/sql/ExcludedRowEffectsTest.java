@@ -66,6 +66,9 @@ WITH q AS (SELECT * FROM seat FOR UPDATE) SELECT id FROM q WHERE id = 2 | 2 | ""
 SELECT id FROM (SELECT id FROM (SELECT id FROM seat ORDER BY id FOR UPDATE) a UNION ALL SELECT 0) q LIMIT 1 | 1 | 2;3;4;5
 WITH RECURSIVE r AS (SELECT 0 id UNION ALL SELECT (SELECT id FROM seat WHERE id > r.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) FROM r WHERE id IS NOT NULL) SELECT id FROM r WHERE id > 0 LIMIT 1 | 1 | 2;3;4;5
 SELECT (WITH c AS (SELECT id FROM seat WHERE id > g ORDER BY id FOR UPDATE) SELECT id FROM c WHERE id > 0 LIMIT 1) FROM generate_series(0, 2, 2) g | 1;3 | 2;4;5
+SELECT * FROM ((SELECT id FROM seat) INTERSECT SELECT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1 | 1 | 2;3;4;5
+SELECT * FROM (SELECT id FROM (SELECT * FROM seat FOR UPDATE) a INTERSECT ALL SELECT price FROM seat INTERSECT SELECT 2) q WHERE id + 1 = 3 | 2 | 1;3;4;5
+SELECT * FROM (SELECT id FROM (SELECT * FROM seat FOR UPDATE) a EXCEPT SELECT 2) q WHERE id = 1 | 1 | ""
 """)
   void takesTheRowLocksThatPostgresTakes(
       String query, String expectedRows, String expectedFreeIds) {
@@ -122,7 +125,6 @@ SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)
   @ValueSource(
       strings = {
         "SELECT * FROM (SELECT * FROM seat FOR UPDATE) q WHERE id + 0 * random() = 1",
-        "SELECT * FROM ((SELECT id FROM seat) INTERSECT SELECT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1",
         "SELECT (SELECT id FROM (SELECT DISTINCT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = g) FROM generate_series(1, 1) g"
       })
   void someConditionsStillFollowTheRowLocks(String query) {

@@ -10,6 +10,7 @@ import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.RowSource;
 import io.turnstile.sql.executor.SetOperators.Append;
+import io.turnstile.sql.executor.SetOperators.MultisetMatch;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.StreamingOperators.Distinct;
@@ -309,6 +310,13 @@ final class JoinRewriter {
       return !isCorrelated
           && node.getInputs().stream().allMatch(input -> canEnterUnionInput(input, condition));
     }
+    if (node instanceof MultisetMatch match && match.isIntersection()) {
+      PlanNode left = match.left() instanceof Distinct distinct ? distinct.input() : match.left();
+      return !isCorrelated
+          && !containsExcept(match)
+          && canEnterUnionInput(left, condition)
+          && canEnterUnionInput(match.right(), condition);
+    }
     if (state.findFilterPlanner(node).isPresent()) {
       return true;
     }
@@ -407,6 +415,13 @@ final class JoinRewriter {
           Optional.of(
               new Append(
                   filterUnionInput(first, conditions), filterUnionInput(second, conditions)));
+      case MultisetMatch match when match.isIntersection() ->
+          Optional.of(
+              new MultisetMatch(
+                  true,
+                  filterIntersectionInput(match.left(), conditions),
+                  filterIntersectionInput(match.right(), conditions),
+                  match.columns()));
       // The set-returning functions.
       case NestedLoop loop ->
           filterBelowEffects(loop.outer(), conditions)
@@ -450,6 +465,22 @@ final class JoinRewriter {
     return filterBelowEffects(input.input(), pushedConditions)
         .map(node -> new Projection(node, input.expressions(), input.slots()))
         .orElse(input);
+  }
+
+  /** PostgreSQL pushes no condition into a tree of set operations that has an {@code EXCEPT}. */
+  private static boolean containsExcept(PlanNode node) {
+    return (node instanceof MultisetMatch match && !match.isIntersection())
+        || (!(node instanceof CommonTableScan)
+            && node.getInputs().stream().anyMatch(JoinRewriter::containsExcept));
+  }
+
+  private PlanNode filterIntersectionInput(PlanNode input, List<Expression> conditions) {
+    return switch (input) {
+      case Distinct distinct ->
+          new Distinct(filterIntersectionInput(distinct.input(), conditions), distinct.keys());
+      case Projection projection -> filterUnionInput(projection, conditions);
+      default -> input;
+    };
   }
 
   private static int getPushDepth(Expression condition) {
