@@ -12,6 +12,10 @@ Of 189 queries on real nodes, all return the rows and hold the locks of PostgreS
 
 **Still open.** A cursor or portal computes all rows of a statement with effects on the session before it returns the first.
 
+**Failed attempt.** `DataStatement` computed such rows at each fetch if the statement had no other effect. Two tests failed: `PortalTest.boundQueryWithEffectsSeesNoLaterWrite`
+and `portalThatWasBoundBeforeASavepointKeepsItsAdvisoryLocks`. On a real node, a transaction that got its lock in a `FETCH` then read a stale row and got `40001`, because only the statement's
+execution advances the snapshot after a grant. The change was undone. A fix must repeat that step, and the undoing of locks after a conflict or timeout, at every fetch.
+
 **Cost.** None is known.
 
 **Test.** `ExcludedRowEffectsTest.takesTheAdvisoryLocksThatPostgresTakes`, and `someQueriesStillTakeAdvisoryLocksForUnreadRows` for the open form.
