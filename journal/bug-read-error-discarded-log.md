@@ -20,4 +20,6 @@ could supply the shards, and discarded in the first round. Only a repair or a pu
 If no peer has the first of two damaged entries, the second is not repaired, so the segment is discarded.
 If no single peer has all shards at the log's end, the node keeps its log and waits. The answer to `join.describeShards` has a new field.
 
+A [later fix](bug-log-discarded-on-one-witness.md) requires more peers, and keeps an archive's log without a timeout.
+
 **Tests.** `DamageDiscardTest`, and in `SegmentedChangeLogTest` the `discard...` and `recheck...` tests and `failedReadAheadIsNoDamageOfTheRequestedEntry`.

@@ -133,10 +133,13 @@ public interface ChangeLog {
   void recheckDamage();
 
   /**
-   * Returns whether a revocable pin keeps the whole log, as for an archive whose unread log begins
-   * on a peer.
+   * Returns whether a revocable pin keeps the whole log, as for a reader whose unread log begins on
+   * a peer.
    */
   boolean isStartRevocablyPinned();
+
+  /** Returns the position of the oldest archive pin, or {@link LogPosition#MAX}. */
+  LogPosition getArchivePinPosition();
 
   /** Reports that no peer has repaired the batch after {@code damage}. Does not block. */
   void markUnrepairable(Cursor damage);
@@ -152,13 +155,16 @@ public interface ChangeLog {
    * irrevocable one needs the damaged batches, and would wait without end. Ends that segment, so
    * that the peer and the pins can pass it before a later call. Blocks.
    *
-   * @param peerPosition a peer durably has this log's commits through here; nothing later is purged
+   * @param peerPositions nothing after the highest is purged. A segment that the shards need and
+   *     that has an I/O error, which can end, must also be within the quorum's position.
    * @param appliedPosition what this node's shards have applied. If that includes the damage, pins
    *     keep the segment, because a peer may have discarded its own log on the evidence of these
    *     shards.
-   * @param canRevokePins whether batches that a revocable pin keeps may be purged
+   * @param canRevokePins whether batches that a revocable pin keeps may be purged. An archive's pin
+   *     is never overridden.
    */
-  void discardDamage(LogPosition peerPosition, LogPosition appliedPosition, boolean canRevokePins);
+  void discardDamage(
+      PeerPositions peerPositions, LogPosition appliedPosition, boolean canRevokePins);
 
   /**
    * Calls {@code listener} serially and in order for each committed batch. It must return quickly.
@@ -173,6 +179,9 @@ public interface ChangeLog {
    * space.
    */
   Pin createRevocablePin(LogPosition position);
+
+  /** Like {@link #createRevocablePin}, but only a lack of disk space revokes it, never damage. */
+  Pin createArchivePin(LogPosition position);
 
   /** Reports the size of the node's shards, which adaptive retention follows. */
   void setDataBytes(long sizeBytes);

@@ -27,11 +27,13 @@ final class RetentionPolicy {
 
   private final class PositionPin implements ChangeLog.Pin {
     private final boolean isRevocable;
+    private final boolean isForArchive;
     private volatile LogPosition position;
 
-    PositionPin(LogPosition position, boolean isRevocable) {
+    PositionPin(LogPosition position, boolean isRevocable, boolean isForArchive) {
       this.position = position;
       this.isRevocable = isRevocable;
+      this.isForArchive = isForArchive;
     }
 
     @Override
@@ -59,9 +61,22 @@ final class RetentionPolicy {
     if (!isRevocable && purgeStartNanos.isEmpty()) {
       purgeStartNanos = OptionalLong.of(clock.getMonotonicNanos() + PIN_CREATION_TIMEOUT.toNanos());
     }
-    var pin = new PositionPin(position, isRevocable);
+    var pin = new PositionPin(position, isRevocable, /* isForArchive= */ false);
     pins.add(pin);
     return pin;
+  }
+
+  synchronized ChangeLog.Pin createArchivePin(LogPosition position) {
+    var pin = new PositionPin(position, /* isRevocable= */ true, /* isForArchive= */ true);
+    pins.add(pin);
+    return pin;
+  }
+
+  LogPosition getArchivePinPosition() {
+    return pins.stream()
+        .filter(pin -> pin.isForArchive)
+        .map(pin -> pin.position)
+        .reduce(LogPosition.MAX, LogPosition::min);
   }
 
   /**

@@ -609,9 +609,10 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   @Override
   public void discardDamage(
-      LogPosition peerPosition, LogPosition appliedPosition, boolean canRevokePins) {
+      PeerPositions peerPositions, LogPosition appliedPosition, boolean canRevokePins) {
     synchronized (maintenanceLock) {
-      Optional<LogPosition> damaged = findDamage().map(Cursor::position);
+      Optional<SegmentReader.Location> location = Optional.ofNullable(reader.getDamage());
+      Optional<LogPosition> damaged = location.map(damage -> damage.cursor().position());
       Segment segment = damaged.flatMap(writer::findSegment).orElse(null);
       if (segment == null) {
         return;
@@ -629,9 +630,16 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       sync();
       // A concurrent flush can have extended the segment.
       LogPosition end = writer.findSegment(damaged.get()).orElseThrow().end().position();
-      if (end.isAfter(peerPosition)
+      if (end.isAfter(peerPositions.highest())
+          || end.isAfter(retention.getArchivePinPosition())
           || (!isDamageAwaited && retention.hasPinBefore(end))
           || (!canRevokePins && retention.hasRevocablePinBefore(end))) {
+        return;
+      }
+      if (retention.hasPinBefore(end)
+          && end.isAfter(peerPositions.quorum())
+          && !reader.isPermanentlyDamaged(segment, location.orElseThrow())) {
+        // The file can be intact, and the peer can fail before the shards are copied.
         return;
       }
       // A segment that still has uncommitted batches is the manifest's last, until a later call.
@@ -661,6 +669,16 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   @Override
   public Pin createRevocablePin(LogPosition position) {
     return retention.createPin(position, true);
+  }
+
+  @Override
+  public Pin createArchivePin(LogPosition position) {
+    return retention.createArchivePin(position);
+  }
+
+  @Override
+  public LogPosition getArchivePinPosition() {
+    return retention.getArchivePinPosition();
   }
 
   @Override

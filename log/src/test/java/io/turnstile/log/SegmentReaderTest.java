@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import java.io.IOException;
@@ -61,6 +62,28 @@ final class SegmentReaderTest {
     assertOnlyOverlappingEntriesAreDamaged(
         List.of(
             new ByteRange(8_192, 4_096), new ByteRange(16_384, 4_096), new ByteRange(40_960, 512)));
+  }
+
+  @Test
+  void readsAShortRangeBetweenLongUnreadableRanges() {
+    KnownIssue.expectFailure(
+        () ->
+            assertOnlyOverlappingEntriesAreDamaged(
+                List.of(new ByteRange(0, 81_920), new ByteRange(90_112, 81_920))));
+  }
+
+  @Test
+  void reportsTheDamageAtTheCursorOfTheRead() {
+    long offset = chain.stream().limit(500).mapToLong(SegmentFile::getEntryBytes).sum();
+    SegmentReader reader =
+        createReader(List.of(new ByteRange(8_192, 512), new ByteRange(offset, 512)));
+    Cursor cursor = chain.get(500).getPreviousCursor();
+
+    assertThat(reader.read(segment, cursor, LogPosition.MAX, 1))
+        .isInstanceOf(ReadResult.Damaged.class);
+
+    KnownIssue.expectFailure(
+        () -> assertThat(reader.getDamage()).isEqualTo(new SegmentReader.Location(cursor, offset)));
   }
 
   @Test

@@ -306,11 +306,17 @@ class SegmentedChangeLogTest {
       LogPosition position = chain.get(2).getPreviousCursor().position();
       ChangeLog.Pin pin = isRevocable ? log.createRevocablePin(position) : log.createPin(position);
 
-      log.discardDamage(LogPosition.MAX, LogPosition.ZERO, /* canRevokePins= */ true);
+      log.discardDamage(
+          new PeerPositions(LogPosition.MAX, LogPosition.MAX),
+          LogPosition.ZERO,
+          /* canRevokePins= */ true);
       assertReadable(2);
 
       pin.moveTo(isRevocable ? LogPosition.MAX : LogPosition.ZERO);
-      log.discardDamage(LogPosition.MAX, LogPosition.ZERO, /* canRevokePins= */ false);
+      log.discardDamage(
+          new PeerPositions(LogPosition.MAX, LogPosition.MAX),
+          LogPosition.ZERO,
+          /* canRevokePins= */ false);
       assertThat(log.read(INITIAL, 1)).isInstanceOf(ReadResult.Purged.class);
     }
   }
@@ -321,11 +327,40 @@ class SegmentedChangeLogTest {
     var _ = log.createPin(LogPosition.ZERO);
     LogPosition end = SegmentFile.getStart(SegmentFile.listFiles(disk, DIRECTORY).get(1));
 
-    log.discardDamage(end.plus(-1), LogPosition.ZERO, /* canRevokePins= */ true);
+    log.discardDamage(
+        new PeerPositions(end.plus(-1), end.plus(-1)), LogPosition.ZERO, /* canRevokePins= */ true);
     assertReadable(0);
 
-    log.discardDamage(end, LogPosition.ZERO, /* canRevokePins= */ true);
+    log.discardDamage(
+        new PeerPositions(end, LogPosition.ZERO), LogPosition.ZERO, /* canRevokePins= */ true);
     assertThat(getBounds().start().position()).isEqualTo(end);
+  }
+
+  @Test
+  void discardKeepsTheIntactEntriesUntilTheShardsAreReplaced() {
+    createLogWithDamageInSecondEntry(20);
+    var _ = log.createPin(LogPosition.ZERO);
+
+    log.discardDamage(
+        new PeerPositions(LogPosition.MAX, LogPosition.ZERO),
+        LogPosition.ZERO,
+        /* canRevokePins= */ false);
+
+    KnownIssue.expectFailure(() -> assertThat(getBounds().start()).isEqualTo(INITIAL));
+  }
+
+  @Test
+  void discardWithoutAQuorumKeepsASegmentThatIsIntactAgain() {
+    createLogWithDamageInSecondEntry(20);
+    var _ = log.createPin(LogPosition.ZERO);
+    corruptEntry(1);
+
+    log.discardDamage(
+        new PeerPositions(LogPosition.MAX, LogPosition.ZERO),
+        LogPosition.ZERO,
+        /* canRevokePins= */ true);
+
+    assertThat(getBounds().start()).isEqualTo(INITIAL);
   }
 
   @Test
@@ -333,7 +368,10 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     var _ = log.createPin(LogPosition.ZERO);
 
-    log.discardDamage(LogPosition.MAX, getBounds().end().position(), /* canRevokePins= */ true);
+    log.discardDamage(
+        new PeerPositions(LogPosition.MAX, LogPosition.MAX),
+        getBounds().end().position(),
+        /* canRevokePins= */ true);
 
     assertReadable(0);
   }

@@ -7,6 +7,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.log.PeerPositions;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,32 +35,39 @@ final class LogRepairer {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** After this many rounds without a repair, the damage is discarded or marked unrepairable. */
-  private static final int UNREPAIRABLE_ROUND_COUNT = 10;
+  /** After this time without a repair, the damage is discarded or marked unrepairable. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
 
   /**
-   * Covers twice the shards' flush interval. A pin that keeps unrepairable damage for this many
-   * rounds waits for the damaged batch.
+   * Covers twice the shards' flush interval. A pin that keeps unrepairable damage for this long
+   * waits for the damaged batch.
    */
-  private static final int MAX_PINNED_ROUND_COUNT = 60;
+  private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
 
   /**
-   * A read error can end, and no shard replaces an archive's unread log. Damage that would cost
-   * that log is discarded or marked unrepairable only after this many rounds.
+   * A read error can end. Damage that would cost the log that a joiner pins is discarded or marked
+   * unrepairable only after this time. An archive's pin has no timeout.
    */
-  private static final int PIN_REVOCATION_ROUND_COUNT = 300;
+  private static final Duration PIN_REVOCATION_TIMEOUT = Duration.ofMinutes(5);
 
   /** Reads start at this size and double with each success, so a slow link completes them too. */
   private static final int MIN_READ_BYTES = 16 << 10;
+
+  /** The time from the end of the first failed round to the retry after the latest. */
+  private record RetryPeriod(long startNanos, long endNanos) {
+    RetryPeriod extendThrough(RetryPeriod later) {
+      return new RetryPeriod(startNanos, later.endNanos);
+    }
+  }
 
   private final TailContext context;
   private volatile @Nullable ShardCopies shardCopies;
   private int readBytes = MIN_READ_BYTES;
   private boolean isRepairing;
-  private int pinnedRoundCount;
+  private @Nullable RetryPeriod pinnedPeriod;
 
   /** By cursor, because the log reports only the damage that was read last. */
-  private final Map<Cursor, Integer> roundCountsByDamage = new HashMap<>();
+  private final Map<Cursor, RetryPeriod> retryPeriodsByDamage = new HashMap<>();
 
   LogRepairer(TailContext context) {
     this.context = context;
@@ -78,8 +87,8 @@ final class LogRepairer {
       Collections.shuffle(members, context.environment().getRandom());
       askNext(damage.get(), members.iterator(), false, true);
     } else if (!isRepairing) {
-      roundCountsByDamage.clear();
-      pinnedRoundCount = 0;
+      retryPeriodsByDamage.clear();
+      pinnedPeriod = null;
     }
   }
 
@@ -116,7 +125,7 @@ final class LogRepairer {
                     response.recoveryCount() >= context.changeLog().getRecoveryCount();
                 boolean isPurged =
                     result instanceof ReadResult.Purged
-                        || (response.isObsolete() && pinnedRoundCount >= MAX_PINNED_ROUND_COUNT);
+                        || (response.isObsolete() && hasLasted(pinnedPeriod, FLUSH_TIMEOUT));
                 askNext(
                     cursor,
                     members,
@@ -145,22 +154,22 @@ final class LogRepairer {
   private void discardIfReplaceable(Cursor cursor, Runnable onUnchanged) {
     ChangeLog log = context.changeLog();
     ShardCopies copies = shardCopies;
-    int roundCount = roundCountsByDamage.getOrDefault(cursor, 0);
+    RetryPeriod period = retryPeriodsByDamage.get(cursor);
     long recoveryCount = log.getRecoveryCount();
     Optional<Cursor> end = log.findEndOfCurrentHistory();
-    if (copies == null || end.isEmpty() || roundCount < UNREPAIRABLE_ROUND_COUNT) {
+    if (copies == null || end.isEmpty() || !hasLasted(period, REPAIR_TIMEOUT)) {
       onUnchanged.run();
       return;
     }
-    Consumer<LogPosition> discard =
-        peerPosition -> {
+    Consumer<PeerPositions> discard =
+        peerPositions -> {
           log.recheckDamage();
           if (log.findDamage().equals(Optional.of(cursor))
               && log.getRecoveryCount() == recoveryCount) {
             log.discardDamage(
-                peerPosition,
+                peerPositions,
                 copies.getAppliedPosition(),
-                roundCount >= PIN_REVOCATION_ROUND_COUNT);
+                hasLasted(period, PIN_REVOCATION_TIMEOUT));
           }
         };
     context
@@ -169,8 +178,8 @@ final class LogRepairer {
             copies.findPeerPosition(end.get()),
             result ->
                 result.ifPresentOrElse(
-                    peerPosition ->
-                        modifyLog(cursor, () -> discard.accept(peerPosition), onUnchanged),
+                    peerPositions ->
+                        modifyLog(cursor, () -> discard.accept(peerPositions), onUnchanged),
                     onUnchanged),
             _ -> onUnchanged.run());
   }
@@ -198,19 +207,32 @@ final class LogRepairer {
   }
 
   private void finishFailedRound(Cursor cursor, boolean haveAllAnswered) {
-    int roundCount = roundCountsByDamage.merge(cursor, 1, Integer::sum);
-    if (roundCount == UNREPAIRABLE_ROUND_COUNT) {
+    long nowNanos = context.environment().getClock().getMonotonicNanos();
+    var delay = new RetryPeriod(nowNanos, nowNanos + RETRY_DELAY.toNanos());
+    boolean hasWarned = hasLasted(retryPeriodsByDamage.get(cursor), REPAIR_TIMEOUT);
+    RetryPeriod period = retryPeriodsByDamage.merge(cursor, delay, RetryPeriod::extendThrough);
+    LogPosition archivePosition = context.changeLog().getArchivePinPosition();
+    if (!hasWarned && hasLasted(period, REPAIR_TIMEOUT)) {
       logger.warn(
-          "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards once every member has answered that it has no part of it",
+          "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards once every member has answered that it has no part of it. After an I/O error, a voter keeps a segment that its shards need until a majority of other nodes, at least two, have applied it",
           cursor.position());
+      if (archivePosition.isBefore(LogPosition.MAX)) {
+        logger.warn(
+            "An archive has not read the change log after position={}, so no damaged segment with later entries is discarded. If a node waits for that, run the archiver, or give up its unread log with `turnstile log release`",
+            archivePosition);
+      }
     }
     // The mark makes a lagging member discard its log, which can have an archive's unread entries.
-    int requiredRoundCount =
-        context.changeLog().isStartRevocablyPinned()
-            ? PIN_REVOCATION_ROUND_COUNT
-            : UNREPAIRABLE_ROUND_COUNT;
+    boolean isStartArchived =
+        context
+            .changeLog()
+            .getBounds()
+            .filter(bounds -> archivePosition.isAfter(bounds.start().position()))
+            .isPresent();
+    Duration timeout =
+        context.changeLog().isStartRevocablyPinned() ? PIN_REVOCATION_TIMEOUT : REPAIR_TIMEOUT;
     // A member whose log ends inside the damage would discard the last copy of those entries.
-    if (roundCount >= requiredRoundCount && haveAllAnswered) {
+    if (isStartArchived && hasLasted(period, timeout) && haveAllAnswered) {
       context.changeLog().markUnrepairable(cursor);
       boolean isPinned =
           context
@@ -218,9 +240,14 @@ final class LogRepairer {
               .getOfferedBounds()
               .filter(bounds -> !bounds.start().position().isAfter(cursor.position()))
               .isPresent();
-      pinnedRoundCount = isPinned ? pinnedRoundCount + 1 : 0;
+      pinnedPeriod =
+          isPinned ? Objects.requireNonNullElse(pinnedPeriod, delay).extendThrough(delay) : null;
     }
     finishAfter(RETRY_DELAY);
+  }
+
+  private static boolean hasLasted(@Nullable RetryPeriod period, Duration timeout) {
+    return period != null && period.endNanos - period.startNanos >= timeout.toNanos();
   }
 
   private void startNextRepair() {

@@ -2,6 +2,7 @@ package io.turnstile.replication;
 
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.PeerPositions;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,9 +12,9 @@ public interface ShardCopies {
   LogPosition getAppliedPosition();
 
   /**
-   * Completes with the position, at most that of {@code cursor}, through which one peer durably has
+   * Completes with the positions, at most that of {@code cursor}, through which peers durably have
    * all commits. Empty unless a peer answers that its log has {@code cursor}, and that all of its
    * shards are trusted and have applied it.
    */
-  CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor);
+  CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor);
 }

@@ -264,10 +264,11 @@ class RelayTailTest {
     cluster.start(2, 0, 0);
     cluster.commitBatches(1_000, 1_000);
     cluster.getNode(1).tail.stop().join();
-    cluster.getNode(1).log.reset(cluster.end);
     Node node = cluster.getNode(2);
     Batch recovered =
         Batch.create(Terms.RECOVERY_GAP, cluster.end, List.of(new LogRecord.Barrier(2, false)));
+    // The peer has the same end position, so only its recovery count prevents the discard.
+    cluster.getNode(1).log.reset(recovered.getEndCursor());
     assertThat(node.log.append(recovered)).isEqualTo(ChangeLog.AppendResult.APPENDED);
     node.log.sync();
     Disk disk = node.environment.getDisk();
@@ -278,6 +279,10 @@ class RelayTailTest {
     waitUntil(
         "the damage is not offered",
         () -> !node.log.getOfferedBounds().orElseThrow().start().equals(start));
+    long roundCount = node.repairRoundCount.get();
+    waitUntil(
+        "three more repair rounds have run",
+        () -> node.log.findDamage().isEmpty() || node.repairRoundCount.get() >= roundCount + 3);
 
     assertThat(node.log.getLastBounds().start()).isEqualTo(start);
   }

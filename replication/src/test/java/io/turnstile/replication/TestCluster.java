@@ -13,6 +13,7 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Mutation;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.log.PeerPositions;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.transport.Address;
@@ -119,6 +120,7 @@ final class TestCluster implements AutoCloseable {
     final SegmentedChangeLog log;
     final PersistentMembershipView view;
     final RelayTail tail;
+    final AtomicLong repairRoundCount = new AtomicLong();
     volatile BooleanSupplier hasBounds = () -> true;
     boolean isFedByConsensus;
 
@@ -144,6 +146,9 @@ final class TestCluster implements AutoCloseable {
                 if (method.getName().equals("getBounds") && !hasBounds.getAsBoolean()) {
                   return Optional.empty();
                 }
+                if (method.getName().equals("recheckDamage")) {
+                  repairRoundCount.incrementAndGet();
+                }
                 try {
                   return method.invoke(log, arguments);
                 } catch (InvocationTargetException e) {
@@ -160,7 +165,7 @@ final class TestCluster implements AutoCloseable {
       }
 
       @Override
-      public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+      public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
         return CompletableFuture.completedFuture(
             nodes.stream()
                 .filter(
@@ -168,7 +173,7 @@ final class TestCluster implements AutoCloseable {
                         peer.nodeId != nodeId
                             && !peer.getEnd().position().isBefore(cursor.position()))
                 .findAny()
-                .map(_ -> cursor.position()));
+                .map(_ -> new PeerPositions(cursor.position(), cursor.position())));
       }
     }
 

@@ -11,6 +11,7 @@ import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
+import io.turnstile.log.PeerPositions;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
@@ -237,7 +238,7 @@ public final class NodeCore {
     }
 
     @Override
-    public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+    public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
       return lifecycle.findPeerPosition(cursor);
     }
   }

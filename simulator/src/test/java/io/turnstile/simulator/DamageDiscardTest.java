@@ -53,9 +53,31 @@ final class DamageDiscardTest {
   }
 
   @Test
+  void onlyVoterKeepsItsUnreadableLogBesideOneCurrentReplica() {
+    assertLogsSurviveBesideOneCurrentPeer(2);
+  }
+
+  @Test
+  void twoVotersKeepTheirUnreadableLogsBesideOneCurrentVoter() {
+    assertLogsSurviveBesideOneCurrentPeer(3);
+  }
+
+  @Test
+  void archivePreventsTheDiscardUntilItsRelease() {
+    SimulatedNode voter = restartWithReadErrorsAndCurrentPeers();
+    ChangeLog.Pin pin = getLog(voter).createArchivePin(LogPosition.ZERO);
+
+    simulation.runFor(Duration.ofMinutes(6));
+    assertThat(getLogStart(voter).position()).isEqualTo(LogPosition.ZERO);
+
+    pin.cancel();
+    assertServesAfterDiscard(voter, TIMEOUT);
+  }
+
+  @Test
   void voterKeepsTheUnreadLogOfAnArchiveBesideCurrentPeers() {
     SimulatedNode voter = restartWithReadErrorsAndCurrentPeers();
-    var _ = getLog(voter).createRevocablePin(LogPosition.ZERO);
+    var _ = getLog(voter).createArchivePin(LogPosition.ZERO);
 
     assertLogsSurviveReadErrors(List.of(voter));
   }
@@ -65,7 +87,7 @@ final class DamageDiscardTest {
   void voterOffersItsUnreadableBacklogIfAnArchiveNeedsAnEarlierLog() {
     List<SimulatedNode> nodes = startNodesInSequence(2);
     ChangeLog log = getLog(nodes.getFirst());
-    var _ = log.createRevocablePin(LogPosition.ZERO);
+    var _ = log.createArchivePin(LogPosition.ZERO);
     nodes.getLast().killProcess();
     simulation.runFor(Duration.ofSeconds(90));
     injectReadErrors(nodes.getFirst());
@@ -85,8 +107,19 @@ final class DamageDiscardTest {
     assertServesAfterDiscard(voter, TIMEOUT);
   }
 
+  /** Each round waits for the timeout of that member. The clock is simulated. */
   @Test
-  void stoppedArchiveOnlyDelaysTheDiscardOfAPermanentlyUnreadableSegment() {
+  void unresponsiveMemberDoesNotMultiplyTheDelayOfTheDiscard() {
+    List<SimulatedNode> nodes = startNodesInSequence(4);
+    cluster.separateNodes(nodes.subList(3, 4));
+    nodes.getFirst().killProcess();
+    startWithReadErrors(nodes.getFirst());
+
+    assertServesAfterDiscard(nodes.getFirst(), Duration.ofSeconds(90));
+  }
+
+  @Test
+  void joinerOnlyDelaysTheDiscardOfAPermanentlyUnreadableSegment() {
     SimulatedNode voter = restartWithReadErrorsAndCurrentPeers();
     var _ = getLog(voter).createRevocablePin(LogPosition.ZERO);
 
@@ -111,9 +144,17 @@ final class DamageDiscardTest {
     var peerPosition = nodes.getFirst().getCore().getLifecycle().findPeerPosition(end);
     simulation.runUntil(peerPosition::isDone, TIMEOUT);
 
-    assertThat(peerPosition.join().orElseThrow())
+    assertThat(peerPosition.join().orElseThrow().highest())
         .isEqualTo(peerLog.getDurablePosition())
         .isLessThan(end.position());
+  }
+
+  private void assertLogsSurviveBesideOneCurrentPeer(int nodeCount) {
+    List<SimulatedNode> voters = startNodesInSequence(nodeCount).subList(0, nodeCount - 1);
+    voters.forEach(SimulatedNode::killProcess);
+    voters.forEach(this::startWithReadErrors);
+
+    assertLogsSurviveReadErrors(voters);
   }
 
   private void assertServesAfterDiscard(SimulatedNode node, Duration timeout) {

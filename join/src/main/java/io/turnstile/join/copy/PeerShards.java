@@ -4,6 +4,8 @@ import io.turnstile.join.copy.ShardVerification.Status;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.log.PeerPositions;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
@@ -116,11 +118,17 @@ public final class PeerShards {
   }
 
   /**
-   * Returns the highest durable position, up to {@code cursor}, of the other members that have
-   * trusted copies of all shards at {@code cursor}.
+   * Returns the durable positions, up to {@code cursor}, of the other members that have trusted
+   * copies of all shards at {@code cursor}. A voter's quorum is as many of them as form a majority
+   * of the voters, and at least two. No commit depends on another node's log, so its quorum is one.
    */
-  public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
-    int shardCount = node.membershipView().getMembership().orElseThrow().shardCount();
+  public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
+    Membership membership = node.membershipView().getMembership().orElseThrow();
+    int shardCount = membership.shardCount();
+    List<Integer> voterIds =
+        membership.members().stream().filter(Member::isVoter).map(Member::nodeId).toList();
+    int quorumSize =
+        voterIds.contains(localShards.getNodeId()) ? Math.max(2, voterIds.size() / 2 + 1) : 1;
     return findTrustedCopies(IntStream.range(0, shardCount).boxed().toList(), cursor)
         .thenApply(
             copies ->
@@ -134,7 +142,16 @@ public final class PeerShards {
                         reports ->
                             LogPosition.min(
                                 cursor.position(), reports.getFirst().durablePosition()))
-                    .max(Comparator.naturalOrder()));
+                    .sorted(Comparator.reverseOrder())
+                    .toList())
+        .thenApply(
+            positions -> {
+              LogPosition quorumPosition =
+                  positions.size() < quorumSize ? LogPosition.ZERO : positions.get(quorumSize - 1);
+              return positions.stream()
+                  .findFirst()
+                  .map(highest -> new PeerPositions(highest, quorumPosition));
+            });
   }
 
   private CompletableFuture<List<List<ShardReport>>> findTrustedCopies(

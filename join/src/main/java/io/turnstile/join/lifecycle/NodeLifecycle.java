@@ -14,6 +14,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.log.PeerPositions;
 import io.turnstile.log.Terms;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
@@ -242,7 +243,7 @@ public final class NodeLifecycle {
   }
 
   /** See {@link PeerShards#findPeerPosition}. Callable on any thread. */
-  public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+  public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
     return CompletableFuture.completedFuture(cursor)
         .thenComposeAsync(peerShards::findPeerPosition, loop);
   }

@@ -121,7 +121,7 @@ public final class ArchiveRegistry {
     this.changeLog = changeLog;
     clock = environment.getClock();
     lagTracker = new LagTracker(clock);
-    pin = changeLog.createRevocablePin(LogPosition.MAX);
+    pin = changeLog.createArchivePin(LogPosition.MAX);
     file =
         new StateFile<>(
             environment.getDisk(),
