@@ -488,6 +488,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`ALTER SEQUENCE` missed its own transaction's values](bug-sequence-read-at-snapshot.md)
 - [`setval` from `nextval` moved a sequence back](bug-setval-below-other-nodes.md)
 - [`setval` from `nextval` in a block repeated values](bug-setval-in-block-repeats-values.md)
+- [A lone block conflicted with its own `nextval`](bug-setval-conflicts-with-own-reservation.md)
 - [Six small differences in expressions and time zones](bug-small-expression-differences.md)
 - [A session missed its own online schema change](bug-stale-read-misses-online-change.md)
 - [A stored `[[:^alpha:]]` failed every write](bug-stored-negated-class.md)

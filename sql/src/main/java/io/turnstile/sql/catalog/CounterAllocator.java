@@ -153,6 +153,8 @@ public final class CounterAllocator {
           return releaseBlocks(counterId, reservedCount);
         }
       }
+      // Replaces a read index from before the statement's own reservation.
+      transaction.prefetchReadIndex();
       context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
     }
     return releaseBlocks(counterId, readReservedCount(counterId, transaction::getRevocably));
