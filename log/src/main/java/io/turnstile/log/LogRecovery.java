@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -164,6 +165,12 @@ final class LogRecovery {
           commitThrough(segment.end().position());
         }
       }
+    } catch (UncheckedIOException e) {
+      // The error can end, so cutting the log here could delete the only copy of commits.
+      throw new UncheckedIOException(
+          "cannot read the change log after offset=%d of path=%s: %s"
+              .formatted(segment.sizeBytes(), path, e.getMessage()),
+          Objects.requireNonNull(e.getCause()));
     }
     try (DiskFile file = disk.openForWriting(path)) {
       if (file.getSizeBytes() > segment.sizeBytes()) {

@@ -3,6 +3,7 @@ package io.turnstile.log;
 import static io.turnstile.log.TestBatches.INITIAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.log.ChangeLog.AppendResult;
 import io.turnstile.log.ChangeLog.ReadResult;
@@ -409,6 +410,26 @@ class SegmentedChangeLogTest {
     var _ = log.createPin(getBounds().end().position());
     simulation.runFor(Duration.ofSeconds(10));
     log.markUnrepairable(chain.getFirst().getEndCursor());
+  }
+
+  @Test
+  void opensWithAnUnreadableEntryAfterItsSyncMark() {
+    createLog(1, 3, 100);
+    appendAll(chain);
+    List<Path> segments = SegmentFile.listFiles(disk, DIRECTORY);
+    try (DiskFile file = disk.openForWriting(segments.getLast())) {
+      SegmentFile.writeEntries(file, file.getSizeBytes(), chain);
+    }
+    disk.injectErrors(
+        (operation, path) -> operation == SimulatedDisk.Operation.READ && segments.contains(path));
+
+    Throwable failure = catchThrowable(this::openLog);
+
+    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("path=" + segments.getLast());
+    disk.clearErrors();
+    openLog();
+    assertThat(getBounds().end()).isEqualTo(chain.getLast().getEndCursor());
   }
 
   @Test
