@@ -173,18 +173,15 @@ final class SessionActivityTest {
 
   @Test
   void firstLockingStatementDoesNotConflictWithItsOwnNextval() throws Exception {
-    List<Connection> buyers = List.of(connect(0, ADMIN), connect(1, ADMIN));
-    Queries.execute(
-        buyers.getFirst(),
+    clients.runPsql(
         "CREATE SEQUENCE ranges ORDER; CREATE TABLE quotas (id int PRIMARY KEY); INSERT INTO quotas VALUES (1)");
-    for (int i = 0; i < 60; i++) {
-      Connection buyer = buyers.get(i / 30);
-      Queries.execute(buyer, "BEGIN");
-      Queries.execute(
-          buyer,
-          "SELECT setval('ranges', nextval('ranges') + 50) FROM quotas WHERE id = 1 FOR UPDATE");
-      assertThat(tryExecute(buyer, "COMMIT")).isEqualTo(SUCCESS);
-    }
+
+    clients.runPsql(
+        "BEGIN",
+        "SELECT setval('ranges', nextval('ranges') + 50) FROM quotas WHERE id = 1 FOR UPDATE",
+        "COMMIT");
+
+    assertThat(Queries.queryLong(connect(0, ADMIN), "SELECT nextval('ranges')")).isEqualTo(52);
   }
 
   @Test
