@@ -9,7 +9,7 @@
 **Fix.** With fewer than 128 free descriptors plus 16 for each shard, `BackupWriter` replaces each copied shard with a checkpoint, and keeps the log. After the end barrier it reopens one
 group of shards at a time, replays the log, and compares each digest. On real processes, 256 shards under load were backed up with `ulimit -n 1024`, also after SIGKILL and with `--base`, and restored.
 
-**Cost.** In that mode, the output needs room for the log of the whole copy, and each group reads it once.
+**Cost.** In that mode, the output needs room for the log of the whole copy, and each group reads it once. A [later fix](bug-backup-grouped-shards-that-fit.md) defers that mode.
 
 **Open.** A checkpoint needs hard links, so without them all shards stay open. `restore` also opens all shards, as does the node that starts on its output.
 

@@ -122,6 +122,30 @@ class BackupTest {
   }
 
   @Test
+  void keepsAllShardsOpenIfTheirDescriptorsFit() throws Exception {
+    testCluster.startWithShards(64, 1);
+    Path outputDirectory = Files.createDirectory(directory.resolve("backup"));
+    ProcessBuilder backup =
+        testCluster.createClientProcess("backup", "--output=" + outputDirectory);
+    backup.command().addAll(0, List.of("bash", "-c", "ulimit -n 1024; exec \"$@\"", "bash"));
+    Path outputFile = directory.resolve("backup.log");
+    Process process = backup.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start();
+    try {
+      waitUntil(
+          "a closed shard is in the output directory",
+          () -> {
+            try (var paths = Files.newDirectoryStream(outputDirectory, "shard*")) {
+              return paths.iterator().hasNext();
+            }
+          });
+      assertThat(outputFile).content().contains("Copied shard 64 of 64");
+      assertThat(process.waitFor()).isZero();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void backsUpWithFourDescriptorsPerShard() throws Exception {
     int shardCount = 64;
     LocalCluster cluster = testCluster.startWithShards(shardCount, 1);

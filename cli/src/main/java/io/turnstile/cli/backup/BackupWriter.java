@@ -33,8 +33,8 @@ import java.util.function.Consumer;
  * barrier, copies and installs one shard at a time, and stops all shards at an end barrier. The
  * source therefore keeps one checkpoint and no extra log. Runs on the calling thread.
  *
- * <p>Without the file descriptors for all shards, it closes each copied shard, keeps the log
- * itself, and replays it for one group of shards at a time.
+ * <p>Once few file descriptors are free, it closes each copied shard, keeps the log itself, and
+ * replays it for one group of shards at a time.
  */
 final class BackupWriter {
 
@@ -42,6 +42,9 @@ final class BackupWriter {
 
   /** RocksDB holds six descriptors, and up to ten table files even at its lowest limit. */
   private static final int DESCRIPTORS_PER_SHARD = 16;
+
+  /** For the table files that an open shard adds while the next shard is copied. */
+  private static final int SPARE_DESCRIPTORS_PER_SHARD = 4;
 
   /** For connections, downloads, log segments and compactions. */
   private static final int RESERVED_DESCRIPTOR_COUNT = 128;
@@ -110,14 +113,24 @@ final class BackupWriter {
       writer.retainOldFiles(outputDirectory, baseDirectory);
       ChangeLog.Pin pin = offline.getChangeLog().createPin(start.position());
       int groupSize = writer.chooseGroupSize(workDirectory);
-      boolean keepsShardsOpen = groupSize == source.shardCount;
+      boolean keepsShardsOpen = true;
       List<Store.Checkpoint> checkpoints = new ArrayList<>();
       for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
         LogPosition position = writer.log.getEnd().position();
-        pin.moveTo(keepsShardsOpen ? position : start.position());
+        if (keepsShardsOpen) {
+          pin.moveTo(position);
+        }
         writer.await(writer.fetcher.fetchShard(shardIndex, position));
-        if (!keepsShardsOpen) {
-          checkpoints.add(writer.replaceWithCheckpoint(shardIndex, position, outputDirectory));
+        if (keepsShardsOpen
+            && groupSize < source.shardCount
+            && !writer.hasSpareDescriptors(shardIndex + 1)) {
+          keepsShardsOpen = false;
+          progress.accept(
+              "Too few file descriptors for all shards: --output also holds the log until the backup ends. A higher 'ulimit -n' avoids that");
+        }
+        while (!keepsShardsOpen && checkpoints.size() <= shardIndex) {
+          checkpoints.add(
+              writer.replaceWithCheckpoint(checkpoints.size(), position, outputDirectory));
         }
         CopyProgress.Summary summary = writer.fetcher.getProgress();
         progress.accept(
@@ -160,7 +173,12 @@ final class BackupWriter {
     offline.deleteSpareInventories();
   }
 
-  /** Returns how many shards may be open at once. Only a checkpoint can close one. */
+  private boolean hasSpareDescriptors(int openShardCount) {
+    return disk.getFreeDescriptorCount()
+        >= RESERVED_DESCRIPTOR_COUNT + (long) SPARE_DESCRIPTORS_PER_SHARD * openShardCount;
+  }
+
+  /** Returns how many shards of any size may be open at once. Only a checkpoint can close one. */
   private int chooseGroupSize(Path workDirectory) {
     long descriptorCount = disk.getFreeDescriptorCount() - RESERVED_DESCRIPTOR_COUNT;
     int groupSize = Math.clamp(descriptorCount / DESCRIPTORS_PER_SHARD, 1, source.shardCount);
