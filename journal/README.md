@@ -153,6 +153,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`log dump` misreported online schema changes and rewritten staged rows](bug-dump-misreported-changes.md)
 - [`log dump` reported reloaded rows as deleted](bug-dump-reported-reloaded-rows-as-deleted.md)
 - [`log dump` and `log prune` exited with 1 on a damaged archive](bug-dump-and-prune-exit-code.md)
+- [`log dump` ignored a missing first segment](bug-dump-ignored-missing-first-segment.md)
+- [`backup` kept the log although all shards fit](bug-backup-grouped-shards-that-fit.md)
 - [A frozen source stalled the archive for a minute](bug-frozen-source-stalls-archive.md)
 - [A source whose log reads hung slowed the archive to one read a minute](bug-hung-reads-slowed-archive.md)
 - [`backup --base` failed if hashing a shard took 10 s](bug-incremental-backup-outlasted-snapshot.md)

@@ -5,10 +5,13 @@ import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.log.LogInspector;
+import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +23,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -298,6 +302,49 @@ final class ArchiveTest {
               assertThat(result.output()).contains("is damaged");
               assertThat(result.exitCode()).isEqualTo(ExitCode.MISMATCH);
             });
+  }
+
+  @Test
+  void dumpReportsAMissingFirstSegment() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    Path part = directory.resolve("archive/log-000001");
+    Path firstSegment = part.resolve("00000000000000000000.log");
+    var inspector = new LogInspector(new SystemDisk(), part);
+    List<LogPosition> ends = new ArrayList<>();
+    List<Integer> offsets = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      executeSql(node, "CREATE TABLE table" + index + " (id int)");
+      archiveOnce("archive").assertSuccess();
+      ends.add(inspector.findMark().orElseThrow());
+      offsets.add(Math.toIntExact(Files.size(firstSegment)));
+    }
+    // Splits the segment into three, and rebuilds the manifest.
+    byte[] bytes = Files.readAllBytes(firstSegment);
+    Path secondSegment = part.resolve("%020d.log".formatted(ends.get(0).value()));
+    Files.write(firstSegment, Arrays.copyOf(bytes, offsets.get(0)));
+    Files.write(secondSegment, Arrays.copyOfRange(bytes, offsets.get(0), offsets.get(1)));
+    Files.write(
+        part.resolve("%020d.log".formatted(ends.get(1).value())),
+        Arrays.copyOfRange(bytes, offsets.get(1), bytes.length));
+    for (Path path : inspector.disk().listDirectory(part, ".*manifest.*")) {
+      Files.delete(path);
+    }
+    inspector.prepareCommittedLog();
+    String archive = "--archive=" + getPath("archive");
+
+    Files.delete(firstSegment);
+    TestCluster.CommandResult unmarked = runCommand("log", "dump", archive);
+    assertThat(unmarked.output()).contains("is missing before position=" + ends.get(0));
+    KnownIssue.expectFailure(() -> assertThat(unmarked.exitCode()).isEqualTo(ExitCode.MISMATCH));
+
+    assertThat(inspector.deleteSegmentsBefore(ends.get(0))).isZero();
+    assertThat(runCommand("log", "dump", archive).assertSuccess()).doesNotContain("is missing");
+
+    Files.delete(secondSegment);
+    TestCluster.CommandResult marked = runCommand("log", "dump", archive);
+    assertThat(marked.output()).contains("Commit", "is missing before position=" + ends.get(1));
+    assertThat(marked.exitCode()).isEqualTo(ExitCode.MISMATCH);
+    runCommand("log", "dump", archive, "--from=" + ends.get(1).plus(1)).assertSuccess();
   }
 
   @Test

@@ -42,6 +42,11 @@ public record LogInspector(Disk disk, Path directory) {
         .map(Segment::start);
   }
 
+  /** Returns the position of the last prune marker, or zero. Releases up to 0.3.0 wrote none. */
+  public LogPosition findPrunedPosition() {
+    return new SegmentMarkers(disk, directory).findPrunedPosition();
+  }
+
   /** Returns the sync mark, or empty if the manifest is absent or damaged. */
   public Optional<LogPosition> findMark() {
     return findCommitPoint().map(point -> point.cursor().position());

@@ -118,6 +118,35 @@ record LogArchive(Disk disk, Path directory) {
         .toList();
   }
 
+  /**
+   * Throws {@link MalformedDataException} if a position from {@code from} through {@code to} is in
+   * a segment before the first file, which the manifest lists and the prune marker does not cover.
+   * Without a marker it only warns, because an earlier release may have pruned that segment.
+   */
+  void checkFirstSegment(LogPosition from, LogPosition to, Consumer<String> warningConsumer) {
+    List<LogInspector> parts = listParts();
+    if (parts.isEmpty() || !isArchivePart(parts.getFirst().directory())) {
+      return;
+    }
+    LogInspector part = parts.getFirst();
+    // A concurrent prune writes its marker before it deletes, so the files are listed first.
+    LogPosition start = listSegmentStarts().stream().findFirst().orElse(LogPosition.ZERO);
+    LogPosition prunedPosition = part.findPrunedPosition();
+    LogPosition end = LogPosition.min(start, to);
+    if (from.isAfter(end)
+        || !prunedPosition.isBefore(end)
+        || part.findManifestStart().map(Cursor::position).filter(end::isAfter).isEmpty()) {
+      return;
+    }
+    String message =
+        "the log in directory=%s is missing before position=%s".formatted(part.directory(), start);
+    if (prunedPosition.isAfter(LogPosition.ZERO)) {
+      throw new MalformedDataException(message);
+    }
+    warningConsumer.accept(
+        message + ". It is lost, unless 'log prune' of 0.3.0 or earlier deleted it");
+  }
+
   /** See {@link LogInspector#visitBatches}. */
   void visitBatches(LogPosition from, LogPosition to, Predicate<Batch> visitor) {
     List<LogInspector> parts = listEffectiveParts();

@@ -152,6 +152,11 @@ public final class LogDumpCommand implements Callable<Integer> {
               "warning: --table has excluded records of %s, whose table names are unknown. Give one of these as --table"
                   .formatted(String.join(", ", excludedRelations)));
     }
+    spec.commandLine().getOut().flush();
+    archive.checkFirstSegment(
+        new LogPosition(fromPosition),
+        new LogPosition(toPosition),
+        message -> spec.commandLine().getErr().println("warning: " + message));
   }
 
   /** Returns false once the output is closed. */
