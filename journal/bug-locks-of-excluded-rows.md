@@ -19,17 +19,17 @@ Of 2,500 queries on real nodes, all returned PostgreSQL's rows. The number of `n
 Of 600 queries on real nodes, all returned PostgreSQL's rows. The locks became PostgreSQL's in 196, still differ in 26, and stopped matching in none.
 For example, `id % 2 = 1` precedes `pg_try_advisory_lock(id)` in an input's `WHERE`, whereas PostgreSQL makes the call first and also locks some excluded rows.
 
-**Fifth fix.** `WITH c AS (... FOR UPDATE) ... WHERE id IN (TABLE c) AND id = 2` locked all of `c`. `JoinRewriter.limitLockingMembership` ends the subquery at its first match,
-if the constant is a literal or parameter of the column's type. Of 288 queries on real nodes, all returned PostgreSQL's rows. The locks became PostgreSQL's in 80, still differ in 62, and stopped matching in none.
-
 **Failed attempts.** Entering each input of a `UNION` separately, also through computed columns, made 141 of those queries stop matching: PostgreSQL often pushes nothing if one input has a `LIMIT` or another type.
 Moving a volatile condition below the locks made `pg_try_advisory_lock(id) ... LIMIT 1` above `SKIP LOCKED` take the locks of all spare candidates.
 
 **Still open.** PostgreSQL also pushes a volatile condition, passes the computed columns of a `UNION` or `INTERSECT`, and passes those operators with a correlated condition.
-A correlated one would [run the subquery for each outer row](bug-correlated-condition-rescans.md).
-`id IN (TABLE c) AND id = 2 AND price = 1` still reads `c` up to the match if the price differs, and an outer join can read `c` although no row has that `id`. PostgreSQL then locks nothing. These two forms were not attempted.
+A correlated one would [run the subquery for each outer row](bug-correlated-condition-rescans.md). The following case was not attempted.
+`WITH c AS (... FOR UPDATE) ... WHERE id IN (TABLE c) AND id = 2` also locks every row, because `IN` reads all of `c`. PostgreSQL stops at the match, and locks two.
 
 **Cost.** Such a subquery is planned twice. Under a correlated condition it runs again for each outer row.
 
 **Test.** `ExcludedRowEffectsTest`, whose values were compared with PostgreSQL 15, and the script `volatility.sql`. Two cases of
 `RowLockingTest.locksOnlyTheRowsThatAnEnclosingQueryReads` expected the excess locks. They keep those values with `OFFSET 0`.
+
+**Failed attempt, undone.** `id IN (TABLE c) AND id = 2` stopped at its first match. An independent tester (a model) showed that a second scan of `c` then missed rows, that returned rows
+were not locked under `DISTINCT`, and that a late match got `53200`.

@@ -5,7 +5,6 @@ import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.ChangedRowFilter;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.FunctionScan;
-import io.turnstile.sql.executor.LockBound;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
@@ -69,63 +68,7 @@ final class JoinRewriter {
                         ? pushBelowEffects(relation, tree.conjuncts())
                         : pushConditions(relation, tree.conjuncts()))
             .toList(),
-        tree.conjuncts().stream()
-            .map(conjunct -> limitLockingMembership(conjunct, tree.conjuncts()))
-            .map(this::decorrelateExists)
-            .toList());
-  }
-
-  /**
-   * Makes {@code column IN (subquery)} stop at its first match if the subquery streams a locking
-   * {@code WITH} query and {@code conjuncts} contain {@code column = constant}.
-   */
-  private Expression limitLockingMembership(Expression condition, List<Expression> conjuncts) {
-    if (!(condition instanceof Membership(List<Expression> left, CachedRows right))
-        || !(right.source() instanceof RowSource.OfQuery(Subplan subplan))
-        || left.size() != 1
-        || findColumnSlot(left) < 0) {
-      return condition;
-    }
-    QueryPlan query = subplan.query();
-    var rowCount = new Leaves.Constant(1L, SqlType.INT8);
-    if (query.isVolatile()
-        || !query.outerSlots().isEmpty()
-        || !(query.outputs().getFirst().stripRelabeling() instanceof Leaves.Column)
-        || !(LockBound.of(query.root(), rowCount, false) instanceof LockBound)) {
-      return condition;
-    }
-    Expression constant = findEqualConstant(left, conjuncts).orElse(null);
-    if (constant == null) {
-      return condition;
-    }
-    var equality =
-        new Comparison(Predicates.ComparisonOperator.EQUAL, query.outputs(), List.of(constant));
-    var firstMatch =
-        new Limit(
-            LockBound.of(new Filter(query.root(), List.of(equality)), rowCount, false),
-            rowCount,
-            new Leaves.Constant(null, SqlType.INT8),
-            state.allocateSlots(1));
-    var limited = new Subplan(query.withRoot(firstMatch), subplan.kind(), subplan.cache());
-    return new Membership(
-        left, new CachedRows(new RowSource.OfQuery(limited), state.allocateCache(new BitSet())));
-  }
-
-  /** Finds a literal or parameter of the type of {@code column} that a conjunct equates with it. */
-  private Optional<Expression> findEqualConstant(
-      List<Expression> column, List<Expression> conjuncts) {
-    SqlType type = column.getFirst().type();
-    return conjuncts.stream()
-        .filter(Comparison.class::isInstance)
-        .map(Comparison.class::cast)
-        .filter(comparison -> comparison.operator() == Predicates.ComparisonOperator.EQUAL)
-        .filter(equality -> equality.left().size() == 1)
-        .flatMap(equality -> Stream.of(equality, equality.commute()))
-        .filter(equality -> findColumnSlot(equality.left()) == findColumnSlot(column))
-        .map(equality -> equality.right().getFirst())
-        .filter(value -> value instanceof Leaves.BoundLiteral || value instanceof Leaves.Parameter)
-        .filter(value -> value.type() == type)
-        .findFirst();
+        tree.conjuncts().stream().map(this::decorrelateExists).toList());
   }
 
   /** An outer join is an inner join if a condition discards its null-extended rows. */
