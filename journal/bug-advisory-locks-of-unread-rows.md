@@ -7,10 +7,10 @@ until the session ended. So did the recursive form of that query, and one whose 
 
 **Fix.** That now applies if any part of it is volatile or locks rows, or if its `FROM` reads such a query. `LockBound` also passes `UNION ALL` and recursion.
 
-**Second fix.** A correlated volatile `WITH` query is also computed row by row. `ResultCache` closes its cursor when it discards the result for the next outer row.
-Of 189 queries on real nodes, all return the rows and hold the locks of PostgreSQL 15. Before, 96 differed.
+**Second fix, undone.** A correlated volatile `WITH` query was also computed row by row, which corrected 96 of 189 queries. An independent tester (a model) then showed that a cursor
+returned a row that its transaction had deleted, and that partly read sorts kept their memory and caused `53200`.
 
-**Still open.** A cursor or portal computes all rows of a statement with effects on the session before it returns the first.
+**Still open.** A correlated `WITH` query computes all its rows. A cursor or portal computes all rows of a statement with effects on the session before it returns the first.
 
 **Failed attempt.** `DataStatement` computed such rows at each fetch if the statement had no other effect. Two tests failed: `PortalTest.boundQueryWithEffectsSeesNoLaterWrite`
 and `portalThatWasBoundBeforeASavepointKeepsItsAdvisoryLocks`. On a real node, a transaction that got its lock in a `FETCH` then read a stale row and got `40001`, because only the statement's
@@ -18,4 +18,4 @@ execution advances the snapshot after a grant. The change was undone. A fix must
 
 **Cost.** None is known.
 
-**Test.** `ExcludedRowEffectsTest.takesTheAdvisoryLocksThatPostgresTakes`, and `someQueriesStillTakeAdvisoryLocksForUnreadRows` for the open form.
+**Test.** `ExcludedRowEffectsTest.takesTheAdvisoryLocksThatPostgresTakes`, and `someQueriesStillTakeAdvisoryLocksForUnreadRows` for the open forms.

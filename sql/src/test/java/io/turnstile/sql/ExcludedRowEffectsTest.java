@@ -65,7 +65,6 @@ SELECT * FROM (SELECT id FROM (SELECT * FROM seat FOR UPDATE) a UNION SELECT 1 U
 WITH q AS (SELECT * FROM seat FOR UPDATE) SELECT id FROM q WHERE id = 2 | 2 | ""
 SELECT id FROM (SELECT id FROM (SELECT id FROM seat ORDER BY id FOR UPDATE) a UNION ALL SELECT 0) q LIMIT 1 | 1 | 2;3;4;5
 WITH RECURSIVE r AS (SELECT 0 id UNION ALL SELECT (SELECT id FROM seat WHERE id > r.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) FROM r WHERE id IS NOT NULL) SELECT id FROM r WHERE id > 0 LIMIT 1 | 1 | 2;3;4;5
-SELECT (WITH c AS (SELECT id FROM seat WHERE id > g ORDER BY id FOR UPDATE) SELECT id FROM c WHERE id > 0 LIMIT 1) FROM generate_series(0, 2, 2) g | 1;3 | 2;4;5
 SELECT * FROM ((SELECT id FROM seat) INTERSECT SELECT id FROM (SELECT * FROM seat FOR UPDATE) a) q WHERE id = 1 | 1 | 2;3;4;5
 SELECT * FROM (SELECT id FROM (SELECT * FROM seat FOR UPDATE) a INTERSECT ALL SELECT price FROM seat INTERSECT SELECT 2) q WHERE id + 1 = 3 | 2 | 1;3;4;5
 SELECT * FROM (SELECT id FROM (SELECT * FROM seat FOR UPDATE) a EXCEPT SELECT 2) q WHERE id = 1 | 1 | ""
@@ -101,8 +100,6 @@ SELECT id FROM (SELECT id FROM seat WHERE pg_try_advisory_lock(id)) q WHERE id =
 SELECT price FROM (SELECT price, count(*) n, pg_try_advisory_lock(price) FROM seat GROUP BY price) q WHERE price + n = 3 | 1;3;4;5
 SELECT id FROM (SELECT id, pg_try_advisory_lock(id) FROM seat ORDER BY id LIMIT 3) q WHERE id = 1 | 4;5
 SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE is_locked OR id = 1 | ""
-SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)) TABLE c LIMIT 1) FROM generate_series(0, 0) g | 2;3;4;5
-SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)), d AS (TABLE c) SELECT (TABLE c LIMIT 1) + (TABLE d LIMIT 1)) FROM generate_series(0, 2, 2) g | 2;4;5
 """)
   void takesTheAdvisoryLocksThatPostgresTakes(String query, String expectedFreeIds) {
     assertThat(listFreeAdvisoryKeysAfter(query)).isEqualTo(expectedFreeIds);
@@ -135,10 +132,13 @@ SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)
     }
   }
 
-  @Test
-  void someQueriesStillTakeAdvisoryLocksForUnreadRows() {
-    String query =
-        "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seat WHERE pg_try_advisory_lock(id); FETCH 1 FROM c; COMMIT";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)) TABLE c LIMIT 1) FROM generate_series(0, 0) g",
+        "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seat WHERE pg_try_advisory_lock(id); FETCH 1 FROM c; COMMIT"
+      })
+  void someQueriesStillTakeAdvisoryLocksForUnreadRows(String query) {
     String freeKeys = listFreeAdvisoryKeysAfter(query);
     KnownIssue.expectFailure(() -> assertThat(freeKeys).isEqualTo("2;3;4;5"));
   }

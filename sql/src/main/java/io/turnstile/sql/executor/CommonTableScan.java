@@ -31,12 +31,11 @@ public record CommonTableScan(
   }
 
   /** The rows that any scan has read so far. */
-  private static final class LazyRows implements CachedRows, ResultCache.CursorOwner {
+  private static final class LazyRows {
     private final Frame frame;
     private final QueryPlan query;
     private final MemoryReservation memory;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
-    private final Runnable cursorCloser = this::closeCursor;
     private @Nullable RowCursor cursor;
     private @Nullable SqlException error;
 
@@ -45,12 +44,11 @@ public record CommonTableScan(
       this.query = query;
       this.memory = memory;
       cursor = query.root().open(frame);
-      frame.addCursorCloser(cursorCloser);
+      frame.addCursorCloser(this::closeCursor);
     }
 
     /** Returns null after the last row; {@code index} is at most the number of rows read so far. */
-    @Override
-    public @Nullable Object @Nullable [] findRow(int index) {
+    @Nullable Object @Nullable [] findRow(int index) {
       if (index == rows.size() && cursor != null) {
         // If the error was deferred, the cursor would continue after the row that failed.
         if (error != null) {
@@ -71,12 +69,10 @@ public record CommonTableScan(
       return index < rows.size() ? rows.get(index) : null;
     }
 
-    @Override
-    public void closeCursor() {
+    private void closeCursor() {
       if (cursor != null) {
         cursor.close();
         cursor = null;
-        frame.removeCursorCloser(cursorCloser);
       }
     }
   }
@@ -94,7 +90,7 @@ public record CommonTableScan(
             frame,
             memory -> {
               if (shouldComputeLazily) {
-                return new LazyRows(frame, query, memory);
+                return new LazyRows(frame, query, memory)::findRow;
               }
               List<@Nullable Object[]> allRows = query.collectRows(frame, memory);
               return index -> index < allRows.size() ? allRows.get(index) : null;

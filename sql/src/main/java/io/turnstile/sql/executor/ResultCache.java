@@ -14,19 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param slot where the result is kept
  */
 public record ResultCache(int slot, int[] dependencySlots) {
-  /** A result whose cursor must close when the cache discards it. */
-  interface CursorOwner {
-    void closeCursor();
-  }
-
-  private record Entry(@Nullable Object[] dependencies, Object result, MemoryReservation memory) {
-    void releaseResources() {
-      if (result instanceof CursorOwner owner) {
-        owner.closeCursor();
-      }
-      memory.close();
-    }
-  }
+  private record Entry(@Nullable Object[] dependencies, Object result, MemoryReservation memory) {}
 
   @SuppressWarnings("unchecked") // Each slot belongs to one caller, with one result type.
   <T> T getResult(Frame frame, Function<MemoryReservation, T> computation) {
@@ -37,7 +25,7 @@ public record ResultCache(int slot, int[] dependencySlots) {
         }
         return (T) entry.result;
       }
-      entry.releaseResources();
+      entry.memory.close();
     }
     var memory = new MemoryReservation(frame);
     T result;
@@ -69,7 +57,7 @@ public record ResultCache(int slot, int[] dependencySlots) {
 
   void discardResult(Frame frame) {
     if (frame.getSlots()[slot] instanceof Entry entry) {
-      entry.releaseResources();
+      entry.memory.close();
       frame.getSlots()[slot] = null;
     }
   }

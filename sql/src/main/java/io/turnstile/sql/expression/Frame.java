@@ -322,13 +322,6 @@ public final class Frame implements AutoCloseable {
     cursorClosers.add(action);
   }
 
-  /** Unregisters an {@code action} of {@link #addCursorCloser} without running it. */
-  public void removeCursorCloser(Runnable action) {
-    if (cursorClosers != null) {
-      cursorClosers.remove(action);
-    }
-  }
-
   /** Follows the statement's last read, so that no scan is open when the transaction commits. */
   public void closeSharedCursors() {
     while (cursorClosers != null && !cursorClosers.isEmpty()) {

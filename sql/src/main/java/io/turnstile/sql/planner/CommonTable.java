@@ -29,7 +29,8 @@ sealed interface CommonTable {
     /** Returns whether a row that no scan reads must not be computed, because that has effects. */
     boolean isLazy() {
       return !isModification
-          && (query.isVolatile() || (query.outerSlots().isEmpty() && readsLazyTable(query.root())));
+          && query.outerSlots().isEmpty()
+          && (query.isVolatile() || readsLazyTable(query.root()));
     }
 
     private static boolean readsLazyTable(PlanNode node) {
