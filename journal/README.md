@@ -266,6 +266,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A node that caught up filled its disk with log](bug-backlog-fills-disk.md)
 - [A backlog of compressible rows ended a restarted node or a joiner](bug-compressible-backlog.md)
 - [A read error made a node delete its intact log](bug-read-error-discarded-log.md)
+- [A returning replica deleted the last copy of an archive's unread log](bug-returning-replica-deleted-unarchived-log.md)
 - [An unreadable sector at the log's end stops every start](bug-unreadable-log-end-stops-start.md)
 - [Voters deleted their intact logs on the answer of one peer](bug-log-discarded-on-one-witness.md)
 - [A repair deletes a shard's table files before it has a replacement](bug-repair-deletes-files-before-replacement.md)

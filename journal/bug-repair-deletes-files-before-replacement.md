@@ -39,6 +39,8 @@ The power loss test first stopped at 100 disk changes, before the end of the rep
 
 - If the disk cannot hold one shard twice beside the log that the closed shards keep, [those that do not reopen](bug-repair-on-a-small-disk.md) are discarded, provided that a source still answers.
   Waiting instead would never repair such a node. Expected failure: `DamagedSurvivorTest.shardThatTheDiskCannotHoldTwiceSurvivesTheLossOfItsSource`.
+- That includes an intact shard whose read errors cover its only reopening, or recur within 16 minutes, as an independent tester (a model) showed. Reopening again before each discard was not attempted.
+  Expected failure: `RepairDiskSpaceTest.keepsAShardWhoseReadErrorsEndAfterItsOnlyReopening`.
 - A node that is behind the log retention still discards its shards with its log, once other members have a current copy of each. They lack acknowledged commits, and are usable only all
   together and with the old log, so keeping them would need twice the data's space. Expected failure: `PendingDiscardTest.replicaBehindTheLogRetentionSurvivesTheLossOfItsSource`.
 - A copy is unverified until a peer confirms it, if the old shard's digest differs or is unreadable, or if the log lacks the batches between the two.

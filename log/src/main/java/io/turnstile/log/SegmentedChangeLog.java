@@ -602,6 +602,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
                             start.position().isAfter(bounds.start().position())
                                 && !start.position().isAfter(durablePosition)
                                 && retention.arePinsCreated()
+                                // A lagging peer would reset its log, which an archive can need.
+                                && !start.position().isAfter(retention.getArchivePinPosition())
                                 && !start.position().isAfter(retention.getPinnedPosition()))
                     .map(start -> new Bounds(start, bounds.end()))
                     .orElse(bounds));

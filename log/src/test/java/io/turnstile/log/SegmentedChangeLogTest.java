@@ -433,6 +433,17 @@ class SegmentedChangeLogTest {
   }
 
   @Test
+  void damageCountsAsPurgedOnlyOnceNoArchiveNeedsTheLogBeforeItsEnd() {
+    createLogWithMarkedDamage();
+
+    ChangeLog.Pin pin = log.createArchivePin(chain.getFirst().getEndCursor().position());
+    assertThat(log.getOfferedBounds()).isEqualTo(log.getBounds());
+
+    pin.cancel();
+    assertThat(log.getOfferedBounds()).isNotEqualTo(log.getBounds());
+  }
+
+  @Test
   void failedReadAheadIsNoDamageOfTheRequestedEntry() {
     createLog(1, 200, 300);
     appendAll(chain);

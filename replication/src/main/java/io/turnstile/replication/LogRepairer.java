@@ -218,7 +218,7 @@ final class LogRepairer {
           cursor.position());
       if (archivePosition.isBefore(LogPosition.MAX)) {
         logger.warn(
-            "An archive has not read the change log after position={}, so no damaged segment with later entries is discarded. If a node waits for that, run the archiver, or give up its unread log with `turnstile log release`",
+            "An archive has not read the change log after position={}, so no damaged segment with later entries is discarded. If a node waits for that, run the archiver; if that cannot pass the damage, stop it and give up its unread log with `turnstile log release`",
             archivePosition);
       }
     }

@@ -8,6 +8,7 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.snapshot.CopyContext;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
@@ -145,6 +146,26 @@ final class RepairDiskSpaceTest {
                 () -> getReplica().getCore().getStore().findShardCursor(1).isPresent(), TIMEOUT))
         .isTrue();
     assertThat(getReplica().getCore().getStore().findShardCursor(0)).isEmpty();
+  }
+
+  @Test
+  void keepsAShardWhoseReadErrorsEndAfterItsOnlyReopening() {
+    setFreeBytesBesideReserve(SHARD_BYTES / 2);
+    startRepair(1, 0);
+    getDisk()
+        .injectErrors(
+            (operation, path) ->
+                operation == SimulatedDisk.Operation.READ
+                    && path.startsWith(getShardDirectory(0))
+                    && path.toString().endsWith(".table"));
+    simulation.runFor(Duration.ofSeconds(12));
+    getDisk().clearErrors();
+    assertThat(getDisk().exists(getShardDirectory(0))).isTrue();
+
+    boolean isDiscarded =
+        simulation.pollUntil(() -> !getDisk().exists(getShardDirectory(0)), Duration.ofMinutes(1));
+
+    KnownIssue.expectFailure(() -> assertThat(isDiscarded).isFalse());
   }
 
   /** The lost shards from {@code damagedShardCount} on have only had transient read errors. */
