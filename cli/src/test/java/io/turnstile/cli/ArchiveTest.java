@@ -345,6 +345,12 @@ final class ArchiveTest {
     assertThat(marked.output()).contains("Commit", "is missing before position=" + ends.get(1));
     assertThat(marked.exitCode()).isEqualTo(ExitCode.MISMATCH);
     runCommand("log", "dump", archive, "--from=" + ends.get(1).plus(1)).assertSuccess();
+
+    // The archiver's next manifest omits the lost segment.
+    executeSql(node, "CREATE TABLE later (id int)");
+    archiveOnce("archive").assertSuccess();
+    TestCluster.CommandResult unlisted = runCommand("log", "dump", archive);
+    KnownIssue.expectFailure(() -> assertThat(unlisted.exitCode()).isEqualTo(ExitCode.MISMATCH));
   }
 
   @Test
