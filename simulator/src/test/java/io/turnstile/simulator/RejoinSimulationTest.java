@@ -11,8 +11,6 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.server.backup.BackupSource;
-import io.turnstile.server.verify.VerifyReport;
-import io.turnstile.server.verify.VerifyService;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
@@ -359,39 +357,6 @@ final class RejoinSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodeThatDiffersInVerifyCopiesTheShardAgainWithoutReuse(boolean losesPower) {
-    List<SimulatedNode> nodes = startVoters();
-    SimulatedNode altered = nodes.getLast();
-    cluster.markEstablishedNodeFaulted();
-    stopNode(altered);
-    altered.setContentsAltered(true);
-    UnloggedRows.putRow(simulation, altered, 1, new byte[] {(byte) 0xFE}, new byte[] {1});
-    altered.startProcess();
-    waitUntilAllServe();
-    List<VerifyService> services =
-        nodes.stream().map(RejoinSimulationTest::startVerifyService).toList();
-
-    assertThat(
-            runVerify(nodes.getFirst(), services.getFirst())
-                .countNodes(VerifyReport.Outcome.DIFFERS))
-        .isOne();
-
-    assertThat(altered.isServing()).isFalse();
-    altered.setContentsAltered(false);
-    if (losesPower) {
-      altered.restartAfterExit(altered.getProcess(), /* losesPower= */ true);
-    }
-    waitUntilAllServe();
-    assertThat(getStatus(altered).snapshotBytesReceived()).isPositive();
-    assertThat(getStatus(altered).reusedBytes()).isZero();
-    VerifyService restartedService = startVerifyService(altered);
-    assertThat(restartedService.hasMismatch()).isTrue();
-    assertThat(runVerify(altered, restartedService).isConsistent()).isTrue();
-    assertThat(startVerifyService(altered).hasMismatch()).isFalse();
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {".table", "INVENTORY"})
   void unreadableOldFileIsFetchedInstead(String nameSuffix) {
     var _ = startVoters();
@@ -418,20 +383,6 @@ final class RejoinSimulationTest {
 
     waitUntilAllServe();
     assertThat(errorCount).hasPositiveValue();
-  }
-
-  private static VerifyService startVerifyService(SimulatedNode node) {
-    var service =
-        new VerifyService(
-            node.getProcess(), node.getNetwork(), node.getCore(), SimulatedNode.DATA_DIRECTORY);
-    service.start();
-    return service;
-  }
-
-  private VerifyReport runVerify(SimulatedNode node, VerifyService service) {
-    CompletableFuture<VerifyReport> report = node.runCommand(_ -> service.verifyCluster(TIMEOUT));
-    simulation.runUntil(report::isDone, TIMEOUT);
-    return report.resultNow();
   }
 
   private List<SimulatedNode> startVoters() {

@@ -278,54 +278,7 @@ final class RepairSimulationTest {
     altered.startProcess();
     VerifyService alteredService = startVerifyService(altered);
 
-    waitUntil(() -> alteredService.hasMismatch() && getStatus(altered).copyRestartCount() > 0);
-    altered.setContentsAltered(false);
-    waitUntilAllServeAndCommit();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void outvotedShardIsDeletedOnlyIfWitnessesOutvoteIt(boolean wasVerified) {
-    List<SimulatedNode> nodes = startNodes(3);
-    SimulatedNode coordinator = nodes.getFirst();
-    List<VerifyService> services =
-        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
-    if (wasVerified) {
-      assertThat(runVerify(coordinator, services.getFirst()).isConsistent()).isTrue();
-    }
-    SimulatedNode altered = nodes.getLast();
-    alterContents(altered);
-    var _ = startVerifyService(altered);
-
-    var _ = runVerify(coordinator, services.getFirst());
-
-    assertThat(altered.isServing()).isFalse();
-    altered.setContentsAltered(false);
-    waitUntilAllServeAndCommit();
-    assertThat(
-            altered
-                .getDisk()
-                .listDirectory(SimulatedNode.DATA_DIRECTORY.resolve("shards"), "outvoted-1-.*"))
-        .hasSize(wasVerified ? 0 : 1);
-  }
-
-  @Test
-  void nodeIsAWitnessFromAVerificationUntilItsNextCopy() {
-    List<SimulatedNode> nodes = startNodes(3);
-    SimulatedNode copy = nodes.getLast();
-    assertThat(nodes).filteredOn(RepairSimulationTest::isWitness).containsExactly(nodes.getFirst());
-    List<VerifyService> services =
-        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
-
-    for (int round = 0; round < 2; round++) {
-      assertThat(runVerify(copy, services.getLast()).isConsistent()).isTrue();
-      assertThat(nodes).allMatch(RepairSimulationTest::isWitness);
-      var _ =
-          copy.runCommand(core -> core.getLifecycle().replaceShards(List.of(0), "it is damaged"));
-      waitUntil(() -> !copy.isServing());
-      waitUntilAllServeAndCommit();
-      assertThat(isWitness(copy)).isFalse();
-    }
+    waitUntil(alteredService::hasMismatch);
   }
 
   /**
@@ -342,10 +295,6 @@ final class RepairSimulationTest {
               return false;
             });
     return core.getStore().createCheckpoint(0, LogPosition.ZERO, directory);
-  }
-
-  private static boolean isWitness(SimulatedNode node) {
-    return node.getCore().getLifecycle().getWitnessMarker().isWitness();
   }
 
   private void alterContents(SimulatedNode node) {

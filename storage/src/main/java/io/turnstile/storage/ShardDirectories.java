@@ -18,8 +18,6 @@ import org.slf4j.LoggerFactory;
  *       shard-INDEX} is absent, and deleted otherwise.
  *   <li>{@code spare-INDEX} has a subdirectory of old files for each discarded shard or abandoned
  *       download, until the shard is installed again.
- *   <li>{@code outvoted-INDEX-UUID} is a shard that differed in {@code verify}. Only the operator
- *       deletes it.
  *   <li>{@code deleted-UUID} is being deleted in the background.
  * </ul>
  */
@@ -133,22 +131,6 @@ final class ShardDirectories {
       disk.syncDirectory(getSpareRoot(shardIndex));
       disk.syncDirectory(rootDirectory);
     }
-  }
-
-  /** Durably makes a closed shard absent, and keeps its files without ever reusing them. */
-  void quarantineShard(int shardIndex) {
-    if (recoverShard(shardIndex)) {
-      Path directory =
-          rootDirectory.resolve(
-              "outvoted-" + shardIndex + "-" + context.environment().generateUuid());
-      disk.rename(getDirectory(shardIndex), directory);
-      logger.warn(
-          "The files of shardIndex={} stay in directory={}; delete it once the majority's rows are known to be right",
-          shardIndex,
-          directory);
-    }
-    disk.syncDirectory(rootDirectory);
-    deleteSpareFiles(shardIndex);
   }
 
   /** Durably deletes an existing, closed shard. This works on a full disk. */

@@ -415,15 +415,6 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> quarantineShard(int shardIndex) {
-    return callOnEventLoop(
-        () ->
-            enqueueOperation(
-                shardIndex,
-                () -> removeShard(shardIndex, () -> directories.quarantineShard(shardIndex))));
-  }
-
-  @Override
   public CompletableFuture<Boolean> tryReopenShard(int shardIndex) {
     return callOnEventLoop(() -> enqueueOperation(shardIndex, () -> reopenLostShard(shardIndex)));
   }

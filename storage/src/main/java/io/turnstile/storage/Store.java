@@ -173,12 +173,6 @@ public interface Store {
   CompletableFuture<Void> deleteShard(int shardIndex);
 
   /**
-   * Like {@link #deleteShard}, but leaves the shard's directory to the operator, under another
-   * name.
-   */
-  CompletableFuture<Void> quarantineShard(int shardIndex);
-
-  /**
    * While not serving (the initial state), the store favors apply throughput over reads, and does
    * not scrub. Reads are correct in both modes.
    *

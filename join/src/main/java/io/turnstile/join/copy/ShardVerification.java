@@ -35,7 +35,6 @@ public final class ShardVerification {
 
   private final StateFile<Contents> file;
   private final IdentityStore identity;
-  private final WitnessMarker witnessMarker;
   private final Executor loop;
   private final Executor serialWorker;
 
@@ -49,12 +48,7 @@ public final class ShardVerification {
   private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
 
   public ShardVerification(
-      Disk disk,
-      Path dataDirectory,
-      IdentityStore identity,
-      WitnessMarker witnessMarker,
-      Executor loop,
-      Executor serialWorker) {
+      Disk disk, Path dataDirectory, IdentityStore identity, Executor loop, Executor serialWorker) {
     file =
         new StateFile<>(
             disk,
@@ -62,7 +56,6 @@ public final class ShardVerification {
             FORMAT_VERSION,
             Codec.derive(Contents.class));
     this.identity = identity;
-    this.witnessMarker = witnessMarker;
     this.loop = loop;
     this.serialWorker = serialWorker;
   }
@@ -135,14 +128,7 @@ public final class ShardVerification {
     if (!statuses.equals(writtenStatuses) || lastWrite.state() == Future.State.FAILED) {
       var contents = new Contents(List.copyOf(statuses));
       writtenStatuses = contents.statuses();
-      lastWrite =
-          CompletableFuture.runAsync(
-              () -> {
-                witnessMarker.deleteMarker();
-                // This also syncs the directory.
-                file.write(contents);
-              },
-              serialWorker);
+      lastWrite = CompletableFuture.runAsync(() -> file.write(contents), serialWorker);
     }
     return lastWrite.thenComposeAsync(
         _ ->

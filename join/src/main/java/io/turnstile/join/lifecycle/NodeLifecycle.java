@@ -7,7 +7,6 @@ import io.turnstile.join.StepRunner;
 import io.turnstile.join.copy.PeerShards;
 import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.join.copy.SnapshotCopier;
-import io.turnstile.join.copy.WitnessMarker;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
@@ -44,7 +43,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +88,6 @@ public final class NodeLifecycle {
   private final Executor identityWorker;
   private final StepRunner steps;
   private final IdentityResolver resolver;
-  private final WitnessMarker witnessMarker;
   private final ShardVerification verification;
   private final PeerShards peerShards;
   private final ReadyBarrier readyBarrier;
@@ -161,15 +158,11 @@ public final class NodeLifecycle {
                 environment.getDisk(), configuration.dataDirectory().resolve("diverged")));
     rejoinPlanner = new RejoinPlanner(node, limits, progress);
     planningSteps = new StepRunner(loop, _ -> false);
-    witnessMarker =
-        new WitnessMarker(
-            environment.getDisk(), configuration.dataDirectory(), identityWorker, progress);
     verification =
         new ShardVerification(
             environment.getDisk(),
             configuration.dataDirectory(),
             resolver.getStore(),
-            witnessMarker,
             loop,
             identityWorker);
     peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
@@ -193,10 +186,6 @@ public final class NodeLifecycle {
   /** Returns the current progress, on any thread. */
   public JoinStatus getStatus() {
     return progress.getStatus();
-  }
-
-  public WitnessMarker getWitnessMarker() {
-    return witnessMarker;
   }
 
   /**
@@ -264,25 +253,13 @@ public final class NodeLifecycle {
    * Completes when they are deleted, so that a restart cannot serve them either.
    */
   public CompletableFuture<?> replaceShards(List<Integer> shardIndexes, String reason) {
-    return removeShards(shardIndexes, reason, node.store()::deleteShard);
-  }
-
-  /**
-   * Like {@link #replaceShards}, but keeps the old files, for shards that may be the right ones.
-   */
-  public CompletableFuture<?> quarantineShards(List<Integer> shardIndexes, String reason) {
-    return removeShards(shardIndexes, reason, node.store()::quarantineShard);
-  }
-
-  private CompletableFuture<?> removeShards(
-      List<Integer> shardIndexes, String reason, IntFunction<CompletableFuture<Void>> removeShard) {
     return CompletableFuture.allOf()
         .thenComposeAsync(
             _ -> {
               List<CompletableFuture<Void>> deletions = new ArrayList<>();
               for (int shardIndex : shardIndexes) {
                 handleShardLost(shardIndex, reason);
-                deletions.add(removeShard.apply(shardIndex));
+                deletions.add(node.store().deleteShard(shardIndex));
               }
               return Futures.collectAll(deletions);
             },
@@ -371,25 +348,10 @@ public final class NodeLifecycle {
       case State.Announcing _ -> announceServing();
       case State.Serving _ -> {
         hasStartedLog = false;
-        confirmContentsIfEmpty();
         // The log has continued to a barrier of the sequencer, so an earlier refusal is obsolete.
         var _ = CompletableFuture.runAsync(discardCheck.refusalFile()::delete, identityWorker);
       }
     }
-  }
-
-  /** A shard's digest is zero until its first mutation. */
-  private void confirmContentsIfEmpty() {
-    var position = new LogPosition(getStatus().barrierPosition());
-    steps.runStep(
-        "read the digests",
-        () -> node.store().getDigests(position),
-        digests -> {
-          if (digests.isPresent()
-              && digests.get().shardDigests().stream().allMatch(digest -> digest == 0)) {
-            var _ = witnessMarker.confirmContents(position);
-          }
-        });
   }
 
   private void publishPhase(Phase phase) {

@@ -14,7 +14,6 @@ import io.turnstile.runtime.StateFile;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyReport.Scan;
-import io.turnstile.snapshot.ShardOrigin;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
 import io.turnstile.transport.Network;
@@ -23,7 +22,6 @@ import io.turnstile.transport.TrafficClass;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +31,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,19 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class VerifyService {
   private record ScanRequest(int nodeId, LogPosition barrierPosition, long timeoutMillis) {}
 
-  /**
-   * Tells a node that its contents are right, or that they may be wrong and which shards it must
-   * copy again.
-   *
-   * @param matchingNodeIds the nodes that have the right contents of those shards
-   */
-  private record Verdict(
-      int nodeId,
-      LogPosition barrierPosition,
-      boolean hasMismatch,
-      List<Integer> wrongShardIndexes,
-      List<Integer> matchingNodeIds,
-      boolean hasWitnessMajority) {}
+  /** Tells a node whether its contents may be wrong. */
+  private record Verdict(int nodeId, boolean hasMismatch) {}
 
   private record PendingVerdicts(List<Verdict> verdicts) {}
 
@@ -81,7 +67,6 @@ public final class VerifyService {
   private final Executor scanPool;
   private final EventLoop loop;
   private final Disk disk;
-  private final Path shardsDirectory;
 
   /** Exists while {@link #hasMismatch}, so that a restart does not clear the alert. */
   private final Path mismatchFile;
@@ -92,24 +77,16 @@ public final class VerifyService {
   /** Holds {@link #pendingVerdicts}, so that a coordinator that restarts continues to send them. */
   private final StateFile<PendingVerdicts> verdictsFile;
 
-  /**
-   * The last verdict whose shards were deleted. Its repetition must not delete their new copies.
-   */
-  private @Nullable Verdict executedVerdict;
-
-  private CompletableFuture<?> lastDeletion = CompletableFuture.allOf();
-
   private volatile boolean hasMismatch;
 
   public VerifyService(
       Environment environment, Network network, NodeCore core, Path dataDirectory) {
     loop = environment.createEventLoop("verify-report");
     disk = environment.getDisk();
-    shardsDirectory = dataDirectory.resolve("shards");
     mismatchFile = dataDirectory.resolve("verify-mismatch");
     verdictsFile =
         new StateFile<>(
-            disk, dataDirectory.resolve("verify-verdicts"), 1, Codec.derive(PendingVerdicts.class));
+            disk, dataDirectory.resolve("verify-alerts"), 1, Codec.derive(PendingVerdicts.class));
     hasMismatch = disk.exists(mismatchFile);
     this.clock = environment.getClock();
     this.network = network;
@@ -149,7 +126,7 @@ public final class VerifyService {
                 .map(member -> scanMember(member, position, timeout))
                 .toList())
         .thenApply(scans -> VerifyReport.compare(position.value(), scans))
-        .thenComposeAsync(report -> publishOutcomes(view, report).thenApply(_ -> report), loop);
+        .thenComposeAsync(report -> publishOutcomes(report).thenApply(_ -> report), loop);
   }
 
   /** Pings first, so that an unresponsive member costs seconds instead of the scan's timeout. */
@@ -164,40 +141,16 @@ public final class VerifyService {
                 new Scan(member.nodeId(), List.of(), Futures.unwrapFailure(failure).toString()));
   }
 
-  private CompletableFuture<?> publishOutcomes(Membership view, VerifyReport report) {
-    List<Integer> voterNodeIds =
-        view.members().stream().filter(Member::isVoter).map(Member::nodeId).toList();
-    boolean isConclusive = report.isConclusive(voterNodeIds);
-    // Without a majority, the matching nodes can be the wrong ones.
-    boolean areAllInDoubt = !isConclusive && report.countNodes(Outcome.DIFFERS) > 0;
-    List<Integer> matchingNodeIds =
+  private CompletableFuture<?> publishOutcomes(VerifyReport report) {
+    boolean hasDifference = report.countNodes(Outcome.DIFFERS) > 0;
+    List<Verdict> verdicts =
         report.nodes().stream()
-            .filter(node -> node.outcome() == Outcome.MATCHES)
-            .map(VerifyReport.NodeResult::nodeId)
+            .filter(
+                node ->
+                    node.outcome() != Outcome.NOT_VERIFIED
+                        && (hasDifference || report.isConsistent()))
+            .map(node -> new Verdict(node.nodeId(), hasDifference))
             .toList();
-    List<Verdict> verdicts = new ArrayList<>();
-    for (VerifyReport.NodeResult node : report.nodes()) {
-      if (node.outcome() == Outcome.DIFFERS) {
-        logger.error(
-            "nodeId={} differs in shards={} at barrierPosition={}; {}",
-            node.nodeId(),
-            node.differingShards(),
-            report.barrierPosition(),
-            isConclusive ? "it copies them again" : "no majority shows which contents are right");
-      }
-      boolean isInDoubt = areAllInDoubt || node.outcome() == Outcome.DIFFERS;
-      if (node.outcome() != Outcome.NOT_VERIFIED
-          && (isInDoubt || report.confirmsMatchingNodes(voterNodeIds))) {
-        verdicts.add(
-            new Verdict(
-                node.nodeId(),
-                new LogPosition(report.barrierPosition()),
-                isInDoubt,
-                isConclusive ? node.differingShards() : List.of(),
-                matchingNodeIds,
-                report.hasWitnessMajority()));
-      }
-    }
     for (Verdict verdict : verdicts) {
       if (verdict.hasMismatch()) {
         pendingVerdicts.put(verdict.nodeId(), verdict);
@@ -279,11 +232,6 @@ public final class VerifyService {
       throw new IllegalStateException(
           "the verdict is for nodeId=" + verdict.nodeId() + "; expected " + getNodeId());
     }
-    // The deletion comes first, because it also works on a full disk.
-    CompletableFuture<?> result =
-        verdict.hasMismatch()
-            ? deleteWrongShards(verdict)
-            : core.getLifecycle().getWitnessMarker().confirmContents(verdict.barrierPosition());
     hasMismatch = verdict.hasMismatch();
     try {
       if (!hasMismatch) {
@@ -294,37 +242,7 @@ public final class VerifyService {
     } catch (UncheckedIOException e) {
       logger.warn("Cannot update file={}: {}", mismatchFile, e.toString());
     }
-    return result.thenApply(_ -> new RpcMethod.Empty());
-  }
-
-  /**
-   * A verdict can be late. It fails until a matching node serves, and deletes nothing if all have
-   * been removed.
-   */
-  private CompletableFuture<?> deleteWrongShards(Verdict verdict) {
-    if (verdict.equals(executedVerdict) && !lastDeletion.isCompletedExceptionally()) {
-      return lastDeletion;
-    }
-    Membership view = core.getMembershipView().getMembership().orElseThrow();
-    List<Member> sources =
-        verdict.matchingNodeIds().stream()
-            .flatMap(nodeId -> view.findMember(nodeId).stream())
-            .toList();
-    if (verdict.wrongShardIndexes().isEmpty() || sources.isEmpty()) {
-      return CompletableFuture.allOf();
-    }
-    if (sources.stream().noneMatch(Member::isServing)) {
-      return CompletableFuture.failedFuture(
-          new IllegalStateException("none of nodeIds=" + verdict.matchingNodeIds() + " serves"));
-    }
-    executedVerdict = verdict;
-    String reason = "it differs from the majority in verify";
-    // Without witnesses, the verdict relies on origins, which a restored disk image can falsify.
-    lastDeletion =
-        verdict.hasWitnessMajority()
-            ? core.getLifecycle().replaceShards(verdict.wrongShardIndexes(), reason)
-            : core.getLifecycle().quarantineShards(verdict.wrongShardIndexes(), reason);
-    return lastDeletion;
+    return CompletableFuture.completedFuture(new RpcMethod.Empty());
   }
 
   private CompletableFuture<Scan> scanLocally(ScanRequest request) {
@@ -352,23 +270,7 @@ public final class VerifyService {
                                 "no snapshot is retained at barrierPosition="
                                     + request.barrierPosition())),
                     isCancelled))
-        .thenApplyAsync(
-            shards ->
-                new Scan(
-                    request.nodeId(),
-                    core.getLifecycle().getWitnessMarker().isWitness(),
-                    shards,
-                    readOrigins(shards.size()),
-                    ""),
-            scanPool);
-  }
-
-  private List<ShardOrigin> readOrigins(int shardCount) {
-    return IntStream.range(0, shardCount)
-        .mapToObj(
-            index -> ShardOrigin.readOrigin(disk, shardsDirectory.resolve("shard-" + index), index))
-        .flatMap(Optional::stream)
-        .toList();
+        .thenApply(shards -> new Scan(request.nodeId(), shards, ""));
   }
 
   private CompletableFuture<List<ShardSummary>> summarizeShards(

@@ -5,7 +5,6 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
-import io.turnstile.snapshot.ShardOrigin;
 import io.turnstile.snapshot.SnapshotChunks;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.storage.CheckpointFile;
@@ -313,10 +312,7 @@ public final class PartialSnapshot {
    * process has changed is listed without its digest, so that the store verifies it.
    */
   public Store.Checkpoint prepareInstallation() {
-    Store.Checkpoint checkpoint =
-        prepareInstallation((source, target) -> disk.createHardLink(target, source));
-    ShardOrigin.writeOrigin(disk, checkpoint.directory(), manifest);
-    return checkpoint;
+    return prepareInstallation((source, target) -> disk.createHardLink(target, source));
   }
 
   /** {@code placeFile} takes a source and a target. A receiver that relays nothing can rename. */
