@@ -35,13 +35,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens what each release wrote; see {@code src/test/fixtures/generate}. */
 @ParameterizedClass
-@CsvSource({"0.1.0, 32000", "0.2.0, 15390", "0.3.0, 16390"})
+@CsvSource({"0.1.0, 32000", "0.2.0, 15390", "0.3.0, 16390", "0.3.1, 19390"})
 @Execution(ExecutionMode.CONCURRENT)
 final class ReleasedDataTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures").toAbsolutePath();
 
   /** The fixtures of a release also have the schemas of all earlier ones. */
-  private static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0");
+  private static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0", "0.3.1");
 
   private static final List<String> START_FLAGS = List.of("--memory", "768MiB");
 
@@ -238,6 +238,9 @@ final class ReleasedDataTest {
       if (listSchemaReleases().contains("0.3.0")) {
         checkWritesWithOnlineConstraints(connection);
       }
+      if (listSchemaReleases().contains("0.3.1")) {
+        checkWritesWithLocalTimes(connection);
+      }
     }
     String endpoint = cluster.getNode(0).getHttpAddress().toString();
     runCommand("verify", "--insecure", "--endpoints", endpoint).assertSuccess();
@@ -303,6 +306,16 @@ final class ReleasedDataTest {
     // A foreign key that was added as NOT VALID runs its action.
     Queries.execute(connection, "DELETE FROM venues WHERE venue_id = 3");
     assertThat(Queries.queryLong(connection, "SELECT sum(show_id) FROM shows")).isEqualTo(4);
+  }
+
+  private static void checkWritesWithLocalTimes(Connection connection) throws SQLException {
+    String insert = "INSERT INTO bookings (room, starts_at) VALUES ";
+    assertRefused(connection, insert + "(1, '2030-12-01 22:30+01')", "23505");
+    assertRefused(connection, insert + "(1, '2030-06-02 05:59+00')", "23514");
+    assertThat(
+            Queries.queryLong(
+                connection, insert + "(1, '2030-06-02 06:00+00') RETURNING booking_id"))
+        .isGreaterThan(701);
   }
 
   private static Connection connect(LocalCluster cluster, LocalNode node) throws Exception {
