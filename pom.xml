@@ -23,6 +23,7 @@
     <module>sql</module>
     <module>pgwire</module>
     <module>server</module>
+    <module>backup</module>
     <module>simulator</module>
     <module>workload</module>
     <module>cli</module>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.turnstile</groupId>
-      <artifactId>turnstile-server</artifactId>
+      <artifactId>turnstile-backup</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

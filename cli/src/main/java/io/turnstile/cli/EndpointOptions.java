@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.backup.ClusterEndpoints;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsDirectory;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of commands that talk to a running cluster. */
-public final class EndpointOptions {
+public final class EndpointOptions implements ClusterEndpoints {
   @Option(
       names = "--endpoints",
       split = ",",
@@ -45,6 +46,24 @@ public final class EndpointOptions {
     return endpoints.isEmpty() ? List.of(new Address("127.0.0.1", 8432)) : endpoints;
   }
 
+  @Override
+  public NodeStatus fetchStatus() {
+    try (NodeClient client = createClient()) {
+      return selectStatus(client).getValue();
+    }
+  }
+
+  /** Creates a client each time, because the certificates can change. */
+  @Override
+  public List<NodeStatus> fetchStatuses() {
+    try (NodeClient client = createClient()) {
+      return getEndpoints().stream()
+          .flatMap(endpoint -> client.findStatus(endpoint).stream())
+          .toList();
+    }
+  }
+
+  @Override
   public Optional<SecretsDirectory> getSecrets() {
     return Optional.ofNullable(isInsecure ? null : secretsDirectory).map(SecretsDirectory::new);
   }

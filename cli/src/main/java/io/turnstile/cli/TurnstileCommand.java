@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.backup.BackupException;
 import io.turnstile.cli.backup.BackupCommand;
 import io.turnstile.cli.backup.LogCommand;
 import io.turnstile.cli.backup.RestoreCommand;
@@ -131,6 +132,16 @@ public final class TurnstileCommand {
     if (exception instanceof CommandException failure) {
       commandLine.getErr().println("error: " + failure.getMessage());
       return failure.getExitCode();
+    }
+    if (exception instanceof BackupException failure) {
+      commandLine.getErr().println("error: " + failure.getMessage());
+      return switch (failure.getKind()) {
+        case FAILURE -> ExitCode.FAILURE;
+        case INVALID_ARGUMENTS -> ExitCode.INVALID_ARGUMENTS;
+        case CONNECTION_FAILURE -> ExitCode.CONNECTION_FAILURE;
+        case TIMEOUT -> ExitCode.TIMEOUT;
+        case MISMATCH -> ExitCode.MISMATCH;
+      };
     }
     if (exception instanceof WorkloadException
         || exception instanceof MalformedDataException

@@ -14,6 +14,7 @@ final class ModuleOrderTest {
       List.of(
           "cli",
           "workload",
+          "backup",
           "server",
           "pgwire",
           "sql",

@@ -1,15 +1,16 @@
 package io.turnstile.cli.backup;
 
+import io.turnstile.backup.BackupManifest;
+import io.turnstile.backup.BackupWriter;
 import io.turnstile.cli.EndpointOptions;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.OptionDefaults;
 import io.turnstile.cli.Options;
 import io.turnstile.cli.Units;
-import io.turnstile.runtime.SystemDisk;
+import io.turnstile.snapshot.CopyProgress;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -60,29 +61,34 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     maxBytesPerSecond.ifPresent(
         rate -> Options.checkRange("--max-rate", rate, MIN_BYTES_PER_SECOND, Long.MAX_VALUE));
-    if (baseDirectory.isPresent()) {
-      checkBase(baseDirectory.get());
-    }
-    BackupManifest manifest;
-    try (var cluster = ClusterConnection.open(endpoints)) {
-      var source =
-          new BackupWriter.Source(
-              cluster.network(),
-              cluster.listSourceAddresses(),
-              cluster.status().shardCount(),
-              maxBytesPerSecond.map(OptionalLong::of).orElse(OptionalLong.empty()));
-      manifest =
-          OutputDirectory.fillOrResume(
-              "--output",
-              outputDirectory,
-              environment ->
-                  BackupWriter.writeBackup(
-                      environment,
-                      source,
-                      outputDirectory,
-                      baseDirectory,
-                      spec.commandLine().getErr()::println));
-    }
+    PrintWriter errorOutput = spec.commandLine().getErr();
+    var listener =
+        new BackupWriter.Listener() {
+          @Override
+          public void onShardCopied(
+              int copiedCount, int shardCount, CopyProgress.Summary progress) {
+            errorOutput.println(
+                "Copied shard %d of %d; %s fetched, %s reused"
+                    .formatted(
+                        copiedCount,
+                        shardCount,
+                        Units.formatSize(progress.receivedBytes()),
+                        Units.formatSize(progress.reusedBytes())));
+          }
+
+          @Override
+          public void onDescriptorShortage() {
+            errorOutput.println(
+                "Too few file descriptors for all shards: --output also holds the log until the backup ends. A higher 'ulimit -n' avoids that");
+          }
+        };
+    BackupManifest manifest =
+        BackupWriter.writeBackup(
+            endpoints,
+            outputDirectory,
+            baseDirectory,
+            maxBytesPerSecond.map(OptionalLong::of).orElse(OptionalLong.empty()),
+            listener);
     spec.commandLine()
         .getOut()
         .println(
@@ -95,20 +101,5 @@ public final class BackupCommand implements Callable<Integer> {
                 + " in "
                 + outputDirectory);
     return ExitCode.SUCCESS;
-  }
-
-  private void checkBase(Path directory) throws IOException {
-    if (!BackupManifest.exists(new SystemDisk(), directory)) {
-      throw Options.createInvalidValueError("--base", directory + " is not a complete backup");
-    }
-    Path outputAncestor = outputDirectory.toAbsolutePath();
-    while (!new SystemDisk().exists(outputAncestor)) {
-      outputAncestor = Objects.requireNonNull(outputAncestor.getParent());
-    }
-    if (!Files.getFileStore(directory).equals(Files.getFileStore(outputAncestor))) {
-      throw Options.createInvalidValueError(
-          "--base",
-          directory + " is not on the file system of --output, so its files cannot be linked");
-    }
   }
 }

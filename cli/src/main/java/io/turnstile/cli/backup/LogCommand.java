@@ -1,19 +1,18 @@
 package io.turnstile.cli.backup;
 
+import io.turnstile.backup.ArchiveWriter;
+import io.turnstile.backup.ClusterConnection;
+import io.turnstile.backup.LogArchive;
 import io.turnstile.cli.EndpointOptions;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.OptionDefaults;
-import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Futures;
-import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -69,26 +68,8 @@ public final class LogCommand {
 
     @Override
     public void run() {
-      try (var cluster = ClusterConnection.open(endpoints)) {
-        LogPosition end =
-            OutputDirectory.continueArchive(
-                "--archive",
-                directory,
-                environment -> {
-                  try (var writer = new ArchiveWriter(environment, cluster, directory)) {
-                    if (shouldStartAtEnd) {
-                      writer.skipRetainedLog();
-                    }
-                    return writer.archiveThrough(
-                        shouldExit
-                            ? Optional.of(cluster.appendBarrierThroughAnyMember())
-                            : Optional.empty());
-                  }
-                });
-        spec.commandLine()
-            .getOut()
-            .println("Archived through position " + end + " in " + directory);
-      }
+      LogPosition end = ArchiveWriter.followLog(endpoints, directory, shouldExit, shouldStartAtEnd);
+      spec.commandLine().getOut().println("Archived through position " + end + " in " + directory);
     }
   }
 
@@ -114,16 +95,14 @@ public final class LogCommand {
 
     @Override
     public void run() {
-      Cursor backup = BackupManifest.read(new SystemDisk(), backupDirectory).toCursor();
-      int segmentCount;
-      try {
-        segmentCount = LogArchive.openExisting("--archive", archiveDirectory).deleteBefore(backup);
-      } catch (MalformedDataException e) {
-        throw OutputDirectory.translateFailure(e);
-      }
+      LogArchive.PruneResult result = LogArchive.pruneArchive(archiveDirectory, backupDirectory);
       spec.commandLine()
           .getOut()
-          .println("Deleted " + segmentCount + " segments before position " + backup.position());
+          .println(
+              "Deleted "
+                  + result.segmentCount()
+                  + " segments before position "
+                  + result.position());
     }
   }
 

@@ -1,5 +1,8 @@
 package io.turnstile.cli.backup;
 
+import io.turnstile.backup.LogArchive;
+import io.turnstile.backup.LogDump;
+import io.turnstile.backup.RowCounter;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
 import io.turnstile.cli.OutputFormat;
@@ -10,10 +13,8 @@ import io.turnstile.log.LogRecord;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
-import io.turnstile.runtime.MalformedDataException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -21,8 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -49,9 +49,6 @@ public final class LogDumpCommand implements Callable<Integer> {
     @Option(names = "--data-dir", paramLabel = "D", description = "A node's data directory.")
     @Nullable Path dataDirectory;
   }
-
-  /** How long before {@code --since} the staged rows of a large statement are still counted. */
-  private static final Duration STAGING_PERIOD = Duration.ofHours(1);
 
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter(Locale.ROOT);
@@ -105,113 +102,56 @@ public final class LogDumpCommand implements Callable<Integer> {
       description = "Default: table. JSON is one object per line.")
   private OutputFormat format = OutputFormat.TABLE;
 
-  /** The unnamed relations of the records that only {@code --table} has excluded. */
-  private final Set<String> excludedRelations = new TreeSet<>();
-
   @Override
   public Integer call() {
     Options.checkRange("--from", fromPosition, 0, Long.MAX_VALUE);
     Options.checkRange("--to", toPosition, fromPosition, Long.MAX_VALUE);
     Options.checkRange("--min-rows", minRowCount, 0, Long.MAX_VALUE);
-    try {
-      printRecords();
-    } catch (MalformedDataException e) {
-      throw OutputDirectory.translateFailure(e);
-    }
-    return ExitCode.SUCCESS;
-  }
-
-  private void printRecords() {
     LogArchive archive =
         source.archiveDirectory != null
             ? LogArchive.openExisting("--archive", source.archiveDirectory)
             : LogArchive.openExisting("--data-dir", Objects.requireNonNull(source.dataDirectory));
-    if (format == OutputFormat.TABLE) {
-      spec.commandLine()
-          .getOut()
-          .println(
-              ROW_FORMAT.formatted(
-                  "POSITION",
-                  "TERM",
-                  "TYPE",
-                  "LOG KEY (MICROS/NODE/INCARNATION)",
-                  "TIME",
-                  "USER",
-                  "DETAILS"));
-    }
-    var counter = new RowCounter(archive);
-    archive.visitBatches(
-        new LogPosition(fromPosition),
-        new LogPosition(toPosition),
-        batch -> printBatch(batch, counter));
-    if (!excludedRelations.isEmpty()) {
-      spec.commandLine().getOut().flush();
-      spec.commandLine()
-          .getErr()
-          .println(
-              "warning: --table has excluded records of %s, whose table names are unknown. Give one of these as --table"
-                  .formatted(String.join(", ", excludedRelations)));
-    }
-    spec.commandLine().getOut().flush();
-    archive.checkFirstSegment(
-        new LogPosition(fromPosition),
-        new LogPosition(toPosition),
-        message -> spec.commandLine().getErr().println("warning: " + message));
-  }
-
-  /** Returns false once the output is closed. */
-  private boolean printBatch(Batch batch, RowCounter counter) {
-    Instant time = LogArchive.getTime(batch);
-    if (time.plus(STAGING_PERIOD).isBefore(sinceTime)) {
-      return true;
-    }
     PrintWriter output = spec.commandLine().getOut();
-    long position = batch.getPreviousCursor().position().value();
-    for (LogRecord record : batch.decodeRecords()) {
-      Map<String, RowCounter.Counts> tables =
-          record instanceof LogRecord.Commit commit
-              ? (batch.getEpochMicros() == 0
-                  ? counter.countVersion1Rows(commit, position + 1)
-                  : counter.countRows(commit, position + 1, commit.userName().isEmpty()))
-              : Map.of();
-      if (++position >= fromPosition
-          && position <= toPosition
-          && !time.isBefore(sinceTime)
-          && time.isBefore(untilTime)
-          && (userName == null || userName.equals(getUserName(record)))) {
-        if (matchesTables(tables)) {
-          output.print(formatRecord(position, batch, record, tables) + "\n");
-        } else {
-          tables.forEach(
-              (name, counts) -> {
-                if (counts.isUnnamed && hasMinRowCount(counts)) {
-                  excludedRelations.add(name);
-                }
-              });
-        }
-      }
+    if (format == OutputFormat.TABLE) {
+      output.println(
+          ROW_FORMAT.formatted(
+              "POSITION",
+              "TERM",
+              "TYPE",
+              "LOG KEY (MICROS/NODE/INCARNATION)",
+              "TIME",
+              "USER",
+              "DETAILS"));
     }
-    return !output.checkError();
+    var filter =
+        new LogDump.Filter(
+            new LogPosition(fromPosition),
+            new LogPosition(toPosition),
+            sinceTime,
+            untilTime,
+            Optional.ofNullable(userName),
+            Optional.ofNullable(tableName),
+            minRowCount);
+    try {
+      LogDump.visitEntries(
+          archive,
+          filter,
+          entries -> {
+            entries.forEach(entry -> output.print(formatEntry(entry) + "\n"));
+            return !output.checkError();
+          },
+          warning -> spec.commandLine().getErr().println("warning: " + warning));
+    } finally {
+      output.flush();
+    }
+    return ExitCode.SUCCESS;
   }
 
-  private boolean matchesTables(Map<String, RowCounter.Counts> tables) {
-    return (tableName == null && minRowCount == 0)
-        || tables.entrySet().stream()
-            .filter(
-                table ->
-                    tableName == null
-                        || tableName.equals(table.getKey())
-                        || table.getValue().otherNames.contains(tableName)
-                        || table.getValue().possibleNames.contains(tableName))
-            .anyMatch(table -> hasMinRowCount(table.getValue()));
-  }
-
-  private boolean hasMinRowCount(RowCounter.Counts counts) {
-    return counts.isCleared || counts.writtenRowCount + counts.deletedRowCount >= minRowCount;
-  }
-
-  private String formatRecord(
-      long position, Batch batch, LogRecord record, Map<String, RowCounter.Counts> tables) {
+  private String formatEntry(LogDump.Entry entry) {
+    long position = entry.position();
+    Batch batch = entry.batch();
+    LogRecord record = entry.record();
+    Map<String, RowCounter.Counts> tables = entry.tables();
     String type = record.getClass().getSimpleName();
     String time = batch.getEpochMicros() == 0 ? "" : TIME_FORMAT.format(LogArchive.getTime(batch));
     String logKey =
@@ -225,7 +165,7 @@ public final class LogDumpCommand implements Callable<Integer> {
           type,
           logKey,
           time,
-          getUserName(record),
+          entry.getUserName(),
           describeRecord(record) + describeTables(tables));
     }
     var json =
@@ -235,7 +175,7 @@ public final class LogDumpCommand implements Callable<Integer> {
             .put("type", type)
             .put("logKey", logKey)
             .put("time", time)
-            .put("user", getUserName(record))
+            .put("user", entry.getUserName())
             .put("details", describeRecord(record));
     var tablesJson = json.putObject("tables");
     tables.forEach(
@@ -243,21 +183,17 @@ public final class LogDumpCommand implements Callable<Integer> {
           var tableJson =
               tablesJson
                   .putObject(name)
-                  .put("written", counts.writtenRowCount)
-                  .put("deleted", counts.deletedRowCount)
-                  .put("cleared", counts.isCleared);
-          if (!counts.otherNames.isEmpty()) {
-            counts.otherNames.forEach(tableJson.putArray("otherNames")::add);
+                  .put("written", counts.getWrittenRowCount())
+                  .put("deleted", counts.getDeletedRowCount())
+                  .put("cleared", counts.isCleared());
+          if (!counts.getOtherNames().isEmpty()) {
+            counts.getOtherNames().forEach(tableJson.putArray("otherNames")::add);
           }
-          if (!counts.possibleNames.isEmpty()) {
-            counts.possibleNames.forEach(tableJson.putArray("possibleNames")::add);
+          if (!counts.getPossibleNames().isEmpty()) {
+            counts.getPossibleNames().forEach(tableJson.putArray("possibleNames")::add);
           }
         });
     return json.toString();
-  }
-
-  private static String getUserName(LogRecord record) {
-    return record instanceof LogRecord.Commit commit ? commit.userName() : "";
   }
 
   private static String describeTables(Map<String, RowCounter.Counts> tables) {
@@ -267,16 +203,22 @@ public final class LogDumpCommand implements Callable<Integer> {
             text.append("; ")
                 .append(name)
                 .append(
-                    counts.otherNames.isEmpty()
+                    counts.getOtherNames().isEmpty()
                         ? ""
-                        : " (also named " + String.join(", ", counts.otherNames) + ")")
+                        : " (also named " + String.join(", ", counts.getOtherNames()) + ")")
                 .append(
-                    counts.possibleNames.isEmpty()
+                    counts.getPossibleNames().isEmpty()
                         ? ""
-                        : " (possibly " + String.join(", ", counts.possibleNames) + ")")
-                .append(counts.isCleared ? " cleared" : "")
-                .append(counts.writtenRowCount > 0 ? " written=" + counts.writtenRowCount : "")
-                .append(counts.deletedRowCount > 0 ? " deleted=" + counts.deletedRowCount : ""));
+                        : " (possibly " + String.join(", ", counts.getPossibleNames()) + ")")
+                .append(counts.isCleared() ? " cleared" : "")
+                .append(
+                    counts.getWrittenRowCount() > 0
+                        ? " written=" + counts.getWrittenRowCount()
+                        : "")
+                .append(
+                    counts.getDeletedRowCount() > 0
+                        ? " deleted=" + counts.getDeletedRowCount()
+                        : ""));
     return text.toString();
   }
 

@@ -1,22 +1,14 @@
 package io.turnstile.cli.backup;
 
-import io.turnstile.cli.CommandException;
+import io.turnstile.backup.Restorer;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
-import io.turnstile.cli.backup.BackupManifest.StoredFile;
-import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
-import io.turnstile.membership.identity.OfflineIdentity;
-import io.turnstile.runtime.Disk;
-import io.turnstile.runtime.Environment;
-import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.storage.Store;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -45,11 +37,6 @@ public final class RestoreCommand implements Callable<Integer> {
         description = "The first node of a cluster with a new ID.")
     boolean isNewCluster;
   }
-
-  /** How long a signal delays the exit, so that the output can be deleted. */
-  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(60);
-
-  private volatile boolean isCancelled;
 
   @Spec private CommandSpec spec;
 
@@ -102,103 +89,27 @@ public final class RestoreCommand implements Callable<Integer> {
     if (beforePosition != null) {
       Options.checkRange("--before-position", beforePosition, 1, Long.MAX_VALUE);
     }
-    var completion = new CompletableFuture<Void>();
-    var shutdownHook =
-        new Thread(
-            () -> {
-              isCancelled = true;
-              var _ = OfflineStore.waitForCompletion(completion, CANCELLATION_TIMEOUT);
-            });
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
-    try {
-      spec.commandLine()
-          .getOut()
-          .println(OutputDirectory.fill("--data-dir", dataDirectory, this::restoreBackup));
-    } finally {
-      completion.complete(null);
-    }
+    var restorer =
+        new Restorer(
+            new Restorer.Request(
+                backupDirectory,
+                dataDirectory,
+                target.isReplica,
+                Optional.ofNullable(archiveDirectory),
+                beforePosition == null ? LogPosition.MAX : new LogPosition(beforePosition - 1),
+                Objects.requireNonNullElse(beforeTime, Instant.MAX)));
+    Runtime.getRuntime().addShutdownHook(new Thread(restorer::cancelRestore));
+    Restorer.Result result = restorer.restoreBackup();
+    spec.commandLine()
+        .getOut()
+        .println(
+            "Restored position %s of cluster %s into %s"
+                    .formatted(result.end().position(), result.end().clusterId(), dataDirectory)
+                + (target.isReplica
+                    ? ". Start the node with --join."
+                    : " as new cluster "
+                        + result.clusterId()
+                        + ". Start this node with --bootstrap, then join the others to it."));
     return ExitCode.SUCCESS;
-  }
-
-  private void checkNotCancelled() {
-    if (isCancelled) {
-      throw new CommandException(ExitCode.FAILURE, "a signal has cancelled the restore");
-    }
-  }
-
-  /** The log comes first and the identity last, so that a node refuses an interrupted restore. */
-  private String restoreBackup(Environment environment) {
-    BackupManifest manifest = BackupManifest.read(environment.getDisk(), backupDirectory);
-    int shardCount = manifest.shards().size();
-    Cursor cursor = manifest.toCursor();
-    LogArchive archive =
-        archiveDirectory == null ? null : LogArchive.openExisting("--archive", archiveDirectory);
-    if (archive != null) {
-      archive.checkContains(cursor);
-    }
-    Cursor end;
-    try (var offline = new OfflineStore(environment, dataDirectory, shardCount, cursor)) {
-      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-        Path directory = dataDirectory.resolve("restoring");
-        copyShard(environment.getDisk(), manifest, shardIndex, directory);
-        offline
-            .getStore()
-            .installShard(shardIndex, Store.Checkpoint.ofUnverifiedDirectory(cursor, directory))
-            .join();
-      }
-      end = archive == null ? cursor : replayArchive(archive, manifest, offline);
-      offline.checkNoShardIsLost();
-      cursor = target.isReplica ? end : Cursor.createInitial(environment.generateUuid());
-      offline.restartLog(end, cursor);
-    }
-    checkNotCancelled();
-    String summary =
-        "Restored position "
-            + end.position()
-            + " of cluster "
-            + manifest.clusterId()
-            + " into "
-            + dataDirectory;
-    if (target.isReplica) {
-      OfflineIdentity.writeForReplica(environment, dataDirectory, cursor.clusterId());
-      return summary + ". Start the node with --join.";
-    }
-    OfflineIdentity.writeForNewCluster(environment, dataDirectory, cursor.clusterId(), shardCount);
-    return summary
-        + " as new cluster "
-        + cursor.clusterId()
-        + ". Start this node with --bootstrap, then join the others to it.";
-  }
-
-  private Cursor replayArchive(LogArchive archive, BackupManifest manifest, OfflineStore offline) {
-    Cursor end =
-        ArchiveReplay.replayBatches(
-            archive,
-            manifest,
-            beforePosition == null ? LogPosition.MAX : new LogPosition(beforePosition - 1),
-            Objects.requireNonNullElse(beforeTime, Instant.MAX),
-            batch -> {
-              checkNotCancelled();
-              offline.replayBatch(batch);
-            });
-    offline.waitUntilApplied(end.position());
-    return end;
-  }
-
-  private void copyShard(Disk disk, BackupManifest manifest, int shardIndex, Path directory) {
-    disk.createDirectories(directory);
-    for (StoredFile expected : manifest.shards().get(shardIndex)) {
-      checkNotCancelled();
-      Path source =
-          BackupManifest.getShardDirectory(backupDirectory, shardIndex).resolve(expected.name());
-      if (!disk.exists(source)) {
-        throw new MalformedDataException("the backup is damaged: path=" + source + " is missing");
-      }
-      StoredFile actual = FileCopier.copyFile(disk, source, directory.resolve(expected.name()));
-      if (!actual.equals(expected)) {
-        throw new MalformedDataException(
-            "the backup is damaged: path=" + source + " is " + actual + "; expected " + expected);
-      }
-    }
   }
 }

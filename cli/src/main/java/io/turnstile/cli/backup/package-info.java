@@ -1,4 +1,4 @@
-/** Backup, restore and inspection of the change log. */
+/** The options and output of the commands that use the {@code backup} module. */
 @NullMarked
 package io.turnstile.cli.backup;
 

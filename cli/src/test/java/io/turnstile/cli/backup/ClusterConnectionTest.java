@@ -3,6 +3,7 @@ package io.turnstile.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.turnstile.backup.ClusterConnection;
 import io.turnstile.cli.EndpointOptions;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.transport.Address;

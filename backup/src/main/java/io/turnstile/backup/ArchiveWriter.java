@@ -1,0 +1,741 @@
+package io.turnstile.backup;
+
+import io.turnstile.backup.ArchiveSources.Source;
+import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.join.JoinStatus;
+import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.SegmentScrubber;
+import io.turnstile.log.SegmentedChangeLog;
+import io.turnstile.log.Terms;
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.Futures;
+import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.server.NodeStatus;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows a cluster's log into a {@link LogArchive}, on the calling thread. Its last part is an
+ * ordinary change log, so it takes only batches that chain.
+ */
+public final class ArchiveWriter implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ArchiveWriter.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPLAY_STALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration SEARCH_RETRY_INTERVAL = Duration.ofSeconds(2);
+
+  /** Without a pin, a change log purges only after a reset, and these limits prevent that too. */
+  private static final ChangeLogConfiguration LOG_CONFIGURATION =
+      new ChangeLogConfiguration(
+          Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration(), 256 << 20, 32 << 20, 0);
+
+  /** The outcome of searching one member's log for the start of a new part. */
+  private sealed interface SearchResult {
+    record Found(Cursor start) implements SearchResult {}
+
+    /** The log begins after the divergence. */
+    record Missing() implements SearchResult {}
+
+    /** The divergence may be among the unreadable batches after {@code position}. */
+    record Unreadable(LogPosition position, ChangeLog.ReadResult result) implements SearchResult {}
+  }
+
+  private final Environment environment;
+  private final ClusterConnection cluster;
+  private final Network network;
+  private final LogArchive archive;
+  private final ArchiveSources sources;
+  private final EndpointPoller endpointPoller;
+  private final TableNames tableNames;
+
+  /** How often each member has refused to continue the archive's present end. */
+  private final Map<Address, Long> refusalCountByAddress = new HashMap<>();
+
+  private final ReadFailures readFailures = new ReadFailures();
+
+  /** One for each part, oldest first. */
+  private final List<SegmentScrubber> scrubbers = new ArrayList<>();
+
+  /** The log end of each replaying member when {@link #isReplayAdvancing} last saw it. */
+  private final Map<Address, LogPosition> replayEndByAddress = new HashMap<>();
+
+  private long lastReplayProgressNanos;
+  private int scrubberIndex;
+  private UUID archiveId;
+  private long firstRefusalNanos;
+  private SegmentedChangeLog part;
+  private boolean hasReadCatalog;
+  private long nextReportNanos = System.nanoTime();
+  private long nextCertificateReloadNanos = System.nanoTime();
+  private String lastCertificateProblem = "";
+  private long nextWarningNanos = System.nanoTime();
+  private String lastMessage = "";
+
+  /** The highest end that a member had reported before the last reports. Others are lagging. */
+  private LogPosition dueEnd = LogPosition.ZERO;
+
+  ArchiveWriter(Environment environment, ClusterConnection cluster, Path directory) {
+    this.environment = environment;
+    Disk disk = environment.getDisk();
+    this.cluster = cluster;
+    network = cluster.network();
+    archive = new LogArchive(disk, directory);
+    sources = new ArchiveSources(network, cluster.listMemberAddresses());
+    endpointPoller = new EndpointPoller(cluster.endpoints());
+    tableNames = new TableNames(disk, directory);
+    archiveId = ArchiveIdentity.loadOrCreate(environment, directory);
+    part = archive.openLastPart(environment, LOG_CONFIGURATION);
+    scrubbers.addAll(archive.createEarlierScrubbers());
+    scrubbers.add(part.enableVerification());
+    String clusterId = cluster.status().clusterId();
+    if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
+      part.close();
+      throw new MalformedDataException(
+          "directory="
+              + directory
+              + " is an archive of cluster "
+              + getEnd().clusterId()
+              + "; --endpoints has cluster "
+              + clusterId);
+    }
+  }
+
+  /**
+   * Creates or continues the archive in {@code directory}, and returns its end.
+   *
+   * @param shouldExit whether to return once every transaction acknowledged so far is archived
+   * @param shouldStartAtEnd whether a new archive omits the log that the nodes have retained
+   */
+  public static LogPosition followLog(
+      ClusterEndpoints endpoints, Path directory, boolean shouldExit, boolean shouldStartAtEnd) {
+    try (var cluster = ClusterConnection.open(endpoints)) {
+      return OutputDirectory.continueArchive(
+          "--archive",
+          directory,
+          environment -> {
+            try (var writer = new ArchiveWriter(environment, cluster, directory)) {
+              if (shouldStartAtEnd) {
+                writer.skipRetainedLog();
+              }
+              return writer.archiveThrough(
+                  shouldExit
+                      ? Optional.of(cluster.appendBarrierThroughAnyMember())
+                      : Optional.empty());
+            }
+          });
+    }
+  }
+
+  /** Makes an archive without a segment begin at the cluster's present position. */
+  void skipRetainedLog() {
+    if (isEmpty()) {
+      part.reset(cluster.appendBarrierThroughAnyMember());
+      // An archive has no start until it has a batch.
+      var _ = cluster.appendBarrierThroughAnyMember();
+    }
+  }
+
+  /**
+   * Returns the archive's end once its files contain {@code target}. Without a target, it never
+   * returns, and waits for unreachable nodes.
+   */
+  LogPosition archiveThrough(Optional<Cursor> target) {
+    LogPosition targetPosition = target.map(Cursor::position).orElse(LogPosition.MAX);
+    runScrubbers(scrubbers, SegmentScrubber::checkMarkedSegments);
+    environment
+        .createEventLoop("archive-heartbeat")
+        .scheduleRepeatedly(REPORT_INTERVAL, () -> sources.repeatReport(HEARTBEAT_INTERVAL));
+    reportProgress().join();
+    while (true) {
+      if (System.nanoTime() - nextReportNanos >= 0) {
+        var _ = reportProgress();
+      }
+      reloadCertificatesIfDue();
+      Optional<Source> source = selectSource();
+      if (source.isEmpty()) {
+        handleMissingSource(target.isEmpty());
+      } else if (copyBatches(source.get(), target.isEmpty())
+          && !getEnd().position().isBefore(targetPosition)) {
+        syncAndVerifyPart();
+        runScrubbers(scrubbers, SegmentScrubber::checkModifiedSegments);
+        // A member with a pending call gets the final position only with the second report.
+        reportProgress().join();
+        reportProgress().join();
+        target.ifPresent(this::checkContainsTarget);
+        return getEnd().position();
+      }
+      if (source.isEmpty() || !source.get().getEnd().isAfter(getEnd().position())) {
+        if (target.isEmpty()) {
+          checkEndpoints();
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    part.close();
+  }
+
+  /** A member that missed a forced recovery confirms positions of the discarded history. */
+  private void checkContainsTarget(Cursor target) {
+    if (archive.listSegmentStarts().stream().anyMatch(target.position()::isAfter)
+        && !archive.findCursor(target.position()).equals(Optional.of(target))) {
+      throw new BackupException(
+          Kind.FAILURE,
+          "the archive has another history at position="
+              + target.position()
+              + " than the cluster, because of a forced recovery; repeat the command");
+    }
+  }
+
+  private void reloadCertificatesIfDue() {
+    if (System.nanoTime() - nextCertificateReloadNanos >= 0) {
+      nextCertificateReloadNanos = System.nanoTime() + CERTIFICATE_RELOAD_INTERVAL.toNanos();
+      String problem = cluster.reloadCertificates().orElse("");
+      if (!problem.isEmpty() && !problem.equals(lastCertificateProblem)) {
+        logger.warn("Cannot reload the certificates; the previous ones stay in use: {}", problem);
+      }
+      lastCertificateProblem = problem;
+    }
+  }
+
+  /**
+   * Learns the members from {@code --endpoints} again, and fails if another cluster serves there,
+   * unless the archive's own also does and has a sequencer. A replica answers long after its voters
+   * are lost.
+   */
+  private void checkEndpoints() {
+    List<Source> answeringSources = sources.listSources();
+    boolean hasSequencer = answeringSources.stream().anyMatch(source -> source.log().isSequencer());
+    List<NodeStatus> otherStatuses = new ArrayList<>();
+    for (NodeStatus status : endpointPoller.takeStatuses()) {
+      if (!status.clusterId().equals(cluster.status().clusterId())) {
+        if (status.state() == JoinStatus.State.SERVING) {
+          otherStatuses.add(status);
+        }
+      } else if (hasSequencer) {
+        return;
+      } else if (answeringSources.isEmpty()) {
+        sources.addMemberAddresses(ClusterConnection.listMemberAddresses(status));
+      }
+    }
+    if (otherStatuses.isEmpty()) {
+      return;
+    }
+    try (var other = ClusterConnection.open(cluster.endpoints(), otherStatuses.getFirst())) {
+      // That cluster then keeps its log, and raises the alert until it has an archive.
+      new ArchiveSources(other.network(), other.listMemberAddresses())
+          .reportProgress(BackupProtocol.ArchiveProgress.createUnknown(archiveId))
+          .join();
+      throw new BackupException(
+          Kind.MISMATCH,
+          "directory=%s is an archive of cluster %s; --endpoints now has cluster %s. Archive to a new directory, take a backup, and run 'turnstile log release'"
+              .formatted(
+                  archive.directory(), cluster.status().clusterId(), other.status().clusterId()));
+    }
+  }
+
+  private CompletableFuture<Void> reportProgress() {
+    nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+    syncAndVerifyPart();
+    runScrubbers(selectScrubbers(), SegmentScrubber::runStep);
+    if (sources.isSharedWithClone(archiveId)) {
+      archiveId = ArchiveIdentity.replaceId(environment, archive.directory());
+    }
+    dueEnd =
+        sources.listSources().stream()
+            .map(Source::getEnd)
+            .max(Comparator.naturalOrder())
+            .orElse(dueEnd);
+    return sources.reportProgress(
+        part.getBounds().isEmpty()
+            ? BackupProtocol.ArchiveProgress.createUnknown(archiveId)
+            : new BackupProtocol.ArchiveProgress(
+                archiveId, getRecoveryCount(), getEnd().position()));
+  }
+
+  /**
+   * Prefers a member with the fewest refusals, then one that has the next record, then one whose
+   * last failed read is oldest, then one that does not lag, and then one that is not the sequencer.
+   */
+  private Optional<Source> selectSource() {
+    return sources.listSources().stream()
+        .filter(this::canContinueArchive)
+        .max(
+            Comparator.comparingLong(
+                    (Source source) -> -refusalCountByAddress.getOrDefault(source.address(), 0L))
+                .thenComparing(source -> !lacksDueRecord(source))
+                .thenComparingLong(source -> -readFailures.getLastFailureNumber(source.address()))
+                .thenComparing(source -> LogPosition.min(source.getEnd(), dueEnd))
+                .thenComparing(source -> !source.log().isSequencer())
+                .thenComparing(source -> source.address().toString()));
+  }
+
+  private boolean lacksDueRecord(Source source) {
+    return source.getEnd().isBefore(dueEnd) && !source.getEnd().isAfter(getEnd().position());
+  }
+
+  private boolean canContinueArchive(Source source) {
+    return part.getBounds().isPresent()
+        && source.getRecoveryCount() >= getRecoveryCount()
+        && !source.getStart().isAfter(getEnd().position());
+  }
+
+  private void handleMissingSource(boolean shouldWait) {
+    reportProgress().join();
+    ArchiveSources.Snapshot members = sources.takeSnapshot();
+    if (members.sources().stream().anyMatch(this::canContinueArchive)) {
+      return;
+    }
+    Source oldest =
+        members.sources().stream().min(Comparator.comparing(Source::getStart)).orElse(null);
+    if (oldest != null && isEmpty()) {
+      part.reset(oldest.log().bounds().start());
+      return;
+    }
+    if (oldest != null && oldest.getStart().isAfter(getEnd().position())) {
+      handlePossibleGap(
+          oldest, members.unreachableAddresses(), listReplayingSources(members), shouldWait);
+    } else {
+      handleUnreachableMembers(
+          "no member with the archive's history answers: " + sources.getLastFailure(), shouldWait);
+    }
+    LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
+  }
+
+  /** Returns the members that may continue the archive once they have replayed the recovery. */
+  private List<Source> listReplayingSources(ArchiveSources.Snapshot members) {
+    return members.outdatedSources().stream()
+        .filter(source -> !source.getStart().isAfter(getEnd().position()))
+        .toList();
+  }
+
+  /** Records the log ends, and returns whether one moved within {@link #REPLAY_STALL_TIMEOUT}. */
+  private boolean isReplayAdvancing(List<Source> replayingSources) {
+    for (Source source : replayingSources) {
+      if (!source.getEnd().equals(replayEndByAddress.put(source.address(), source.getEnd()))) {
+        lastReplayProgressNanos = System.nanoTime();
+      }
+    }
+    return !replayingSources.isEmpty()
+        && System.nanoTime() - lastReplayProgressNanos < REPLAY_STALL_TIMEOUT.toNanos();
+  }
+
+  /**
+   * No source has the next record, which is a gap only if all members have answered and {@code
+   * replayingSources} is empty.
+   */
+  private void handlePossibleGap(
+      Source oldest,
+      List<Address> unreachableAddresses,
+      List<Source> replayingSources,
+      boolean shouldWait) {
+    if (!replayingSources.isEmpty()) {
+      String message =
+          "the members at addresses=%s may have the log that continues the archive, which ends at position=%s, but have not replayed the forced recovery yet. Wait until they serve, or remove them if they cannot rejoin"
+              .formatted(
+                  replayingSources.stream().map(Source::address).toList(), getEnd().position());
+      if (!shouldWait && !isReplayAdvancing(replayingSources)) {
+        throw new BackupException(Kind.CONNECTION_FAILURE, message);
+      }
+      warnIfDue(message);
+      return;
+    }
+    if (unreachableAddresses.isEmpty()) {
+      throw createGapError(oldest);
+    }
+    handleUnreachableMembers(
+        "only the members at addresses=%s can have the log that continues the archive, which ends at position=%s, and they do not answer. Start them, or remove them if they are lost"
+            .formatted(unreachableAddresses, getEnd().position()),
+        shouldWait);
+  }
+
+  private void handleUnreachableMembers(String message, boolean shouldWait) {
+    if (!shouldWait) {
+      throw new BackupException(Kind.CONNECTION_FAILURE, message);
+    }
+    warnIfDue("waiting for the members that do not answer; " + message);
+  }
+
+  /** Returns whether {@code source} has confirmed the archive's end. */
+  private boolean copyBatches(Source source, boolean shouldWait) {
+    try {
+      ChangeLog.ReadResult result =
+          sources.waitForResponse(
+              source,
+              LogCopier.startFetch(network, source.address(), getEnd()),
+              () -> hasMoreReliableSource(source));
+      // A part without a batch has no term, so a shorter log may merely lag.
+      if (source.getRecoveryCount() > getRecoveryCount()
+          && (result instanceof ChangeLog.ReadResult.Diverged
+              || (!isLastPartEmpty() && source.getEnd().isBefore(getEnd().position())))) {
+        handleRecovery(source, shouldWait);
+        return false;
+      }
+      if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
+        if (!batches.isEmpty()) {
+          refusalCountByAddress.clear();
+        } else if (!refusalCountByAddress.isEmpty()) {
+          // Otherwise a lagging member would displace one that has repaired its log since.
+          refusalCountByAddress.merge(source.address(), 1L, Long::sum);
+        }
+        logChange("Archiving the log of address=" + source.address());
+        readCatalogOnce(source);
+        batches.forEach(tableNames::addBatch);
+        tableNames.writeIfChanged();
+        appendBatches(batches);
+        if (!batches.isEmpty() || !lacksDueRecord(source)) {
+          readFailures.recordSuccess();
+        }
+        return true;
+      }
+      handleRefusal(source, describeRefusal(source, getEnd().position(), result), shouldWait);
+    } catch (CompletionException e) {
+      handleReadFailure(source, String.valueOf(Futures.unwrapFailure(e).getMessage()), shouldWait);
+    }
+    sources.skipSource(source);
+    LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    return false;
+  }
+
+  private void appendBatches(List<Batch> batches) {
+    try {
+      batches.forEach(new LogCopier(part)::appendBatch);
+    } catch (BackupException e) {
+      // An append reports a damaged segment as a full disk.
+      syncAndVerifyPart();
+      throw e;
+    }
+  }
+
+  private void syncAndVerifyPart() {
+    try {
+      part.syncAndVerify();
+    } catch (MalformedDataException e) {
+      throw new BackupException(
+          Kind.MISMATCH,
+          e.getMessage()
+              + " while the archiver was running. If that path has an intact copy, repeat the command. Otherwise archive to a new directory, and then take a backup");
+    }
+  }
+
+  /** Returns the scrubber of the last part, and those of the earlier parts in turn. */
+  private List<SegmentScrubber> selectScrubbers() {
+    if (scrubbers.size() == 1) {
+      return scrubbers;
+    }
+    scrubberIndex = (scrubberIndex + 1) % (scrubbers.size() - 1);
+    return List.of(scrubbers.getLast(), scrubbers.get(scrubberIndex));
+  }
+
+  private static void runScrubbers(
+      List<SegmentScrubber> selectedScrubbers, Consumer<SegmentScrubber> check) {
+    try {
+      selectedScrubbers.forEach(check);
+    } catch (MalformedDataException e) {
+      throw new BackupException(
+          Kind.MISMATCH,
+          e.getMessage()
+              + ", so no restore can pass it. Put an intact copy at that path, or run 'turnstile log prune' with a later backup, and repeat the command. Otherwise archive to a new directory, and then take a backup");
+    }
+  }
+
+  private ChangeLog.ReadResult fetchAfter(Source source, Cursor cursor) {
+    return sources.waitForResponse(source, LogCopier.startFetch(network, source.address(), cursor));
+  }
+
+  /** A member with a failed read is also selected if it is the first to report a new record. */
+  private boolean hasMoreReliableSource(Source current) {
+    return selectSource()
+        .filter(source -> source.getEnd().isAfter(getEnd().position()))
+        .filter(
+            source ->
+                readFailures.getLastFailureNumber(source.address())
+                    < readFailures.getLastFailureNumber(current.address()))
+        .isPresent();
+  }
+
+  private void handleReadFailure(Source source, String problem, boolean shouldWait) {
+    long nowNanos = System.nanoTime();
+    readFailures.recordFailure(source.address(), nowNanos);
+    if (!refusalCountByAddress.isEmpty()) {
+      // Otherwise this member would displace one that has repaired its log since.
+      refusalCountByAddress.merge(source.address(), 1L, Long::sum);
+    }
+    Address nextAddress = selectSource().orElse(source).address();
+    if (readFailures.haveAllReadsFailed(nextAddress, ClusterConnection.CALL_TIMEOUT, nowNanos)) {
+      handleUnreachableMembers("no member sends the next record: " + problem, shouldWait);
+    } else {
+      logChange(problem);
+    }
+  }
+
+  private static String describeRefusal(
+      Source source, LogPosition position, ChangeLog.ReadResult result) {
+    return "address=%s cannot continue after position=%s: %s"
+        .formatted(source.address(), position, result);
+  }
+
+  /** A node repairs a damaged entry from its peers, so the refusal may end. */
+  private void handleRefusal(Source source, String problem, boolean shouldWait) {
+    if (refusalCountByAddress.isEmpty()) {
+      firstRefusalNanos = System.nanoTime();
+    }
+    refusalCountByAddress.merge(source.address(), 1L, Long::sum);
+    if (!selectSource().stream().allMatch(this::hasRefused)) {
+      logChange(problem);
+      return;
+    }
+    String message =
+        "no member that answers has the next record; "
+            + problem
+            + ". Start the nodes that are down. If none has it, the archive has a gap: archive to a new directory with --start-at-end, and then take a backup";
+    if (!shouldWait
+        && !isReplayAdvancing(listReplayingSources(sources.takeSnapshot()))
+        && System.nanoTime() - firstRefusalNanos >= REFUSAL_TIMEOUT.toNanos()) {
+      throw new BackupException(Kind.MISMATCH, message);
+    }
+    warnIfDue(message);
+    LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
+  }
+
+  private boolean hasRefused(Source source) {
+    return refusalCountByAddress.containsKey(source.address());
+  }
+
+  private void warnIfDue(String reason) {
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
+      lastMessage = "";
+      logger.warn("Not archiving: {}", reason);
+    }
+  }
+
+  /** Finds the names of the tables that are older than the archive. */
+  private void readCatalogOnce(Source source) {
+    if (!hasReadCatalog) {
+      tableNames.addCatalog(
+          sources
+              .waitForResponse(
+                  source,
+                  network.call(
+                      source.address(),
+                      BackupProtocol.READ_CATALOG,
+                      new RpcMethod.Empty(),
+                      ClusterConnection.CALL_TIMEOUT))
+              .values(),
+          source.getEnd());
+      hasReadCatalog = true;
+    }
+  }
+
+  /**
+   * Continues the archive in the history of {@code recovered}. The log of a member that joined
+   * after the recovery shares no batch with the archive, so this searches every member's.
+   */
+  private void handleRecovery(Source recovered, boolean shouldWait) {
+    reportProgress().join();
+    ArchiveSources.Snapshot members = sources.takeSnapshot();
+    List<Source> candidates =
+        members.sources().stream()
+            .filter(source -> source.getRecoveryCount() >= recovered.getRecoveryCount())
+            .sorted(Comparator.comparing(Source::getStart))
+            .toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    if (isEmpty()) {
+      part.reset(candidates.getFirst().log().bounds().start());
+      return;
+    }
+    List<Address> unreachableAddresses = new ArrayList<>(members.unreachableAddresses());
+    List<String> refusals = new ArrayList<>();
+    for (Source source : candidates) {
+      try {
+        switch (searchPartStart(source)) {
+          case SearchResult.Found(Cursor start) -> {
+            startPart(start);
+            return;
+          }
+          case SearchResult.Unreadable(LogPosition position, ChangeLog.ReadResult result) ->
+              refusals.add(describeRefusal(source, position, result));
+          case SearchResult.Missing _ -> {}
+        }
+      } catch (CompletionException e) {
+        logChange(String.valueOf(Futures.unwrapFailure(e).getMessage()));
+        unreachableAddresses.add(source.address());
+      }
+    }
+    if (refusals.isEmpty()) {
+      handlePossibleGap(
+          candidates.getFirst(), unreachableAddresses, listReplayingSources(members), shouldWait);
+    } else {
+      // The timeout applies only once the member that selectSource returns has a refusal.
+      handleRefusal(recovered, String.join("; ", refusals), shouldWait);
+    }
+    LockSupport.parkNanos(SEARCH_RETRY_INTERVAL.toNanos());
+  }
+
+  /** The discarded batches stay in the previous part, because clients saw them acknowledged. */
+  private void startPart(Cursor start) {
+    logger.warn(
+        "A forced recovery has discarded the end of directory={}, which stays readable; archiving again after position={}",
+        archive.listPartDirectories().getLast(),
+        start.position());
+    if (archive.listSegmentStarts().stream().allMatch(start.position()::isBefore)) {
+      logger.warn(
+          "The recovery has discarded every archived position, and so every backup at one of them. Take a new backup");
+    }
+    refusalCountByAddress.clear();
+    tableNames.recordRecovery(start.position(), getEnd().position());
+    tableNames.writeIfChanged();
+    part.close();
+    part = SegmentedChangeLog.open(environment, archive.getNextPartDirectory(), LOG_CONFIGURATION);
+    scrubbers.add(part.enableVerification());
+    part.reset(start);
+  }
+
+  private SearchResult searchPartStart(Source source) {
+    Optional<Cursor> commonStart = findCommonSegmentStart(source);
+    if (commonStart.isPresent()) {
+      return searchDivergence(source, commonStart.get().position());
+    }
+    if (archive.listSegmentStarts().stream().anyMatch(source.getStart()::isAfter)) {
+      return new SearchResult.Missing();
+    }
+    // The archive's first cursor is either unreadable on source, or discarded.
+    SearchResult result = searchDivergence(source, LogPosition.ZERO);
+    return result instanceof SearchResult.Missing ? searchStartBeforeRecovery(source) : result;
+  }
+
+  /**
+   * Searches from {@code start} for the last batch boundary that the archive shares with {@code
+   * source}. Hashes are chained, so a shared boundary also confirms unreadable batches before it.
+   */
+  private SearchResult searchDivergence(Source source, LogPosition start) {
+    var outcome = new AtomicReference<SearchResult>(new SearchResult.Missing());
+    Deque<Batch> fetched = new ArrayDeque<>();
+    archive.visitBatches(
+        start.plus(1),
+        LogPosition.MAX,
+        batch -> {
+          Cursor previous = batch.getPreviousCursor();
+          if (fetched.isEmpty()) {
+            ChangeLog.ReadResult result = fetchAfter(source, previous);
+            if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
+              fetched.addAll(batches);
+            } else if (!(result instanceof ChangeLog.ReadResult.Diverged)) {
+              if (!(outcome.get() instanceof SearchResult.Unreadable)) {
+                outcome.set(new SearchResult.Unreadable(previous.position(), result));
+              }
+              return true;
+            }
+          }
+          Batch next = fetched.poll();
+          if (next == null) {
+            return false;
+          }
+          boolean isShared = next.getEndCursor().equals(batch.getEndCursor());
+          outcome.set(new SearchResult.Found(isShared ? batch.getEndCursor() : previous));
+          return isShared;
+        });
+    return outcome.get();
+  }
+
+  /**
+   * An archive whose batches are all discarded continues at the start of the log of {@code source},
+   * unless that log begins after the recovery and so lacks commits of the new history.
+   */
+  private SearchResult searchStartBeforeRecovery(Source source) {
+    Cursor start = source.log().bounds().start();
+    ChangeLog.ReadResult result = fetchAfter(source, start);
+    if (!(result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches))) {
+      return new SearchResult.Unreadable(start.position(), result);
+    }
+    return !batches.isEmpty()
+            && Terms.getRecoveryCount(batches.getFirst().getTerm()) <= getRecoveryCount()
+        ? new SearchResult.Found(start)
+        : new SearchResult.Missing();
+  }
+
+  private Optional<Cursor> findCommonSegmentStart(Source source) {
+    for (LogPosition start : archive.listSegmentStarts().reversed()) {
+      if (start.isBefore(source.getStart())) {
+        break;
+      }
+      Cursor cursor = archive.findCursor(start).orElse(null);
+      if (cursor != null
+          && fetchAfter(source, cursor) instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
+          && !batches.isEmpty()) {
+        return Optional.of(cursor);
+      }
+    }
+    Cursor oldest = source.log().bounds().start();
+    return archive.findCursor(oldest.position()).filter(oldest::equals);
+  }
+
+  private BackupException createGapError(Source oldest) {
+    return new BackupException(
+        Kind.MISMATCH,
+        "the archive has a gap: it ends at position=%s, and the cluster's log does not continue it, but begins after position=%s. Archive to a new directory, and then take a backup"
+            .formatted(getEnd().position(), oldest.getStart()));
+  }
+
+  private void logChange(String message) {
+    if (!message.equals(lastMessage)) {
+      lastMessage = message;
+      logger.info("{}", message);
+    }
+  }
+
+  private boolean isEmpty() {
+    return archive.listPartDirectories().size() == 1
+        && archive.listSegmentStarts().isEmpty()
+        && isLastPartEmpty();
+  }
+
+  private boolean isLastPartEmpty() {
+    return part.getBounds().stream().allMatch(bounds -> bounds.start().equals(bounds.end()));
+  }
+
+  private Cursor getEnd() {
+    return part.getCommitPoint().cursor();
+  }
+
+  private long getRecoveryCount() {
+    return Terms.getRecoveryCount(part.getCommitPoint().term());
+  }
+}

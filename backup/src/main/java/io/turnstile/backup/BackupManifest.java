@@ -1,0 +1,132 @@
+package io.turnstile.backup;
+
+import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.StateFile;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The file {@code backup.json}, which is written last, so that only a complete backup has one.
+ *
+ * @param position the barrier, at which every shard is
+ * @param logHash the chained hash of the log at the barrier, in hexadecimal
+ * @param shards the files in each directory {@code shard-INDEX}
+ */
+public record BackupManifest(
+    int formatVersion,
+    UUID clusterId,
+    long position,
+    String logHash,
+    String createdAt,
+    List<List<StoredFile>> shards) {
+  /** One file of a shard. */
+  public record StoredFile(String name, long sizeBytes, long crc32c) {
+    public StoredFile {
+      requirePlainName(name);
+    }
+  }
+
+  static final int FORMAT_VERSION = 1;
+
+  /** Marks a backup as unfinished while its work directory is being deleted. */
+  static final String PENDING_FILE_NAME = "backup.json.pending";
+
+  private static final String FILE_NAME = "backup.json";
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .build();
+
+  public BackupManifest {
+    var _ = Instant.parse(createdAt);
+    if (shards.isEmpty()
+        || !logHash.matches("[0-9a-f]{16}")
+        || shards.stream().anyMatch(files -> files == null || files.contains(null))) {
+      throw new IllegalArgumentException(
+          "logHash='" + logHash + "' or the list of shards is invalid");
+    }
+  }
+
+  static BackupManifest create(Cursor barrier, List<List<StoredFile>> shards) {
+    return new BackupManifest(
+        FORMAT_VERSION,
+        barrier.clusterId(),
+        barrier.position().value(),
+        HexFormat.of().toHexDigits(barrier.hash()),
+        Instant.now().toString(),
+        shards);
+  }
+
+  static boolean exists(Disk disk, Path backupDirectory) {
+    return disk.exists(backupDirectory.resolve(FILE_NAME));
+  }
+
+  static BackupManifest read(Disk disk, Path backupDirectory) {
+    Path path = backupDirectory.resolve(FILE_NAME);
+    if (!disk.exists(path)) {
+      throw new BackupException(
+          Kind.INVALID_ARGUMENTS,
+          "--backup "
+              + backupDirectory
+              + " has no "
+              + FILE_NAME
+              + ", so it is not a complete backup");
+    }
+    try {
+      var tree = JSON.readTree(disk.readAllBytes(path));
+      int version = tree.required("formatVersion").asInt();
+      if (version != FORMAT_VERSION) {
+        throw new StateFile.UnsupportedVersionException(path, version, FORMAT_VERSION);
+      }
+      return JSON.treeToValue(tree, BackupManifest.class);
+    } catch (JacksonException e) {
+      throw new BackupException(
+          Kind.MISMATCH, "path=" + path + " is damaged: " + e.getOriginalMessage());
+    }
+  }
+
+  /** Returns {@code name} if it cannot leave the directory that it is resolved against. */
+  static String requirePlainName(String name) {
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
+      throw new MalformedDataException("name='" + name + "' is not a plain file name");
+    }
+    return name;
+  }
+
+  static Path getShardDirectory(Path backupDirectory, int shardIndex) {
+    return backupDirectory.resolve("shard-" + shardIndex);
+  }
+
+  /** Writes the manifest beside {@code workDirectory}, and puts it in effect once that is gone. */
+  void replaceWorkDirectory(Disk disk, Path workDirectory) {
+    Path pendingFile = workDirectory.resolveSibling(PENDING_FILE_NAME);
+    Path backupDirectory = Objects.requireNonNull(workDirectory.getParent());
+    disk.writeAtomically(
+        pendingFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+    disk.deleteRecursively(workDirectory);
+    disk.syncDirectory(backupDirectory);
+    disk.rename(pendingFile, backupDirectory.resolve(FILE_NAME));
+    disk.syncDirectory(backupDirectory);
+  }
+
+  Cursor toCursor() {
+    return new Cursor(clusterId, new LogPosition(position), HexFormat.fromHexDigitsToLong(logHash));
+  }
+
+  public long sumFileBytes() {
+    return shards.stream().flatMap(List::stream).mapToLong(StoredFile::sizeBytes).sum();
+  }
+}

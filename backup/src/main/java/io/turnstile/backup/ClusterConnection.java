@@ -1,0 +1,128 @@
+package io.turnstile.backup;
+
+import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.join.JoinStatus;
+import io.turnstile.log.Cursor;
+import io.turnstile.server.NodeStatus;
+import io.turnstile.server.SecretsDirectory;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.NettyNetwork;
+import io.turnstile.transport.Network;
+import io.turnstile.transport.RpcMethod;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+
+/**
+ * A client of the peer network of the cluster that {@code --endpoints} names.
+ *
+ * @param status that of the first endpoint that serves, or else of the first that answers
+ */
+public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network, NodeStatus status)
+    implements AutoCloseable {
+  public static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+  public static ClusterConnection open(ClusterEndpoints endpoints) {
+    return open(endpoints, endpoints.fetchStatus());
+  }
+
+  /** Connects to the cluster of the endpoint that has answered {@code status}. */
+  static ClusterConnection open(ClusterEndpoints endpoints, NodeStatus status) {
+    if (status.members().isEmpty()) {
+      throw createNotServingError(status);
+    }
+    NettyNetwork network;
+    try {
+      network = NettyNetwork.createClient(endpoints.getSecrets().map(SecretsDirectory::getPeerTls));
+    } catch (IllegalArgumentException e) {
+      throw BackupException.createInvalidValueError(
+          "--secrets-dir", String.valueOf(e.getMessage()));
+    }
+    network.bindCluster(UUID.fromString(status.clusterId()));
+    return new ClusterConnection(endpoints, network, status);
+  }
+
+  public List<Address> listMemberAddresses() {
+    return listMemberAddresses(status);
+  }
+
+  static List<Address> listMemberAddresses(NodeStatus status) {
+    return status.members().stream().map(member -> Address.parse(member.peerAddress())).toList();
+  }
+
+  /** Returns the peer address of the endpoint, and fails unless it serves. */
+  Address getServingAddress() {
+    return status.members().stream()
+        .filter(
+            member ->
+                member.nodeId() == status.nodeId() && status.state() == JoinStatus.State.SERVING)
+        .map(member -> Address.parse(member.peerAddress()))
+        .findFirst()
+        .orElseThrow(() -> createNotServingError(status));
+  }
+
+  /**
+   * Returns the endpoint's peer address, and then those of the other members, serving replicas
+   * first.
+   */
+  List<Address> listSourceAddresses() {
+    Stream<Address> others =
+        status.members().stream()
+            .sorted(
+                Comparator.comparing((NodeStatus.MemberStatus member) -> !member.serving())
+                    .thenComparing(NodeStatus.MemberStatus::sequencer)
+                    .thenComparing(NodeStatus.MemberStatus::voter))
+            .map(member -> Address.parse(member.peerAddress()));
+    return Stream.concat(Stream.of(getServingAddress()), others).distinct().toList();
+  }
+
+  /** Appends a barrier through the endpoint, or else through any other member. */
+  Cursor appendBarrierThroughAnyMember() {
+    Address preferred = getServingAddress();
+    try {
+      return appendBarrier(network, preferred);
+    } catch (CompletionException failure) {
+      for (Address address : listMemberAddresses()) {
+        try {
+          if (!address.equals(preferred)) {
+            return appendBarrier(network, address);
+          }
+        } catch (CompletionException e) {
+          failure.addSuppressed(e);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /** Reads the certificates again, for new connections. Returns the reason if they are unusable. */
+  Optional<String> reloadCertificates() {
+    try {
+      network.reloadTls();
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Cursor appendBarrier(Network network, Address address) {
+    return network
+        .call(address, BackupProtocol.APPEND_BARRIER, new RpcMethod.Empty(), CALL_TIMEOUT)
+        .join();
+  }
+
+  @Override
+  public void close() {
+    network.close();
+  }
+
+  private static BackupException createNotServingError(NodeStatus status) {
+    return new BackupException(
+        Kind.FAILURE, "no node of --endpoints is serving: " + status.waitReason());
+  }
+}

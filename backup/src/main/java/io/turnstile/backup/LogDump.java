@@ -1,0 +1,139 @@
+package io.turnstile.backup;
+
+import io.turnstile.log.Batch;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogRecord;
+import io.turnstile.runtime.MalformedDataException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Selects the records of a log, and counts the rows that each changes. */
+public final class LogDump {
+  /**
+   * Which records to select.
+   *
+   * @param to inclusive
+   * @param untilTime exclusive
+   * @param minRowCount of one table; clearing a table counts as any number
+   */
+  public record Filter(
+      LogPosition from,
+      LogPosition to,
+      Instant sinceTime,
+      Instant untilTime,
+      Optional<String> userName,
+      Optional<String> tableName,
+      long minRowCount) {}
+
+  /** One record of {@code batch}, with its changes by table name. */
+  public record Entry(
+      long position, Batch batch, LogRecord record, Map<String, RowCounter.Counts> tables) {
+    public String getUserName() {
+      return record instanceof LogRecord.Commit commit ? commit.userName() : "";
+    }
+  }
+
+  /** How long before {@code sinceTime} the staged rows of a large statement are still counted. */
+  private static final Duration STAGING_PERIOD = Duration.ofHours(1);
+
+  private final Filter filter;
+  private final RowCounter counter;
+
+  /** The unnamed relations of the records that only {@code tableName} has excluded. */
+  private final Set<String> excludedRelations = new TreeSet<>();
+
+  private LogDump(LogArchive archive, Filter filter) {
+    this.filter = filter;
+    counter = new RowCounter(archive);
+  }
+
+  /**
+   * Passes the selected entries of each batch to {@code visitor}, until it returns false.
+   *
+   * @throws BackupException if log in the filter's range of positions is damaged or missing
+   */
+  public static void visitEntries(
+      LogArchive archive,
+      Filter filter,
+      Predicate<List<Entry>> visitor,
+      Consumer<String> warningConsumer) {
+    try {
+      var dump = new LogDump(archive, filter);
+      archive.visitBatches(
+          filter.from, filter.to, batch -> visitor.test(dump.selectEntries(batch)));
+      if (!dump.excludedRelations.isEmpty()) {
+        warningConsumer.accept(
+            "--table has excluded records of %s, whose table names are unknown. Give one of these as --table"
+                .formatted(String.join(", ", dump.excludedRelations)));
+      }
+      archive.checkFirstSegment(filter.from, filter.to, warningConsumer);
+    } catch (MalformedDataException e) {
+      throw OutputDirectory.translateFailure(e);
+    }
+  }
+
+  private List<Entry> selectEntries(Batch batch) {
+    Instant time = LogArchive.getTime(batch);
+    if (time.plus(STAGING_PERIOD).isBefore(filter.sinceTime)) {
+      return List.of();
+    }
+    List<Entry> entries = new ArrayList<>();
+    long position = batch.getPreviousCursor().position().value();
+    for (LogRecord record : batch.decodeRecords()) {
+      position++;
+      var entry = new Entry(position, batch, record, countRows(batch, record, position));
+      if (position >= filter.from.value()
+          && position <= filter.to.value()
+          && !time.isBefore(filter.sinceTime)
+          && time.isBefore(filter.untilTime)
+          && filter.userName.map(entry.getUserName()::equals).orElse(true)) {
+        if (matchesTables(entry.tables)) {
+          entries.add(entry);
+        } else {
+          entry.tables.forEach(
+              (name, counts) -> {
+                if (counts.isUnnamed && hasMinRowCount(counts)) {
+                  excludedRelations.add(name);
+                }
+              });
+        }
+      }
+    }
+    return entries;
+  }
+
+  private Map<String, RowCounter.Counts> countRows(Batch batch, LogRecord record, long position) {
+    if (!(record instanceof LogRecord.Commit commit)) {
+      return Map.of();
+    }
+    return batch.getEpochMicros() == 0
+        ? counter.countVersion1Rows(commit, position)
+        : counter.countRows(commit, position, commit.userName().isEmpty());
+  }
+
+  private boolean matchesTables(Map<String, RowCounter.Counts> tables) {
+    String tableName = filter.tableName.orElse(null);
+    return (tableName == null && filter.minRowCount == 0)
+        || tables.entrySet().stream()
+            .filter(
+                table ->
+                    tableName == null
+                        || tableName.equals(table.getKey())
+                        || table.getValue().otherNames.contains(tableName)
+                        || table.getValue().possibleNames.contains(tableName))
+            .anyMatch(table -> hasMinRowCount(table.getValue()));
+  }
+
+  private boolean hasMinRowCount(RowCounter.Counts counts) {
+    return counts.isCleared
+        || counts.writtenRowCount + counts.deletedRowCount >= filter.minRowCount;
+  }
+}

@@ -1,0 +1,146 @@
+package io.turnstile.backup;
+
+import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.backup.BackupManifest.StoredFile;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.membership.identity.OfflineIdentity;
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.storage.Store;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates one data directory from a backup, and optionally a log archive. */
+public final class Restorer {
+  /**
+   * What to restore.
+   *
+   * @param isReplica whether the directory keeps the backup's cluster ID
+   * @param lastPosition inclusive, or {@link LogPosition#MAX}
+   * @param beforeTime exclusive, or {@link Instant#MAX}
+   */
+  public record Request(
+      Path backupDirectory,
+      Path dataDirectory,
+      boolean isReplica,
+      Optional<Path> archiveDirectory,
+      LogPosition lastPosition,
+      Instant beforeTime) {}
+
+  /**
+   * A finished restore.
+   *
+   * @param end the last restored position, in the backup's cluster
+   * @param clusterId that of the data directory
+   */
+  public record Result(Cursor end, UUID clusterId) {}
+
+  /** How long a cancellation waits for the output to be deleted. */
+  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Request request;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private volatile boolean isCancelled;
+
+  public Restorer(Request request) {
+    this.request = request;
+  }
+
+  /** Blocks. Leaves the data directory empty if it fails. */
+  public Result restoreBackup() {
+    try {
+      return OutputDirectory.fill("--data-dir", request.dataDirectory, this::writeDirectory);
+    } finally {
+      completion.complete(null);
+    }
+  }
+
+  /** Makes a running {@link #restoreBackup} fail, and waits for that. Callable on any thread. */
+  public void cancelRestore() {
+    isCancelled = true;
+    var _ = OfflineStore.waitForCompletion(completion, CANCELLATION_TIMEOUT);
+  }
+
+  private void checkNotCancelled() {
+    if (isCancelled) {
+      throw new BackupException(Kind.FAILURE, "a signal has cancelled the restore");
+    }
+  }
+
+  /** The log comes first and the identity last, so that a node refuses an interrupted restore. */
+  private Result writeDirectory(Environment environment) {
+    BackupManifest manifest = BackupManifest.read(environment.getDisk(), request.backupDirectory);
+    int shardCount = manifest.shards().size();
+    Cursor cursor = manifest.toCursor();
+    LogArchive archive =
+        request
+            .archiveDirectory
+            .map(directory -> LogArchive.openExisting("--archive", directory))
+            .orElse(null);
+    if (archive != null) {
+      archive.checkContains(cursor);
+    }
+    Cursor end;
+    try (var offline = new OfflineStore(environment, request.dataDirectory, shardCount, cursor)) {
+      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+        Path directory = request.dataDirectory.resolve("restoring");
+        copyShard(environment.getDisk(), manifest, shardIndex, directory);
+        offline
+            .getStore()
+            .installShard(shardIndex, Store.Checkpoint.ofUnverifiedDirectory(cursor, directory))
+            .join();
+      }
+      end = archive == null ? cursor : replayArchive(archive, manifest, offline);
+      offline.checkNoShardIsLost();
+      cursor = request.isReplica ? end : Cursor.createInitial(environment.generateUuid());
+      offline.restartLog(end, cursor);
+    }
+    checkNotCancelled();
+    if (request.isReplica) {
+      OfflineIdentity.writeForReplica(environment, request.dataDirectory, cursor.clusterId());
+    } else {
+      OfflineIdentity.writeForNewCluster(
+          environment, request.dataDirectory, cursor.clusterId(), shardCount);
+    }
+    return new Result(end, cursor.clusterId());
+  }
+
+  private Cursor replayArchive(LogArchive archive, BackupManifest manifest, OfflineStore offline) {
+    Cursor end =
+        ArchiveReplay.replayBatches(
+            archive,
+            manifest,
+            request.lastPosition,
+            request.beforeTime,
+            batch -> {
+              checkNotCancelled();
+              offline.replayBatch(batch);
+            });
+    offline.waitUntilApplied(end.position());
+    return end;
+  }
+
+  private void copyShard(Disk disk, BackupManifest manifest, int shardIndex, Path directory) {
+    disk.createDirectories(directory);
+    for (StoredFile expected : manifest.shards().get(shardIndex)) {
+      checkNotCancelled();
+      Path source =
+          BackupManifest.getShardDirectory(request.backupDirectory, shardIndex)
+              .resolve(expected.name());
+      if (!disk.exists(source)) {
+        throw new MalformedDataException("the backup is damaged: path=" + source + " is missing");
+      }
+      StoredFile actual = FileCopier.copyFile(disk, source, directory.resolve(expected.name()));
+      if (!actual.equals(expected)) {
+        throw new MalformedDataException(
+            "the backup is damaged: path=" + source + " is " + actual + "; expected " + expected);
+      }
+    }
+  }
+}

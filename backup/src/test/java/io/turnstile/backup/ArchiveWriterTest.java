@@ -1,0 +1,584 @@
+package io.turnstile.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogKey;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogRecord;
+import io.turnstile.log.SegmentedChangeLog;
+import io.turnstile.log.Terms;
+import io.turnstile.replication.LogReader;
+import io.turnstile.runtime.SystemDisk;
+import io.turnstile.server.NodeStatus;
+import io.turnstile.server.SecretsDirectory;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.testing.KnownIssue;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.NettyNetwork;
+import io.turnstile.transport.RpcMethod;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Archives from stub members, each of which serves a range of a history. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ArchiveWriterTest {
+  private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+  @TempDir Path directory;
+
+  private final List<StubMember> members = new ArrayList<>();
+  private final List<Batch> original = extendHistory(List.of(), 1, 50);
+  private final List<Batch> recovered =
+      extendHistory(original.subList(0, 10), Terms.RECOVERY_GAP, 20);
+
+  @AfterEach
+  void closeMembers() {
+    members.forEach(member -> member.network.close());
+  }
+
+  @Test
+  void continuesAfterARecoveryAlthoughAJoinerSharesNoBatchWithTheArchive() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered.subList(5, 30);
+    addMember(recovered.subList(15, 30));
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  @Test
+  void reportsNoGapAfterARecoveryWhileTheSurvivorIsDown() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered;
+    addMember(recovered.subList(15, 30));
+    assertContinuesOnlyWith(survivor, recovered);
+  }
+
+  @Test
+  void continuesAfterARecoveryBeyondADamagedEntryThatIsArchived() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered;
+    survivor.damageRange(3, 10);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  @Test
+  void continuesAfterARecoveryIfTheSurvivorIsDamagedAtTheStartOfTheArchive() {
+    StubMember survivor = addMember(original.subList(5, 50));
+    archiveOnce(original);
+    survivor.batches = recovered;
+    survivor.damageRange(3, 8);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered.subList(5, 30));
+  }
+
+  @Test
+  void searchesAnotherMemberIfTheOldestLogIsDamagedAtTheDivergence() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered;
+    survivor.damageRange(3, 12);
+    StubMember replica = addMember(recovered.subList(15, 30));
+    assertArchivingFails(recovered, Kind.MISMATCH, "Damaged");
+    assertArchiveHas(original);
+    replica.batches = recovered.subList(7, 30);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  @Test
+  void waitsForAReplayingMemberThatHasTheNextRecord() {
+    assertWaitsForReplay(original.subList(0, 5));
+  }
+
+  @Test
+  void waitsForAReplayingMemberThatHasTheDivergence() {
+    assertWaitsForReplay(original);
+  }
+
+  @Test
+  void reportsNoGapIfTheMemberWithTheNextRecordStopsReplaying() {
+    StubMember replica = addReplicaBeforeRecovery(original.subList(0, 5));
+    assertArchivingFails(recovered, Kind.CONNECTION_FAILURE, replica.address.toString());
+  }
+
+  @Test
+  void reportsAGapIfTheReplayingMemberLacksTheNextRecordToo() {
+    addReplicaBeforeRecovery(original.subList(0, 5)).batches = original.subList(6, 8);
+    assertArchivingFails(recovered, Kind.MISMATCH, "the archive has a gap");
+  }
+
+  @Test
+  void continuesAfterARecoveryThatDiscardsTheWholeArchive() {
+    assertContinuesDiscardedArchive(original.subList(20, 50));
+  }
+
+  @Test
+  void continuesAfterARecoveryWhoseLogEndsBeforeTheStartOfTheArchive() {
+    assertContinuesDiscardedArchive(original.subList(40, 50));
+  }
+
+  @Test
+  void continuesADiscardedArchiveOnlyFromALogThatContainsTheRecovery() {
+    StubMember survivor = addMember(original.subList(20, 50));
+    archiveOnce(original);
+    survivor.batches = recovered.subList(12, 30);
+    addMember(recovered.subList(15, 30));
+    assertArchivingFails(recovered, Kind.MISMATCH, "the archive has a gap");
+    survivor.batches = recovered;
+    assertContinuesOnlyWith(survivor, recovered);
+  }
+
+  @Test
+  void reportsNoGapWhileTheMemberWithTheUnreadLogIsDown() {
+    StubMember first = addMember(original.subList(0, 10));
+    archiveOnce(first.batches);
+    first.batches = original;
+    addMember(original.subList(20, 50));
+    assertContinuesOnlyWith(first, original);
+  }
+
+  @Test
+  void reportsAGapOnceEveryMemberHasAnswered() {
+    StubMember first = addMember(original.subList(0, 20));
+    archiveOnce(first.batches);
+    first.batches = original.subList(30, 50);
+    StubMember second = addMember(original.subList(40, 50));
+    assertArchivingFails(original, Kind.MISMATCH, "the archive has a gap");
+    first.batches = recovered.subList(12, 30);
+    second.batches = recovered.subList(15, 30);
+    assertArchivingFails(recovered, Kind.MISMATCH, "the archive has a gap");
+  }
+
+  @Test
+  void startAtEndSucceedsWithALaggingReplicaInARecoveredCluster() {
+    addMember(recovered).barrier = recovered.get(24).getEndCursor();
+    addMember(recovered.subList(0, 15));
+    runWriter(
+        writer -> {
+          writer.skipRetainedLog();
+          writer.archiveThrough(Optional.of(recovered.getLast().getEndCursor()));
+        });
+    assertArchiveHas(recovered.subList(25, 30));
+  }
+
+  /** The timeout is below {@link ClusterConnection#CALL_TIMEOUT}, which must not be awaited. */
+  @Test
+  @Timeout(value = 55, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void abandonsTheReadFromASourceThatStopsAnswering() {
+    addMember(original);
+    StubMember replica = addMember(original);
+    replica.shouldFreezeAtRead = true;
+    archiveOnce(original);
+    assertThat(replica.isDown).isTrue();
+    assertArchiveHas(original);
+  }
+
+  @Test
+  void avoidsASourceThatAnswersReportsButFailsReads() {
+    StubMember sequencer = addMember(original);
+    StubMember replica = addMember(original);
+    var failedReadCount = new AtomicInteger();
+    replica.reader =
+        _ -> {
+          failedReadCount.incrementAndGet();
+          return CompletableFuture.failedFuture(new IllegalStateException("the read has failed"));
+        };
+    // The replica answers reports, and so becomes a candidate again, before each further read.
+    sequencer.reader =
+        cursor -> {
+          int index = (int) cursor.position().value();
+          var result = new ChangeLog.ReadResult.Batches(original.subList(index, index + 10));
+          return replica.nextReport.get().thenApply(_ -> result);
+        };
+    archiveOnce(original);
+    assertThat(failedReadCount).hasValue(1);
+    assertArchiveHas(original);
+  }
+
+  /** The timeout is below {@link ClusterConnection#CALL_TIMEOUT}, which must not be awaited. */
+  @Test
+  @Timeout(value = 55, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void abandonsTheReadFromAFailedSourceOnceAnotherHasTheRecord() {
+    StubMember sequencer = addMember(original.subList(0, 10));
+    archiveOnce(sequencer.batches);
+    StubMember replica = addMember(original);
+    var readCount = new AtomicInteger();
+    replica.reader =
+        _ -> {
+          if (readCount.incrementAndGet() == 1) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the read has failed"));
+          }
+          sequencer.batches = original;
+          return new CompletableFuture<>();
+        };
+    archiveOnce(original);
+    assertArchiveHas(original);
+  }
+
+  @Test
+  void reportsNoFurtherPositionAfterItsSegmentIsDeleted() {
+    assertStopsAfterFault(new SystemDisk()::deleteRecursively, "was deleted");
+  }
+
+  @Test
+  void reportsNoFurtherPositionAfterItsSegmentIsTruncated() {
+    assertStopsAfterFault(
+        path -> {
+          try (var file = new SystemDisk().openForWriting(path)) {
+            file.truncate(10);
+          }
+        },
+        "was truncated");
+  }
+
+  @Test
+  void stopsAfterItsSegmentIsReplacedAndContinuesTheCopyAfterARestart() {
+    var disk = new SystemDisk();
+    assertStopsAfterFault(
+        path -> disk.writeAtomically(path, disk.readAllBytes(path)), "was replaced");
+    archiveOnce(original);
+    assertArchiveHas(original);
+  }
+
+  @Test
+  void reportsNoFurtherPositionAfterArchivedBytesAreOverwritten() {
+    Consumer<Path> fault =
+        path -> {
+          try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.write(new byte[16]);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    assertStopsAfterFault(fault, "00000000000000000000.log");
+  }
+
+  @Test
+  void stopsAfterTheOldestSegmentIsLostUntilItIsPruned() {
+    writeSmallSegments(original.subList(0, 10));
+    assertStopsAfterFault(new SystemDisk()::deleteRecursively, "00000000000000000000.log");
+    assertArchivingFails(original, Kind.MISMATCH, "00000000000000000000.log is missing");
+    var _ = new LogArchive(new SystemDisk(), directory).deleteBefore(getEnd(original, 9));
+    archiveOnce(original);
+  }
+
+  @Test
+  void stopsAfterASegmentOfAnEarlierPartIsLost() {
+    writeSmallSegments(original.subList(0, 5));
+    writeSmallSegments(original.subList(5, 10));
+    assertStopsAfterFault(new SystemDisk()::deleteRecursively, "00000000000000000000.log");
+  }
+
+  @Test
+  void continuesBesideAnObsoletePartWithoutSegments() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered.subList(0, 20);
+    archiveOnce(survivor.batches);
+    var disk = new SystemDisk();
+    disk.listDirectory(directory.resolve("log-000001"), ".*\\.log")
+        .forEach(disk::deleteRecursively);
+    survivor.batches = recovered;
+
+    KnownIssue.expectFailure(
+        () -> assertThatCode(() -> archiveOnce(recovered)).doesNotThrowAnyException());
+
+    var _ = new LogArchive(disk, directory).deleteBefore(getEnd(recovered, 15));
+    archiveOnce(recovered);
+  }
+
+  @Test
+  void continuesWhileAPartAndSegmentsArePruned() {
+    writeSmallSegments(original.subList(0, 5));
+    writeSmallSegments(original.subList(5, 10));
+    var archive = new LogArchive(new SystemDisk(), directory);
+    var _ = addMemberWithFault(_ -> archive.deleteBefore(getEnd(original, 9)));
+    archiveOnce(original);
+    assertThat(archive.listPartDirectories()).hasSize(1);
+    assertArchiveHas(original.subList(8, 50));
+  }
+
+  /** Archives {@code archived}. Only the returned member has log from before the recovery. */
+  private StubMember addReplicaBeforeRecovery(List<Batch> archived) {
+    StubMember sequencer = addMember(archived);
+    archiveOnce(archived);
+    sequencer.batches = recovered.subList(15, 30);
+    return addMember(original.subList(0, 8));
+  }
+
+  private void assertWaitsForReplay(List<Batch> archived) {
+    StubMember replica = addReplicaBeforeRecovery(archived);
+    replica.runAfterReports(5, () -> replica.batches = recovered);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+  }
+
+  private void assertContinuesDiscardedArchive(List<Batch> discarded) {
+    StubMember survivor = addMember(discarded);
+    archiveOnce(discarded);
+    survivor.batches = recovered.subList(5, 25);
+    archiveOnce(survivor.batches);
+    survivor.batches = recovered.subList(5, 30);
+    archiveOnce(recovered);
+    assertArchiveHas(survivor.batches);
+    List<Cursor> ends = new ArrayList<>();
+    new LogArchive(new SystemDisk(), directory.resolve("log-000001"))
+        .visitBatches(LogPosition.ZERO, LogPosition.MAX, batch -> ends.add(batch.getEndCursor()));
+    assertThat(ends).isEqualTo(discarded.stream().map(Batch::getEndCursor).toList());
+    var _ = new LogArchive(new SystemDisk(), directory).deleteBefore(getEnd(recovered, 25));
+    archiveOnce(recovered);
+    assertArchiveHas(survivor.batches);
+  }
+
+  private static Cursor getEnd(List<Batch> history, int batchCount) {
+    return history.get(batchCount - 1).getEndCursor();
+  }
+
+  /** Adds a part with one segment for each of {@code batches}. */
+  private void writeSmallSegments(List<Batch> batches) {
+    var configuration = new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 1, 1 << 20, 0);
+    var _ =
+        OutputDirectory.continueArchive(
+            "--archive",
+            directory,
+            environment -> {
+              Path path = new LogArchive(new SystemDisk(), directory).getNextPartDirectory();
+              try (var log = SegmentedChangeLog.open(environment, path, configuration)) {
+                log.reset(batches.getFirst().getPreviousCursor());
+                batches.forEach(new LogCopier(log)::appendBatch);
+              }
+              return true;
+            });
+  }
+
+  private void assertStopsAfterFault(Consumer<Path> fault, String message) {
+    StubMember member = addMemberWithFault(fault);
+    LogPosition faultPosition = member.getBounds().end().position();
+    assertArchivingFails(original, Kind.MISMATCH, message);
+    assertThat(member.reportedPosition).isEqualTo(faultPosition);
+  }
+
+  /** Applies {@code fault} to the first segment once the archiver has reported ten batches. */
+  private StubMember addMemberWithFault(Consumer<Path> fault) {
+    StubMember member = addMember(original.subList(0, 10));
+    LogPosition faultPosition = member.getBounds().end().position();
+    member.reader =
+        cursor -> {
+          if (member.batches.size() == 10 && member.reportedPosition.equals(faultPosition)) {
+            fault.accept(directory.resolve("log-000001/00000000000000000000.log"));
+            member.batches = original;
+          }
+          return CompletableFuture.completedFuture(member.readAfter(cursor));
+        };
+    return member;
+  }
+
+  private void assertContinuesOnlyWith(StubMember member, List<Batch> history) {
+    member.isDown = true;
+    assertArchivingFails(history, Kind.CONNECTION_FAILURE, member.address.toString());
+    member.isDown = false;
+    archiveOnce(history);
+    assertArchiveHas(history);
+  }
+
+  private void assertArchivingFails(List<Batch> history, Kind kind, String message) {
+    assertThatThrownBy(() -> archiveOnce(history))
+        .isInstanceOfSatisfying(BackupException.class, e -> assertThat(e.getKind()).isEqualTo(kind))
+        .hasMessageContaining(message);
+  }
+
+  private void assertArchiveHas(List<Batch> expected) {
+    List<Cursor> ends = new ArrayList<>();
+    new LogArchive(new SystemDisk(), directory)
+        .visitBatches(LogPosition.ZERO, LogPosition.MAX, batch -> ends.add(batch.getEndCursor()));
+    assertThat(ends).isEqualTo(expected.stream().map(Batch::getEndCursor).toList());
+  }
+
+  private void archiveOnce(List<Batch> history) {
+    runWriter(writer -> writer.archiveThrough(Optional.of(history.getLast().getEndCursor())));
+  }
+
+  private void runWriter(Consumer<ArchiveWriter> action) {
+    List<Map<String, Object>> memberFields =
+        members.stream()
+            .map(member -> Map.<String, Object>of("peerAddress", member.address.toString()))
+            .toList();
+    NodeStatus status =
+        JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build()
+            .convertValue(
+                Map.of("clusterId", CLUSTER_ID, "state", "SERVING", "members", memberFields),
+                NodeStatus.class);
+    NettyNetwork network = NettyNetwork.createClient(Optional.empty());
+    network.bindCluster(CLUSTER_ID);
+    try (var cluster = new ClusterConnection(new StubEndpoints(status), network, status)) {
+      var _ =
+          OutputDirectory.continueArchive(
+              "--archive",
+              directory,
+              environment -> {
+                try (var writer = new ArchiveWriter(environment, cluster, directory)) {
+                  action.accept(writer);
+                  return true;
+                }
+              });
+    }
+  }
+
+  private record StubEndpoints(NodeStatus status) implements ClusterEndpoints {
+    @Override
+    public NodeStatus fetchStatus() {
+      return status;
+    }
+
+    @Override
+    public List<NodeStatus> fetchStatuses() {
+      return List.of();
+    }
+
+    @Override
+    public Optional<SecretsDirectory> getSecrets() {
+      return Optional.empty();
+    }
+  }
+
+  /** The first member is the sequencer. */
+  private StubMember addMember(List<Batch> batches) {
+    members.add(new StubMember(batches, members.isEmpty()));
+    return members.getLast();
+  }
+
+  private static List<Batch> extendHistory(List<Batch> prefix, long term, int batchCount) {
+    List<Batch> history = new ArrayList<>(prefix);
+    for (int index = 0; index < batchCount; index++) {
+      Cursor end =
+          history.isEmpty() ? Cursor.createInitial(CLUSTER_ID) : history.getLast().getEndCursor();
+      var commit = new LogRecord.Commit(new LogKey(term, index, LogPosition.ZERO), List.of());
+      history.add(Batch.create(term, end, List.of(commit)));
+    }
+    return history;
+  }
+
+  private static final class StubMember {
+    final NettyNetwork network = NettyNetwork.listen(new Address("127.0.0.1", 0));
+    final Address address = new Address("127.0.0.1", network.getPort());
+    volatile List<Batch> batches;
+    volatile Cursor barrier = Cursor.createInitial(CLUSTER_ID);
+    volatile LogPosition reportedPosition = LogPosition.ZERO;
+    volatile boolean isDown;
+    volatile boolean shouldFreezeAtRead;
+    volatile Function<Cursor, CompletableFuture<ChangeLog.ReadResult>> reader =
+        cursor -> CompletableFuture.completedFuture(readAfter(cursor));
+    final AtomicReference<CompletableFuture<Boolean>> nextReport =
+        new AtomicReference<>(new CompletableFuture<>());
+
+    StubMember(List<Batch> initialBatches, boolean isSequencer) {
+      batches = initialBatches;
+      network.bindCluster(CLUSTER_ID);
+      registerHandler(BackupProtocol.APPEND_BARRIER, _ -> barrier);
+      registerHandler(
+          BackupProtocol.READ_CATALOG, _ -> new BackupProtocol.CatalogValues(List.of()));
+      registerHandler(
+          BackupProtocol.REPORT_ARCHIVE,
+          progress -> {
+            reportedPosition = progress.position();
+            nextReport.getAndSet(new CompletableFuture<>()).complete(true);
+            return new BackupProtocol.LogDescription(
+                getBounds(), batches.getLast().getTerm(), isSequencer, List.of(), Optional.empty());
+          });
+      network.register(
+          LogReader.READ,
+          Runnable::run,
+          request -> {
+            isDown = isDown || shouldFreezeAtRead;
+            return isDown ? new CompletableFuture<>() : reader.apply(request.cursor());
+          });
+    }
+
+    private <RequestT, ResponseT> void registerHandler(
+        RpcMethod<RequestT, ResponseT> method, Function<RequestT, ResponseT> handler) {
+      network.register(
+          method,
+          Runnable::run,
+          request ->
+              isDown
+                  ? CompletableFuture.failedFuture(new IllegalStateException("the member is down"))
+                  : CompletableFuture.completedFuture(handler.apply(request)));
+    }
+
+    private void runAfterReports(int reportCount, Runnable action) {
+      var _ =
+          nextReport
+              .get()
+              .thenRun(reportCount == 1 ? action : () -> runAfterReports(reportCount - 1, action));
+    }
+
+    /** Makes the batches after {@code startPosition} through {@code endPosition} unreadable. */
+    private void damageRange(long startPosition, long endPosition) {
+      reader =
+          cursor -> {
+            long position = cursor.position().value();
+            ChangeLog.ReadResult result = readAfter(cursor);
+            if (position >= startPosition && position < endPosition) {
+              result = new ChangeLog.ReadResult.Damaged();
+            } else if (position < startPosition
+                && result instanceof ChangeLog.ReadResult.Batches(List<Batch> next)) {
+              result =
+                  new ChangeLog.ReadResult.Batches(
+                      next.stream().limit(startPosition - position).toList());
+            }
+            return CompletableFuture.completedFuture(result);
+          };
+    }
+
+    private ChangeLog.Bounds getBounds() {
+      return new ChangeLog.Bounds(
+          batches.getFirst().getPreviousCursor(), batches.getLast().getEndCursor());
+    }
+
+    private ChangeLog.ReadResult readAfter(Cursor cursor) {
+      ChangeLog.Bounds bounds = getBounds();
+      if (cursor.position().isBefore(bounds.start().position())) {
+        return new ChangeLog.ReadResult.Purged();
+      }
+      List<Batch> next =
+          batches.stream().dropWhile(batch -> !batch.getPreviousCursor().equals(cursor)).toList();
+      return !next.isEmpty()
+              || cursor.equals(bounds.end())
+              || cursor.position().isAfter(bounds.end().position())
+          ? new ChangeLog.ReadResult.Batches(next)
+          : new ChangeLog.ReadResult.Diverged();
+    }
+  }
+}
