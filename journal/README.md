@@ -92,6 +92,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Reloading users and certificates](secrets-reload.md)
 - [The dashboard's health line and stale figures](dashboard.md)
 - [Advisory locks](advisory-locks.md)
+- [A lost explicit lock fails the commit](lock-epochs.md)
 - [Seeing and ending sessions](session-activity.md)
 - [Stored expressions](stored-expressions.md)
 - [Case mapping and regular expressions](case-mapping.md)

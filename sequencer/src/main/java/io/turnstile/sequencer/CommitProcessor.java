@@ -71,6 +71,10 @@ final class CommitProcessor {
     if (session.isClosed()) {
       return;
     }
+    if (submission.hasLostRequiredLocks()) {
+      session.sendReply(submission.requestId(), new Outcome.LocksLost());
+      return;
+    }
     ConflictChecker.Conflicts conflicts = findConflicts(submission);
 
     if (!conflicts.isEmpty()) {

@@ -5,6 +5,7 @@ import io.turnstile.sequencer.lock.LockTable;
 import io.turnstile.sequencer.lock.LockUse;
 import io.turnstile.sequencer.lock.ReadProtections;
 import io.turnstile.sequencer.protocol.KeyHashes;
+import io.turnstile.sequencer.protocol.LockEpoch;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.ReadFootprint;
@@ -104,6 +105,8 @@ final class LockService {
     state.hasExplicitLocks = true;
     state.lockOwner.setPreferredVictim(state.hasOmittedLocks && !lock.hasSentResults());
     state.lockOwner.setKeepLocksAtDeadlock(lock.shouldKeepLocksAtDeadlock());
+    // Read before the wait, in which a yield can lose the first keys.
+    LockEpoch epoch = session.getLockEpoch(lock.transactionId());
     // The callback must not capture `lock` or `keyHashes`, which would retain the omitted keys.
     lockTable.acquire(
         state.lockOwner,
@@ -120,9 +123,12 @@ final class LockService {
                 session,
                 requestId,
                 reads,
-                position -> new Outcome.PartiallyLocked(keptHashes.length, position));
+                position ->
+                    new Outcome.PartiallyLocked(
+                        keptHashes.length, new Outcome.Locked(position, epoch)));
           } else {
-            replyWithLastWrite(session, requestId, reads, Outcome.Success::new);
+            replyWithLastWrite(
+                session, requestId, reads, position -> new Outcome.Locked(position, epoch));
           }
         });
   }
@@ -160,7 +166,10 @@ final class LockService {
     }
     session.sendReply(
         requestId,
-        new Outcome.Selected(indexes, indexes.size() < lock.count() ? changedIndexes : List.of()));
+        new Outcome.Selected(
+            indexes,
+            indexes.size() < lock.count() ? changedIndexes : List.of(),
+            session.getLockEpoch(lock.transactionId())));
   }
 
   void protectReads(OriginSession session, long requestId, Operation.ProtectReads protect) {
@@ -190,13 +199,14 @@ final class LockService {
     }
   }
 
-  void confirmLocks(OriginSession session, long requestId, long transactionId) {
-    TransactionState state = session.getTransactions().get(transactionId);
-    session.sendReply(
-        requestId,
-        state != null && lockTable.endYield(state.lockOwner)
-            ? new Outcome.Success(0)
-            : new Outcome.LockNotAvailable());
+  void confirmLocks(OriginSession session, long requestId, Operation.ConfirmLocks confirm) {
+    var outcome = new Outcome.Locked(0, session.getLockEpoch(confirm.transactionId()));
+    lockTable.endYield(session.getOrCreateTransaction(confirm.transactionId()).lockOwner);
+    if (confirm.shouldRelease()) {
+      releaseTransaction(session, confirm.transactionId());
+    }
+    // The sequencer of a later term may already have granted the locks again.
+    groupCommit.runAfterConfirmation(() -> session.sendReply(requestId, outcome));
   }
 
   /** Takes time in proportion to the number of open transactions, not of their locks. */

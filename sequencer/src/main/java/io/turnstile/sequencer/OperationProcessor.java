@@ -56,8 +56,7 @@ final class OperationProcessor {
       case Operation.CancelWait cancel -> locks.cancelWait(session, cancel.transactionId());
       case Operation.Unlock unlock -> locks.unlockKeys(session, unlock);
       case Operation.YieldLocks idle -> locks.yieldLocks(session, idle.transactionId());
-      case Operation.ConfirmLocks confirm ->
-          locks.confirmLocks(session, requestId, confirm.transactionId());
+      case Operation.ConfirmLocks confirm -> locks.confirmLocks(session, requestId, confirm);
       case Operation.Release release -> locks.releaseTransaction(session, release.transactionId());
     }
   }

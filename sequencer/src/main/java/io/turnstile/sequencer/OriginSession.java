@@ -10,6 +10,7 @@ import io.turnstile.sequencer.protocol.CommitProtocol.Progress;
 import io.turnstile.sequencer.protocol.CommitProtocol.Replies;
 import io.turnstile.sequencer.protocol.CommitProtocol.Reply;
 import io.turnstile.sequencer.protocol.CommitProtocol.SessionId;
+import io.turnstile.sequencer.protocol.LockEpoch;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Outcome;
 import java.time.Duration;
@@ -120,6 +121,11 @@ final class OriginSession {
   TransactionState getOrCreateTransaction(long transactionId) {
     return transactions.computeIfAbsent(
         transactionId, _ -> new TransactionState(id.nodeId(), transactionId));
+  }
+
+  LockEpoch getLockEpoch(long transactionId) {
+    return new LockEpoch(
+        id.term(), id.epoch(), getOrCreateTransaction(transactionId).lockOwner.getLossCount());
   }
 
   Credits.Account getCreditAccount() {

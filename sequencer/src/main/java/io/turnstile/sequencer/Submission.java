@@ -53,6 +53,11 @@ record Submission(
     return session.getOrCreateTransaction(commit.transactionId());
   }
 
+  boolean hasLostRequiredLocks() {
+    return commit.requiredLockEpoch().isPresent()
+        && !commit.requiredLockEpoch().get().equals(session.getLockEpoch(commit.transactionId()));
+  }
+
   long getSnapshotPosition() {
     return commit.reads().snapshotPosition();
   }

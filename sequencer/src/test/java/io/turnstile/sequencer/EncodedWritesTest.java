@@ -15,11 +15,13 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sequencer.protocol.CommitProtocol.Request;
 import io.turnstile.sequencer.protocol.EncodedWrites;
 import io.turnstile.sequencer.protocol.KeyHashes;
+import io.turnstile.sequencer.protocol.LockEpoch;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.ReadFootprint;
 import io.turnstile.sequencer.protocol.StagedWrites;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,7 @@ final class EncodedWritesTest {
                 List.of(),
                 KeyHashes.NONE,
                 true,
+                Optional.of(new LockEpoch(3, 2, 1)),
                 StagedWrites.NONE)));
   }
 

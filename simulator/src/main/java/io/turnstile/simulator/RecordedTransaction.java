@@ -4,6 +4,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** One attempt of a transaction, with the accesses that the reference model replays at commit. */
 final class RecordedTransaction {
   /** A savepoint, and the number of accesses before it. */
-  record Savepoint(Transaction.Savepoint savepoint, int accessCount) {}
+  record Savepoint(Transaction.Savepoint savepoint, int accessCount, int grantCount) {}
+
+  /** An explicit lock, and the simulated time at which the client learned of it. */
+  record Grant(byte[] key, long timeNanos) {}
 
   private final Transaction transaction;
   private final List<Access> accesses = new ArrayList<>();
+  private final List<Grant> grants = new ArrayList<>();
 
   RecordedTransaction(Transaction transaction) {
     this.transaction = transaction;
@@ -27,6 +32,22 @@ final class RecordedTransaction {
 
   List<Access> getAccesses() {
     return List.copyOf(accesses);
+  }
+
+  void recordGrant(byte[] key, long timeNanos) {
+    if (grants.stream().noneMatch(grant -> Arrays.equals(grant.key(), key))) {
+      grants.add(new Grant(key, timeNanos));
+    }
+  }
+
+  /**
+   * Returns the locks on which a client could have relied. It has no result before the snapshot is
+   * strict, and a starving transaction may lock relations instead of keys.
+   */
+  List<Grant> getVisibleGrants() {
+    return transaction.isSnapshotStrict() && !transaction.isStarving()
+        ? List.copyOf(grants)
+        : List.of();
   }
 
   byte @Nullable [] get(byte[] key) {
@@ -61,12 +82,13 @@ final class RecordedTransaction {
   }
 
   Savepoint createSavepoint() {
-    return new Savepoint(transaction.createSavepoint(), accesses.size());
+    return new Savepoint(transaction.createSavepoint(), accesses.size(), grants.size());
   }
 
   /** Also drops the later reads from the record, because they may have seen the later writes. */
   void rollbackTo(Savepoint savepoint) {
     transaction.rollbackTo(savepoint.savepoint());
+    grants.subList(savepoint.grantCount(), grants.size()).clear();
     accesses.subList(savepoint.accessCount(), accesses.size()).clear();
   }
 

@@ -67,6 +67,7 @@ final class ReferenceModel {
 
   private final Simulation simulation;
   private final KeyRange observedRange;
+  private final LockChecker lockChecker;
   private final List<Batch> batches = new ArrayList<>();
   private final NavigableMap<LogPosition, Integer> batchCounts =
       new TreeMap<>(Map.of(LogPosition.ZERO, 0));
@@ -100,6 +101,11 @@ final class ReferenceModel {
   ReferenceModel(Simulation simulation, KeyRange observedRange) {
     this.simulation = simulation;
     this.observedRange = observedRange;
+    lockChecker = new LockChecker(simulation);
+  }
+
+  LockChecker getLockChecker() {
+    return lockChecker;
   }
 
   static long hashEntries(KeyValueIterator iterator) {

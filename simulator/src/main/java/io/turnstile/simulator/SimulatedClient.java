@@ -13,6 +13,7 @@ import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.TransactionManager;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -274,6 +275,8 @@ final class SimulatedClient {
       Transaction transaction, RecordedTransaction recorded, WritePrograms.Program program) {
     LogKey logKey = transaction.getLogKey();
     model.recordSubmission(logKey, recorded.getAccesses());
+    List<RecordedTransaction.Grant> grants = recorded.getVisibleGrants();
+    long requestNanos = simulation.getNowNanos();
     CompletableFuture<LogPosition> commit = transaction.commit();
     timeouts.limitCommit(transaction, commit);
     loop.onCompletion(
@@ -283,6 +286,11 @@ final class SimulatedClient {
           lastCommitNanos = simulation.getNowNanos();
           simulation.countEvent("committed." + program.name());
           raftChecker.commitAcknowledged(logKey, position);
+          grants.forEach(
+              grant ->
+                  model
+                      .getLockChecker()
+                      .recordCommittedHold(grant.key(), grant.timeNanos(), requestNanos));
           sale.recordAcknowledgment(simulation.getNowNanos(), model.recordAcknowledgment(logKey));
           finishTransaction(transaction);
         },

@@ -34,6 +34,7 @@ final class WritePrograms {
   private static final int SEATS_PER_EVENT = 4;
   private static final int HISTORY_ROW_COUNT = 200;
   private static final byte[] COUNTER_KEY = createKey(COUNTER_RELATION_ID, 0, 0);
+  private static final byte[] MUTEX_KEY = createKey(COUNTER_RELATION_ID, 1, 0);
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   private final Simulation simulation;
@@ -55,6 +56,7 @@ final class WritePrograms {
       case 6, 7 -> new Program("contended", transaction -> lockIfContended(transaction, seatKey));
       case 8 -> createLoad(drawHistoryRow());
       case 9 -> createIncrement();
+      case 10 -> new Program("mutex", this::holdMutex);
       default -> new Program("plain", transaction -> writeSeats(transaction, seatKey));
     };
   }
@@ -145,6 +147,21 @@ final class WritePrograms {
                           : CompletableFuture.completedFuture(false));
             })
         .thenComposeAsync(_ -> delaySometimes(transaction, 0.05), loop);
+  }
+
+  /** Locks a key that nobody writes, so that no conflict hides a second holder. */
+  private CompletableFuture<Void> holdMutex(RecordedTransaction transaction) {
+    Transaction delegate = transaction.getDelegate();
+    return delegate
+        .ensureStrictSnapshot()
+        .thenComposeAsync(_ -> delegate.lock(List.of(MUTEX_KEY), true), loop)
+        .thenComposeAsync(
+            _ -> {
+              transaction.recordGrant(MUTEX_KEY, simulation.getNowNanos());
+              transaction.put(createHistoryKey(drawHistoryRow()), drawValue(40));
+              return delaySometimes(transaction, 0.1);
+            },
+            loop);
   }
 
   private void cancelIfWaiting(Transaction transaction, CompletableFuture<Boolean> lock) {
@@ -240,6 +257,7 @@ final class WritePrograms {
                 simulation.countEvent("skippedLockedRows");
               }
               for (int index : indexes) {
+                transaction.recordGrant(candidateKeys.get(index), simulation.getNowNanos());
                 transaction.get(candidateKeys.get(index));
                 transaction.put(candidateKeys.get(index), drawValue(8));
               }

@@ -39,6 +39,7 @@ class SimulatorTest {
             "reads.Validated",
             "reads.Bounded",
             "committed.lock",
+            "committed.mutex",
             "committed.skipLocked",
             "committed.scan",
             "committed.readThenUpdate",
@@ -140,6 +141,12 @@ class SimulatorTest {
   @WithDefect(Defect.REQUEST_AFTER_RELEASE)
   void detectsALockWithoutAHolder() {
     checkThatASeedViolates("release", "progress", "liveness");
+  }
+
+  @Test
+  @WithDefect(Defect.COMMIT_AFTER_LOCK_LOSS)
+  void detectsTwoHoldersOfOneLock() {
+    checkThatASeedViolates("mutual exclusion");
   }
 
   @Test

@@ -305,6 +305,13 @@ final class AdvisoryLockTest {
   }
 
   @Test
+  void readerWhoseTransactionLockWasRevokedDoesNotCommit() {
+    holder.execute("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    takeOverLock("SELECT pg_try_advisory_xact_lock(1)");
+    assertThat(holder.execute("COMMIT").sqlState()).isEqualTo("08006");
+  }
+
+  @Test
   void newLockDoesNotHideTheRevocationOfAnUnlockedLockThatGuardsAWrite() {
     holder.execute("CREATE TABLE versions (version int); SELECT pg_advisory_lock(1)");
     holder.execute("BEGIN; INSERT INTO versions VALUES (1); SELECT pg_advisory_unlock(1)");

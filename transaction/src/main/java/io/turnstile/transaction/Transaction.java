@@ -175,8 +175,9 @@ public interface Transaction extends AutoCloseable {
   void startStatement(long statementId);
 
   /**
-   * Locks keys until the transaction ends or rolls back to an earlier savepoint. Locks only reduce
-   * conflicts; failover can drop them.
+   * Locks keys until the transaction ends or rolls back to an earlier savepoint. A fault can drop
+   * them. {@link #commit} then fails with {@code CONFLICT} if the snapshot is strict, even without
+   * writes.
    *
    * @param shouldWait whether to queue; otherwise a held lock fails with {@code LOCK_NOT_AVAILABLE}
    * @return true if no key was written after the snapshot; otherwise the caller repeats its
@@ -206,7 +207,7 @@ public interface Transaction extends AutoCloseable {
 
   /**
    * Locks the first {@code count} candidates that are neither locked by another transaction nor
-   * written after the snapshot; fewer if the list ends first.
+   * written after the snapshot; fewer if the list ends first. They are held as by {@link #lock}.
    */
   CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 
@@ -317,7 +318,8 @@ public interface Transaction extends AutoCloseable {
 
   /**
    * Commits and ends the transaction, and returns a position that includes it. Without writes, only
-   * a {@link Freshness.Validated} transaction contacts the sequencer.
+   * a {@link Freshness.Validated} transaction or the holder of a {@link #lock} contacts the
+   * sequencer.
    */
   CompletableFuture<LogPosition> commit();
 

@@ -36,7 +36,7 @@ public final class LockTable {
     private @Nullable Request request;
     private @Nullable Lock awaitedLock;
     private boolean isYielding;
-    private boolean hasLostYieldedLocks;
+    private int lossCount;
     private boolean isPreferredVictim;
     private boolean shouldKeepLocksAtDeadlock;
 
@@ -47,6 +47,11 @@ public final class LockTable {
 
     public int getNodeId() {
       return nodeId;
+    }
+
+    /** Returns how often a waiter or a deadlock has taken its locks. */
+    public int getLossCount() {
+      return lossCount;
     }
 
     public int getHeldCount() {
@@ -195,15 +200,14 @@ public final class LockTable {
    */
   public void yieldLocks(Owner owner) {
     owner.isYielding = true;
-    owner.hasLostYieldedLocks = false;
+
     releaseYieldedLocksIfAwaited(owner);
     runContinuations();
   }
 
-  /** Ends {@link #yieldLocks}, and returns false if a waiter has taken the locks since. */
-  public boolean endYield(Owner owner) {
+  /** Ends {@link #yieldLocks}. */
+  public void endYield(Owner owner) {
     owner.isYielding = false;
-    return !owner.hasLostYieldedLocks;
   }
 
   /** Cancels the owner's wait and passes each of its locks to the next waiter. */
@@ -257,8 +261,7 @@ public final class LockTable {
         lock.waiters.addLast(owner);
         owner.awaitedLock = lock;
         if (lock.holder.isYielding) {
-          lock.holder.hasLostYieldedLocks = true;
-          releaseLocks(lock.holder);
+          revokeLocks(lock.holder);
         } else {
           resolveDeadlock(owner);
         }
@@ -275,7 +278,7 @@ public final class LockTable {
       if (lock.holder.equals(waiter)) {
         endRequest(victim, Result.DEADLOCK);
         if (!victim.shouldKeepLocksAtDeadlock) {
-          releaseLocks(victim);
+          revokeLocks(victim);
         }
         return;
       }
@@ -299,9 +302,13 @@ public final class LockTable {
 
   private void releaseYieldedLocksIfAwaited(Owner owner) {
     if (owner.isYielding && owner.heldLocks.stream().anyMatch(lock -> !lock.waiters.isEmpty())) {
-      owner.hasLostYieldedLocks = true;
-      releaseLocks(owner);
+      revokeLocks(owner);
     }
+  }
+
+  private void revokeLocks(Owner owner) {
+    owner.lossCount++;
+    releaseLocks(owner);
   }
 
   private void releaseLocks(Owner owner) {

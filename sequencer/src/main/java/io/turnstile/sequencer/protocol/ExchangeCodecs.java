@@ -8,6 +8,7 @@ import io.turnstile.sequencer.protocol.CommitProtocol.Reply;
 import io.turnstile.sequencer.protocol.CommitProtocol.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Encodes the two messages of which the sequencer handles one for each transaction, a commit and
@@ -20,6 +21,7 @@ final class ExchangeCodecs {
       Codec.derive(Operation.LockPolicy.class);
   private static final Codec<Outcome.ForwardedValue> FORWARDED_VALUE_CODEC =
       Codec.derive(Outcome.ForwardedValue.class);
+  private static final Codec<LockEpoch> LOCK_EPOCH_CODEC = Codec.derive(LockEpoch.class);
   private static final Codec<StagedWrites> STAGED_WRITES_CODEC = Codec.derive(StagedWrites.class);
 
   private ExchangeCodecs() {}
@@ -76,6 +78,8 @@ final class ExchangeCodecs {
     commit.assumedValues().forEach(value -> FORWARDED_VALUE_CODEC.write(value, writer));
     KeyHashes.CODEC.write(commit.postponedLocks(), writer);
     writer.writeByte(commit.hasSentResults() ? 1 : 0);
+    writer.writeByte(commit.requiredLockEpoch().isPresent() ? 1 : 0);
+    commit.requiredLockEpoch().ifPresent(epoch -> LOCK_EPOCH_CODEC.write(epoch, writer));
     writer.writeByte(commit.stagedWrites().isEmpty() ? 0 : 1);
     if (!commit.stagedWrites().isEmpty()) {
       STAGED_WRITES_CODEC.write(commit.stagedWrites(), writer);
@@ -93,6 +97,9 @@ final class ExchangeCodecs {
         readForwardedValues(reader),
         KeyHashes.CODEC.read(reader),
         reader.readUnsignedByte() != 0,
+        reader.readUnsignedByte() != 0
+            ? Optional.of(LOCK_EPOCH_CODEC.read(reader))
+            : Optional.empty(),
         reader.readUnsignedByte() != 0 ? STAGED_WRITES_CODEC.read(reader) : StagedWrites.NONE);
   }
 

@@ -2,6 +2,7 @@ package io.turnstile.sequencer.protocol;
 
 import io.turnstile.log.Mutation;
 import java.util.List;
+import java.util.Optional;
 
 /** A request from an origin. {@code transactionId} is unique within the origin's incarnation. */
 public sealed interface Operation {
@@ -40,6 +41,8 @@ public sealed interface Operation {
    *     the same statements
    * @param hasSentResults whether the client may have results, so that the origin cannot retry the
    *     transaction after a deadlock
+   * @param requiredLockEpoch the epoch of its explicit locks. In any other, the outcome is {@link
+   *     Outcome.LocksLost}
    */
   record Commit(
       long transactionId,
@@ -51,6 +54,7 @@ public sealed interface Operation {
       List<Outcome.ForwardedValue> assumedValues,
       KeyHashes postponedLocks,
       boolean hasSentResults,
+      Optional<LockEpoch> requiredLockEpoch,
       StagedWrites stagedWrites)
       implements Operation {}
 
@@ -108,8 +112,13 @@ public sealed interface Operation {
    */
   record YieldLocks(long transactionId) implements Operation {}
 
-  /** Ends a {@link YieldLocks}; {@link Outcome.LockNotAvailable} if the locks are lost. */
-  record ConfirmLocks(long transactionId) implements Operation {}
+  /**
+   * Ends a {@link YieldLocks}, and reports the transaction's epoch as {@link Outcome.Locked} once a
+   * majority has confirmed the term.
+   *
+   * @param shouldRelease whether it also acts as a {@link Release}, for a commit without writes
+   */
+  record ConfirmLocks(long transactionId, boolean shouldRelease) implements Operation {}
 
   /**
    * The {@code bytes} at {@code offset} of an encoded {@link CommitProtocol.Request}. The last

@@ -7,8 +7,16 @@ public sealed interface Outcome {
   /** The last write to a key that the receiver has locked. It may not be committed yet. */
   record ForwardedValue(long keyHash, long position, byte[] key, byte[] value) {}
 
-  /** The read index, the commit position, or the position of the last write to the locked keys. */
+  /** The read index, the commit position, or the position of the last write to protected reads. */
   record Success(long position) implements Outcome {}
+
+  /** The keys were locked in {@code epoch}, and {@code position} includes their last write. */
+  record Locked(long position, LockEpoch epoch) implements Outcome {}
+
+  /**
+   * The commit was not logged, because its {@link Operation.Commit#requiredLockEpoch} has ended.
+   */
+  record LocksLost() implements Outcome {}
 
   /**
    * The commit is at {@code position} on the sequencer's disk. It has succeeded once that position
@@ -33,7 +41,8 @@ public sealed interface Outcome {
    * @param changedIndexes if too few were locked, the first candidates that were passed only
    *     because they changed after the snapshot
    */
-  record Selected(List<Integer> indexes, List<Integer> changedIndexes) implements Outcome {}
+  record Selected(List<Integer> indexes, List<Integer> changedIndexes, LockEpoch epoch)
+      implements Outcome {}
 
   /** Another transaction holds a lock, and the operation did not wait or its wait was canceled. */
   record LockNotAvailable() implements Outcome {}
@@ -43,9 +52,9 @@ public sealed interface Outcome {
 
   /**
    * Only the first {@code keyCount} keys of a lock request were kept while it waited. They are
-   * locked, and {@code position} includes their last write. The origin requests the others again.
+   * locked, as {@code grant} states. The origin requests the others again.
    */
-  record PartiallyLocked(int keyCount, long position) implements Outcome {}
+  record PartiallyLocked(int keyCount, Locked grant) implements Outcome {}
 
   /**
    * The transaction was the youngest in a wait cycle. It has lost its locks, unless its request had

@@ -32,7 +32,7 @@ final class LockTableTest {
     assertThat(results).isEmpty();
     table.releaseAll(holder);
     assertThat(results).containsExactly(Result.GRANTED);
-    assertThat(successors).noneMatch(table::endYield);
+    assertThat(successors).allMatch(owner -> owner.getLossCount() == 1);
   }
 
   @Test
@@ -52,6 +52,6 @@ final class LockTableTest {
   void keepsTheLockWithoutAWaiter() {
     table.releaseAll(holder);
     assertThat(table.isHeldBy(KEY_HASH, successors.getLast())).isTrue();
-    assertThat(table.endYield(successors.getLast())).isTrue();
+    assertThat(successors.getLast().getLossCount()).isZero();
   }
 }

@@ -178,6 +178,14 @@ final class LockLease {
     return !hasEnded();
   }
 
+  /** Returns whether the lease has existed until this call. */
+  boolean confirmExistence() {
+    if (!hasEnded() && !run(statementInterruption, LockTable::readFence)) {
+      end.countDown();
+    }
+    return !hasEnded();
+  }
+
   /** After a pause or a partition, finds out whether the lease was revoked in the meantime. */
   void renewIfExpired() {
     if (!locks.isEmpty()

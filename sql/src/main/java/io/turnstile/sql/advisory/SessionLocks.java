@@ -316,6 +316,13 @@ public final class SessionLocks implements AdvisoryLocks {
     }
   }
 
+  /** Replaces {@link #addFence} before a commit without writes. Depends on no clock. */
+  public void confirmTransactionLocks() {
+    if (lease != null && transactionLocks != null && !lease.confirmExistence()) {
+      throw createLossError();
+    }
+  }
+
   private static SqlException createLossError() {
     return new SqlException(
             SqlState.CONNECTION_FAILURE,

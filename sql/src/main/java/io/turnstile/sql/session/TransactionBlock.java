@@ -236,6 +236,8 @@ final class TransactionBlock {
       Transaction transaction = getWriteTransaction(false);
       context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
       advisoryLocks.addFence(transaction);
+    } else {
+      advisoryLocks.confirmTransactionLocks();
     }
     storage.commit();
     storage.awaitLockRelease();

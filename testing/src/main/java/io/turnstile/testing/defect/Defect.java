@@ -36,6 +36,8 @@ public enum Defect {
 
   /** A transaction that has ended can still request locks. */
   REQUEST_AFTER_RELEASE,
+  /** The sequencer logs the commit of a transaction that has lost an explicit lock. */
+  COMMIT_AFTER_LOCK_LOSS,
   /** A new session repeats a lock request, but not the release that followed it. */
   UNREPEATED_RELEASE,
 
@@ -184,6 +186,8 @@ public enum Defect {
                   "if (false) { if (canCommit"),
               replace("Leader", "return committedVoters;", "return requestedVoters;"));
       case REQUEST_AFTER_RELEASE -> List.of(replace("RemoteTransaction", "isReleased = true;", ""));
+      case COMMIT_AFTER_LOCK_LOSS ->
+          List.of(replace("CommitProcessor", "submission.hasLostRequiredLocks()", "false"));
       case UNREPEATED_RELEASE ->
           List.of(replace("CommitClient", "lastOutcome != null && !lastOutcome.isDone()", "false"));
       case NO_LEADER_PROBES ->

@@ -71,6 +71,9 @@ final class AttemptCommitter {
   }
 
   private CompletableFuture<Long> commitReads(boolean shouldValidate) {
+    if (locks.findRequiredLockEpoch().isPresent()) {
+      return remote.confirmLocks(true).thenApply(_ -> attempt.getSnapshotPosition());
+    }
     if (!shouldValidate) {
       return CompletableFuture.completedFuture(attempt.getSnapshotPosition());
     }
@@ -137,6 +140,7 @@ final class AttemptCommitter {
             plan,
             attempt.contention().chooseCommitLocks(isRetryable),
             locks.getPostponedKeys(),
+            locks.findRequiredLockEpoch(),
             shouldOmitStagedKeys ? staged.withoutKeys() : staged)
         .thenCompose(
             position -> {

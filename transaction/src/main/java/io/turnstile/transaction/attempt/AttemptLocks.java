@@ -1,10 +1,11 @@
 package io.turnstile.transaction.attempt;
 
 import io.turnstile.log.KeyRange;
+import io.turnstile.sequencer.protocol.LockEpoch;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.transaction.Transaction;
-import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
+import io.turnstile.transaction.attempt.RemoteTransaction.LockKind;
 import io.turnstile.transaction.contention.ContentionPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ final class AttemptLocks {
 
   CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait) {
     hasRequestedLocks = true;
-    return lockKeys(sortKeys(keys), shouldWait);
+    return lockKeys(sortKeys(keys), shouldWait, LockKind.EXPLICIT);
   }
 
   /** See {@link Transaction#lockForWrite} and {@link Transaction#lockForImplicitWrite}. */
@@ -142,10 +143,10 @@ final class AttemptLocks {
   private CompletableFuture<Boolean> lockWrittenKeys(
       List<byte[]> keys, Supplier<CompletableFuture<Boolean>> onOmitted) {
     if (!areWriteLocksOptional) {
-      return lockKeys(keys, true);
+      return lockKeys(keys, true, LockKind.IMPLICIT);
     }
     int keyLockCount = remote.getKeyLockCount();
-    return lockKeys(keys, true, true)
+    return lockKeys(keys, true, LockKind.OPTIONAL)
         .exceptionallyCompose(
             failure -> {
               if (!Attempt.hasReason(failure, Reason.LIMIT_EXCEEDED)) {
@@ -160,12 +161,8 @@ final class AttemptLocks {
             });
   }
 
-  private CompletableFuture<Boolean> lockKeys(List<byte[]> keys, boolean shouldWait) {
-    return lockKeys(keys, shouldWait, false);
-  }
-
   private CompletableFuture<Boolean> lockKeys(
-      List<byte[]> keys, boolean shouldWait, boolean isOptional) {
+      List<byte[]> keys, boolean shouldWait, LockKind kind) {
     attempt.lifecycle().limitDuration();
     refresher.addLockedKeys(keys);
     List<byte[]> earlierKeys = List.of();
@@ -177,13 +174,7 @@ final class AttemptLocks {
     }
     boolean shouldKeepLocks = shouldKeepLocksAtDeadlock();
     return remote
-        .lock(
-            keys,
-            shouldWait,
-            attempt.getSnapshotPosition(),
-            earlierKeys,
-            isOptional,
-            shouldKeepLocks)
+        .lock(keys, shouldWait, attempt.getSnapshotPosition(), earlierKeys, kind, shouldKeepLocks)
         .whenComplete(
             (_, failure) -> {
               if (shouldKeepLocks
@@ -243,7 +234,7 @@ final class AttemptLocks {
     }
     List<byte[]> keys = contention.chooseKeysToLock(statementId, ranges);
     hasUnrequestedLocks |= keys.stream().anyMatch(remote::needsLockRequest);
-    return (keys.isEmpty() ? TRUE : lockKeys(sortKeys(keys), true))
+    return (keys.isEmpty() ? TRUE : lockKeys(sortKeys(keys), true, LockKind.IMPLICIT))
         .thenCompose(
             isCurrent ->
                 isCurrent && contention.shouldLockEverything()
@@ -294,21 +285,14 @@ final class AttemptLocks {
   CompletableFuture<Void> confirmLocks() {
     if (hasYieldedRequestedLocks) {
       hasYieldedRequestedLocks = false;
-      confirmation =
-          confirmation
-              .thenCompose(_ -> remote.confirmLocks())
-              .thenAccept(AttemptLocks::requireHeld);
+      confirmation = confirmation.thenCompose(_ -> remote.confirmLocks(false));
     }
     return confirmation;
   }
 
-  private static void requireHeld(boolean isHeld) {
-    if (!isHeld) {
-      throw new TransactionException(
-          Reason.CONFLICT,
-          "the transaction lost its row locks, because its client was idle for longer than"
-              + " turnstile.idle_lock_timeout");
-    }
+  /** Results are withheld until the snapshot is strict, so no client relies on a lock before. */
+  Optional<LockEpoch> findRequiredLockEpoch() {
+    return refresher.isSnapshotStrict() ? remote.findRequiredLockEpoch() : Optional.empty();
   }
 
   boolean hasWritesOrRequestedLocks() {

@@ -455,6 +455,7 @@ public final class OriginTransaction implements Transaction {
 
   private CompletableFuture<Transaction> startRetry() {
     lifecycle.endForRetry();
+    remote.startRetry();
     if (services.snapshots().isEnded()) {
       return origin.begin(new Freshness.Strict(), attempt.history());
     }

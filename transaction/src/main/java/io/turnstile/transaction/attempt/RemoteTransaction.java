@@ -5,6 +5,7 @@ import io.turnstile.log.LogKey;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Registration;
 import io.turnstile.sequencer.protocol.KeyHashes;
+import io.turnstile.sequencer.protocol.LockEpoch;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
@@ -21,7 +22,6 @@ import io.turnstile.transaction.snapshot.Keys;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +36,16 @@ import org.jspecify.annotations.Nullable;
  * #release}.
  */
 public final class RemoteTransaction {
+  /** Why keys are locked. */
+  enum LockKind {
+    /** The client asked for the locks, so the attempt commits only if it has never lost them. */
+    EXPLICIT,
+    /** The locks only prevent conflicts. */
+    IMPLICIT,
+    /** Like {@link #IMPLICIT}; see {@link Operation.Lock#isOptional}. */
+    OPTIONAL
+  }
+
   /** A canceled operation may not have begun to wait yet, so the request is repeated. */
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
@@ -47,8 +57,7 @@ public final class RemoteTransaction {
   private final String userName;
   private final long recoveryCount;
 
-  /** The keys that it has asked for, in that order, and whether each is known to be locked. */
-  private final LinkedHashMap<Long, Boolean> isLockedByHash = new LinkedHashMap<>();
+  private final KeyLocks keyLocks = new KeyLocks();
 
   /** Keys that the sequencer has reported as changed, so that any lock on them was lost. */
   private final Set<Long> changedHashes = new HashSet<>();
@@ -130,7 +139,7 @@ public final class RemoteTransaction {
       boolean shouldWait,
       long snapshotPosition,
       List<byte[]> postponedKeys,
-      boolean isOptional,
+      LockKind kind,
       boolean shouldKeepLocksAtDeadlock) {
     if (hasYielded || sessionCount != context.statistics().getSessionCount()) {
       forgetLocks();
@@ -139,12 +148,19 @@ public final class RemoteTransaction {
         keys.stream().filter(this::needsLockRequest).mapToLong(KeyHashes::hashKey).toArray();
     List<byte[]> earlierKeys = postponedKeys.stream().filter(this::needsLockRequest).toList();
     changedHashes.clear();
+    // The keys that need no request were granted earlier.
+    Optional<LockEpoch> earlierEpoch =
+        keyLocks.findEpoch().filter(_ -> hashes.length < keys.size());
+    int firstIndex = hashes.length < keys.size() ? 0 : findFirstLockIndex(hashes);
     if (hashes.length == 0 && earlierKeys.isEmpty()) {
+      if (kind == LockKind.EXPLICIT) {
+        earlierEpoch.ifPresent(epoch -> keyLocks.requireEpoch(epoch, firstIndex));
+      }
       return CompletableFuture.completedFuture(requiredPosition <= snapshotPosition);
     }
     if (shouldWait) {
       // A canceled request keeps the locks that it has received.
-      Arrays.stream(hashes).forEach(hash -> isLockedByHash.putIfAbsent(hash, false));
+      keyLocks.addRequested(hashes);
     }
     return requestLocks(
             new Operation.Lock(
@@ -153,25 +169,35 @@ public final class RemoteTransaction {
                 new KeyHashes(hashes),
                 shouldWait,
                 KeyHashes.ofKeys(earlierKeys),
-                isOptional,
+                kind == LockKind.OPTIONAL,
                 hasSentResults,
                 shouldKeepLocksAtDeadlock))
         .thenApply(
-            outcome -> {
-              Arrays.stream(hashes).forEach(hash -> isLockedByHash.put(hash, true));
-              return requirePosition(outcome) <= snapshotPosition;
+            grant -> {
+              keyLocks.addGranted(hashes, grant.epoch());
+              requireAtLeast(grant.position());
+              if (kind == LockKind.EXPLICIT) {
+                keyLocks.requireEpoch(earlierEpoch.orElse(grant.epoch()), firstIndex);
+              }
+              return requiredPosition <= snapshotPosition;
             });
   }
 
-  /** Submits {@code lock}, and its remaining keys after each {@link Outcome.PartiallyLocked}. */
-  private CompletableFuture<Outcome> requestLocks(Operation.Lock lock) {
+  /**
+   * Submits {@code lock}, and its remaining keys after each {@link Outcome.PartiallyLocked}. The
+   * result has the epoch of the first part.
+   */
+  private CompletableFuture<Outcome.Locked> requestLocks(Operation.Lock lock) {
     isLockWaitCanceled = false;
-    var result = new CompletableFuture<Outcome>();
-    submitLockPart(lock, result);
+    var result = new CompletableFuture<Outcome.Locked>();
+    submitLockPart(lock, Optional.empty(), result);
     return result;
   }
 
-  private void submitLockPart(Operation.Lock lock, CompletableFuture<Outcome> result) {
+  private void submitLockPart(
+      Operation.Lock lock,
+      Optional<LockEpoch> firstEpoch,
+      CompletableFuture<Outcome.Locked> result) {
     var _ =
         submit(lock)
             .whenComplete(
@@ -179,8 +205,8 @@ public final class RemoteTransaction {
                   if (failure != null) {
                     result.completeExceptionally(failure);
                   } else if (outcome
-                      instanceof Outcome.PartiallyLocked(int keyCount, long position)) {
-                    requireAtLeast(position);
+                      instanceof Outcome.PartiallyLocked(int keyCount, Outcome.Locked grant)) {
+                    requireAtLeast(grant.position());
                     long[] hashes = lock.keys().values();
                     var remainingKeys =
                         new KeyHashes(Arrays.copyOfRange(hashes, keyCount, hashes.length));
@@ -194,9 +220,12 @@ public final class RemoteTransaction {
                             lock.isOptional(),
                             hasSentResults,
                             lock.shouldKeepLocksAtDeadlock()),
+                        Optional.of(firstEpoch.orElse(grant.epoch())),
                         result);
                   } else {
-                    result.complete(outcome);
+                    var grant = (Outcome.Locked) outcome;
+                    result.complete(
+                        new Outcome.Locked(grant.position(), firstEpoch.orElse(grant.epoch())));
                   }
                 });
     if (isLockWaitCanceled) {
@@ -205,23 +234,27 @@ public final class RemoteTransaction {
     }
   }
 
+  /** Returns a lower bound of the indexes that {@code hashes} have once they are locked. */
+  private int findFirstLockIndex(long[] hashes) {
+    return Arrays.stream(hashes).anyMatch(keyLocks::wasRequested) ? 0 : getKeyLockCount();
+  }
+
   boolean needsLockRequest(byte[] key) {
     long hash = KeyHashes.hashKey(key);
     return changedHashes.contains(hash)
-        || !(isLockedByHash.getOrDefault(hash, false)
+        || !(keyLocks.isLocked(hash)
             || (!lockedRelationIds.isEmpty()
                 && lockedRelationIds.contains(Keys.getRelationId(key))));
   }
 
-  /** Makes later requests ask again for the locks that may have been lost. */
   private void forgetLocks() {
     sessionCount = context.statistics().getSessionCount();
-    isLockedByHash.replaceAll((_, _) -> false);
+    keyLocks.forgetGrants();
   }
 
   /** Returns the number of keys that it has locked or waited for. */
   int getKeyLockCount() {
-    return isLockedByHash.size();
+    return keyLocks.getCount();
   }
 
   long estimateHeapBytes() {
@@ -231,9 +264,7 @@ public final class RemoteTransaction {
   /** Releases the keys that it has first asked for since {@link #getKeyLockCount} was that. */
   void unlockKeysAfter(int keyLockCount) {
     if (getKeyLockCount() > keyLockCount) {
-      long[] hashes = new long[getKeyLockCount() - keyLockCount];
-      Arrays.setAll(hashes, _ -> isLockedByHash.pollLastEntry().getKey());
-      client.sendOneWay(new Operation.Unlock(id, new KeyHashes(hashes)));
+      client.sendOneWay(new Operation.Unlock(id, keyLocks.removeFrom(keyLockCount)));
       hasUnconfirmedRelease = true;
     }
   }
@@ -245,9 +276,14 @@ public final class RemoteTransaction {
         .thenApply(
             outcome -> {
               var selected = (Outcome.Selected) outcome;
-              selected
-                  .indexes()
-                  .forEach(index -> isLockedByHash.put(candidates.values()[index], true));
+              long[] hashes =
+                  selected.indexes().stream()
+                      .mapToLong(index -> candidates.values()[index])
+                      .toArray();
+              if (hashes.length > 0) {
+                keyLocks.requireEpoch(selected.epoch(), findFirstLockIndex(hashes));
+              }
+              keyLocks.addGranted(hashes, selected.epoch());
               selected
                   .changedIndexes()
                   .forEach(index -> changedHashes.add(candidates.values()[index]));
@@ -273,7 +309,8 @@ public final class RemoteTransaction {
                 hasSentResults,
                 false))
         .thenCompose(
-            _ -> {
+            grant -> {
+              keyLocks.addGranted(KeyHashes.NONE.values(), grant.epoch());
               lockedRelationIds = relationIds;
               return submit(
                   new Operation.ProtectReads(
@@ -313,7 +350,7 @@ public final class RemoteTransaction {
 
   /** Like {@link #commit}, for an internal transaction, which neither takes nor awaits locks. */
   public CompletableFuture<OptionalLong> commitWithoutLocks(CommitPlan plan) {
-    return commit(plan, LockPolicy.BYPASS, List.of(), StagedWrites.NONE);
+    return commit(plan, LockPolicy.BYPASS, List.of(), Optional.empty(), StagedWrites.NONE);
   }
 
   /**
@@ -321,7 +358,11 @@ public final class RemoteTransaction {
    * #getRequiredPosition}.
    */
   CompletableFuture<OptionalLong> commit(
-      CommitPlan plan, LockPolicy policy, List<byte[]> postponedKeys, StagedWrites stagedWrites) {
+      CommitPlan plan,
+      LockPolicy policy,
+      List<byte[]> postponedKeys,
+      Optional<LockEpoch> requiredLockEpoch,
+      StagedWrites stagedWrites) {
     List<Mutation> mutations = plan.getMutations();
     ReadFootprint reads = plan.buildFootprint();
     var commit =
@@ -335,6 +376,7 @@ public final class RemoteTransaction {
             plan.getSnapshot().getAssumedValues(),
             KeyHashes.ofKeys(postponedKeys),
             hasSentResults,
+            requiredLockEpoch,
             lockedRelationIds.isEmpty() ? stagedWrites : StagedWrites.NONE);
     lastSubmittedReads = reads;
     return submit(commit)
@@ -381,12 +423,44 @@ public final class RemoteTransaction {
     }
   }
 
-  /** Ends {@link #yieldLocks}, and returns whether the transaction still holds its locks. */
-  CompletableFuture<Boolean> confirmLocks() {
+  /** Returns the epoch of the attempt's explicit locks, if it has any. */
+  Optional<LockEpoch> findRequiredLockEpoch() {
+    return keyLocks.findRequiredEpoch();
+  }
+
+  /** Keeps the locks for a new attempt, which has not asked for them yet. */
+  void startRetry() {
+    keyLocks.clearRequiredEpoch();
+  }
+
+  /**
+   * Ends {@link #yieldLocks}, and fails with {@code CONFLICT} if an explicit lock was lost.
+   *
+   * @param shouldRelease whether the same request releases all locks
+   */
+  CompletableFuture<Void> confirmLocks(boolean shouldRelease) {
     hasYielded = false;
     return client
-        .submit(new Operation.ConfirmLocks(id), recoveryCount, true)
-        .thenApply(outcome -> outcome instanceof Outcome.Success);
+        .submit(new Operation.ConfirmLocks(id, shouldRelease), recoveryCount, true)
+        .thenAccept(
+            outcome -> {
+              if (shouldRelease) {
+                hasSequencerState = false;
+                forgetLocks();
+              }
+              LockEpoch epoch = ((Outcome.Locked) outcome).epoch();
+              keyLocks.addGranted(KeyHashes.NONE.values(), epoch);
+              if (!findRequiredLockEpoch().orElse(epoch).equals(epoch)) {
+                throw createLossConflict();
+              }
+            });
+  }
+
+  private static TransactionException createLossConflict() {
+    return new TransactionException(
+        Reason.CONFLICT,
+        "could not serialize access: the transaction lost its row locks after a failover, a deadlock,"
+            + " a stall of its node or turnstile.idle_lock_timeout");
   }
 
   /** Ends the transaction at the sequencer. No request is sent afterward. */
@@ -469,6 +543,10 @@ public final class RemoteTransaction {
       forgetLocks();
       lockedRelationIds = Set.of();
       throw new TransactionException(Reason.DEADLOCK, "deadlock detected");
+    }
+    if (outcome instanceof Outcome.LocksLost) {
+      forgetLocks();
+      throw createLossConflict();
     }
     if (outcome instanceof Outcome.TooManyLocks(int maxLockCount)) {
       throw new TransactionException(
