@@ -185,6 +185,22 @@ final class SessionActivityTest {
   }
 
   @Test
+  void setvalInABlockRevokesTheValuesThatAnotherNodeHasReserved() throws Exception {
+    Connection setter = connect(0, ADMIN);
+    Connection other = connect(1, ADMIN);
+    Queries.execute(other, "CREATE SEQUENCE receipts");
+    assertThat(Queries.queryLong(other, "SELECT nextval('receipts')")).isEqualTo(1);
+    Queries.execute(setter, "BEGIN; SELECT setval('receipts', 1)");
+    assertThat(Queries.queryLong(setter, "SELECT nextval('receipts')")).isEqualTo(2);
+
+    assertThat(Queries.queryLong(other, "SELECT nextval('receipts')")).isGreaterThan(2);
+
+    assertThatThrownBy(() -> Queries.execute(setter, "COMMIT"))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+  }
+
+  @Test
   void userNeitherSeesNorSignalsTheSessionsOfOthers() throws Exception {
     Connection writer = connect(1, "writer");
     long writerId = getProcessId(writer);

@@ -1,8 +1,10 @@
 package io.turnstile.sql.catalog;
 
 import io.turnstile.log.KeyLayout;
+import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.function.FunctionContext;
+import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
 import java.nio.ByteBuffer;
@@ -39,10 +41,10 @@ public final class CounterAllocator {
   /** The last component of the key that marks a counter as retired. */
   private static final long RETIREMENT_COMPONENT = 0;
 
-  /** The last component of the key that asks the next reservation to write its marker. */
+  /** Precedes a count, in the key that asks the reservation which passes it to write its marker. */
   private static final long WATCH_COMPONENT = 1;
 
-  /** Precedes the first number of a watched reservation, in the key of its marker. */
+  /** Precedes a watched count, in the key of its marker. */
   private static final long MARKER_COMPONENT = 2;
 
   /** Unused blocks are lost, so one takes at most this fraction of the remaining numbers. */
@@ -62,6 +64,10 @@ public final class CounterAllocator {
     private long blockSize;
     private long lastRequestNanos;
     private long allocationCount;
+
+    /** No number below this is handed out; see {@link SequenceFence}. */
+    private long revokedCount;
+
     private @Nullable CompletableFuture<Block> nextBlock;
 
     /** The numbers that {@link #releaseBlocks} last gave up. */
@@ -96,7 +102,7 @@ public final class CounterAllocator {
    */
   public long allocate(long counterId, long cacheSize, long usableCount, FunctionContext context) {
     if (cacheSize == 1) {
-      return context.await(reserveBlock(counterId, _ -> 1)).start();
+      return context.await(reserveBlock(counterId, false, _ -> 1)).start();
     }
     Counter counter = getCounter(counterId);
     while (true) {
@@ -112,12 +118,16 @@ public final class CounterAllocator {
             counter.blockSize = counter.end - counter.next;
           }
         }
+        if (counter.next < counter.revokedCount) {
+          counter.next = counter.end;
+        }
         if (counter.nextBlock == null && counter.end - counter.next <= counter.blockSize / 2) {
           long size = chooseBlockSize(counter, cacheSize);
           long minSize = Math.clamp(cacheSize, 1, size);
           counter.nextBlock =
               reserveBlock(
                   counterId,
+                  counterId >= FIRST_OBJECT_ID,
                   start -> Math.clamp((usableCount - start) / REMAINDER_DIVISOR, minSize, size));
         }
         if (counter.next < counter.end) {
@@ -147,9 +157,9 @@ public final class CounterAllocator {
       // A move would change what the system catalogs show. Only a starving transaction needs one,
       // to protect a read of the counter itself.
       if (transaction.isSnapshotStrict() && !transaction.isStarving()) {
-        long reservedCount = watchCounter(counterId, context);
-        if (transaction.getRevocably(encodeKey(counterId, MARKER_COMPONENT, reservedCount))
-            == null) {
+        long reservedCount =
+            context.await(runAsync(internal -> watchCounter(counterId, 0, internal)));
+        if (!readMarker(counterId, reservedCount, transaction)) {
           return releaseBlocks(counterId, reservedCount);
         }
       }
@@ -172,22 +182,35 @@ public final class CounterAllocator {
   }
 
   /**
-   * Returns the present count of reserved numbers, and makes the next reservation write the marker
-   * of that count. Any older snapshot lacks the marker, so its read conflicts with that
-   * reservation.
+   * Returns the present count of reserved numbers, or {@code minCount} if that is higher, and makes
+   * the reservation that exceeds it write its marker. Any older snapshot lacks the marker, so its
+   * read conflicts with that reservation.
    */
-  private long watchCounter(long counterId, FunctionContext context) {
-    return context.await(
-        runAsync(
-            transaction -> {
-              transaction.ignoreReadProtections();
-              transaction.put(encodeKey(counterId, WATCH_COMPONENT), new byte[0]);
-              return readReservedCount(counterId, transaction::get);
-            }));
+  static long watchCounter(long counterId, long minCount, Transaction transaction) {
+    transaction.ignoreReadProtections();
+    long count = Math.max(minCount, readReservedCount(counterId, transaction::get));
+    transaction.put(encodeKey(counterId, WATCH_COMPONENT, count), new byte[0]);
+    return count;
+  }
+
+  /** Returns whether a reservation has exceeded the {@code count} of {@link #watchCounter}. */
+  static boolean readMarker(long counterId, long count, Transaction transaction) {
+    return transaction.getRevocably(encodeKey(counterId, MARKER_COMPONENT, count)) != null;
+  }
+
+  /** Makes this node skip its numbers below {@code count}, which is the end of a block or 0. */
+  public void revokeNumbers(long counterId, long count) {
+    Counter counter = getCounter(counterId);
+    counter.lock.lock();
+    try {
+      counter.revokedCount = Math.max(counter.revokedCount, count);
+    } finally {
+      counter.lock.unlock();
+    }
   }
 
   /** Waits until this node's pending reservation for the counter, if any, has ended. */
-  private void awaitReservation(long counterId, FunctionContext context) {
+  void awaitReservation(long counterId, FunctionContext context) {
     Counter counter = getCounter(counterId);
     CompletableFuture<Block> nextBlock;
     counter.lock.lock();
@@ -314,7 +337,8 @@ public final class CounterAllocator {
   }
 
   /** {@code sizeByStart} returns the size of the block, given its first number. */
-  private CompletableFuture<Block> reserveBlock(long counterId, LongUnaryOperator sizeByStart) {
+  private CompletableFuture<Block> reserveBlock(
+      long counterId, boolean isRevocable, LongUnaryOperator sizeByStart) {
     Function<Transaction, Optional<Block>> reservation =
         transaction -> {
           if (transaction.get(encodeRetirementKey(counterId)) != null) {
@@ -322,9 +346,9 @@ public final class CounterAllocator {
           }
           long start = readReservedCount(counterId, transaction::get);
           long end = start + sizeByStart.applyAsLong(start);
-          if (transaction.get(encodeKey(counterId, WATCH_COMPONENT)) != null) {
-            transaction.delete(encodeKey(counterId, WATCH_COMPONENT));
-            transaction.put(encodeKey(counterId, MARKER_COMPONENT, start), new byte[0]);
+          markPassedWatches(counterId, start, end, transaction);
+          if (isRevocable) {
+            SequenceFence.recordBlockEnd(counterId, end, transaction);
           }
           transaction.put(
               encodeKey(counterId), ByteBuffer.allocate(Long.BYTES).putLong(end).array());
@@ -335,13 +359,29 @@ public final class CounterAllocator {
         Thread::startVirtualThread);
   }
 
+  private static void markPassedWatches(
+      long counterId, long start, long end, Transaction transaction) {
+    var range =
+        new KeyRange(
+            encodeKey(counterId, WATCH_COMPONENT, start),
+            encodeKey(counterId, WATCH_COMPONENT, end));
+    try (KeyValueIterator watches = transaction.scan(range, false)) {
+      while (watches.advance()) {
+        long count =
+            KeyLayout.readInteger(watches.getKey(), encodeKey(counterId, WATCH_COMPONENT).length);
+        transaction.delete(watches.getKey());
+        transaction.put(encodeKey(counterId, MARKER_COMPONENT, count), new byte[0]);
+      }
+    }
+  }
+
   /** Only reservations lock the counter's key. */
   private Optional<Block> commitReservation(Function<Transaction, Optional<Block>> reservation) {
     return InternalTransactions.runWithProtectionTimeout(
         transactionManager, () -> null, reservation);
   }
 
-  private <T> CompletableFuture<T> runAsync(Function<Transaction, T> body) {
+  <T> CompletableFuture<T> runAsync(Function<Transaction, T> body) {
     return CompletableFuture.supplyAsync(
         () -> InternalTransactions.run(transactionManager, body), Thread::startVirtualThread);
   }

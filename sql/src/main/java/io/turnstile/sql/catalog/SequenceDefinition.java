@@ -3,6 +3,8 @@ package io.turnstile.sql.catalog;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.SqlType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 
@@ -101,6 +103,25 @@ public record SequenceDefinition(
     return maxStepCount < 0 || maxStepCount == Long.MAX_VALUE
         ? Long.MAX_VALUE
         : maxStepCount + (origin.isUsed ? 0 : 1);
+  }
+
+  /** Returns how many of the counter's units have values before all those of {@code changed}. */
+  long countValuesBefore(SequenceDefinition changed) {
+    if ((parameters.increment > 0) != (changed.parameters.increment > 0)) {
+      return 0;
+    }
+    return changed
+        .getFirstUnusedValue()
+        .subtract(getFirstUnusedValue())
+        .divide(BigDecimal.valueOf(parameters.increment), RoundingMode.CEILING)
+        .max(BigDecimal.ZERO)
+        .min(BigDecimal.valueOf(Long.MAX_VALUE))
+        .longValueExact();
+  }
+
+  private BigDecimal getFirstUnusedValue() {
+    return BigDecimal.valueOf(origin.firstValue)
+        .add(BigDecimal.valueOf(origin.isUsed ? parameters.increment : 0));
   }
 
   /** Returns the unsigned number of increments from the first value to the limit. */

@@ -18,6 +18,7 @@ import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.RowExpression;
+import io.turnstile.sql.expression.SequenceAccess;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.SchemaStatement.ObjectType;
 import io.turnstile.sql.planner.ExpressionResolver;
@@ -70,6 +71,10 @@ public final class SchemaEditor {
   /** Returns how many numbers of a counter any node can have used. */
   long countUsedNumbers(long counterId) {
     return services.counters().countUsedNumbers(counterId, transaction, context);
+  }
+
+  void fenceSequence(SequenceDefinition sequence, SequenceDefinition changed) {
+    new SequenceAccess(transaction, services.counters(), context).fenceChange(sequence, changed);
   }
 
   void recordSuccessor(long counterId, long successorId) {

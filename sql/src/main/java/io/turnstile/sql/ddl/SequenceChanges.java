@@ -106,7 +106,9 @@ final class SequenceChanges {
       requireWithinLimits("the last used or reserved", origin.firstValue(), parameters);
     }
     replaceCounter(sequence, origin, parameters);
-    if (!isRestart) {
+    if (isRestart) {
+      editor.fenceSequence(sequence, sequence.withValues(origin, parameters));
+    } else {
       editor.recordSuccessor(sequence.origin().counterId(), origin.counterId());
     }
   }

@@ -7,14 +7,17 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.SequenceDefinition;
+import io.turnstile.sql.catalog.SequenceFence;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.transaction.Transaction;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +35,13 @@ public final class SequenceAccess {
   /** The last result of {@code nextval} for each counter, after {@link #followOtherNodes}. */
   private final Map<Long, Long> lastValuesByCounterId = new HashMap<>();
 
+  /** The counters for which the statement has read this node's revocation. */
+  private final Set<Long> checkedCounterIds = new HashSet<>();
+
   private boolean shouldFollowOtherNodes;
 
-  SequenceAccess(Transaction transaction, CounterAllocator counters, ExecutionContext context) {
+  public SequenceAccess(
+      Transaction transaction, CounterAllocator counters, ExecutionContext context) {
     this.transaction = transaction;
     this.catalog = new Catalog(transaction);
     this.counters = counters;
@@ -51,24 +58,26 @@ public final class SequenceAccess {
 
   public Long getNextValue(String argument) {
     SequenceDefinition sequence = getSequence(argument);
-    if (shouldFollowOtherNodes
-        && !lastValuesByCounterId.containsKey(sequence.origin().counterId())) {
-      counters.discardOvertakenBlocks(sequence.origin().counterId(), context);
+    long counterId = sequence.origin().counterId();
+    if (checkedCounterIds.add(counterId)) {
+      counters.revokeNumbers(counterId, SequenceFence.readRevokedCount(counterId, transaction));
+      if (shouldFollowOtherNodes) {
+        counters.discardOvertakenBlocks(counterId, context);
+      }
     }
     Long value =
         sequence.getValue(
             counters.allocate(
-                sequence.origin().counterId(),
+                counterId,
                 sequence.parameters().getMinBlockSize(),
                 sequence.getUsableCount(),
                 context));
     if (shouldFollowOtherNodes) {
-      lastValuesByCounterId.put(sequence.origin().counterId(), value);
+      lastValuesByCounterId.put(counterId, value);
     }
     context
         .getSequenceValues()
-        .recordNextValue(
-            sequence, value, counters.getAllocationCount(sequence.origin().counterId()));
+        .recordNextValue(sequence, value, counters.getAllocationCount(counterId));
     return value;
   }
 
@@ -127,6 +136,7 @@ public final class SequenceAccess {
     if (ownValue == null
         ? earlier == null || !advancesEarlierValue(sequence, origin, earlier)
         : !startsAfter(origin, ownValue, sequence.parameters())) {
+      fenceChange(sequence, sequence.withValues(origin, sequence.parameters()));
       return origin;
     }
     if (earlier != null) {
@@ -145,6 +155,13 @@ public final class SequenceAccess {
             origin, getUsedBound(sequence, lastValue, isLastValueUsed), sequence.parameters())
         ? origin
         : new SequenceDefinition.Origin(origin.counterId(), lastValue, isLastValueUsed);
+  }
+
+  /** A change that commits with its statement needs no fence: it takes effect within the call. */
+  public void fenceChange(SequenceDefinition sequence, SequenceDefinition changed) {
+    if (context.isInWritableBlock() || context.canLaterStatementWrite()) {
+      SequenceFence.addFence(sequence, changed, counters, transaction, context);
+    }
   }
 
   /** Returns {@code value} if it is used, and otherwise the integer before it, if there is one. */
