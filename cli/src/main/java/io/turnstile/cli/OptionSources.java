@@ -3,10 +3,10 @@ package io.turnstile.cli;
 import io.turnstile.runtime.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.TypeConversionException;
 
 /** The environment and the {@code --config} file. A key is an option's name without the dashes. */
 record OptionSources(@Nullable String file, Properties properties) {
@@ -16,7 +16,9 @@ record OptionSources(@Nullable String file, Properties properties) {
     var properties = new Properties();
     if (file != null) {
       try {
-        properties.load(new StringReader(TextFiles.readText(Path.of(file))));
+        properties.load(new StringReader(TextFiles.readText(Options.parsePath(file))));
+      } catch (TypeConversionException e) {
+        throw new IOException("Invalid value for option '--config': " + e.getMessage(), e);
       } catch (IOException | IllegalArgumentException e) {
         throw new IOException("--config " + file + " cannot be read: " + e, e);
       }

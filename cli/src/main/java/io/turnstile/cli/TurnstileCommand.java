@@ -84,7 +84,7 @@ public final class TurnstileCommand {
     var root = new CommandLine(new TurnstileCommand());
     subcommands.forEach(root::addSubcommand);
     return root.registerConverter(Address.class, TurnstileCommand::parseAddress)
-        .registerConverter(Path.class, TurnstileCommand::parsePath)
+        .registerConverter(Path.class, Options::parsePath)
         .registerConverter(Instant.class, Units::parseTime)
         .registerConverter(Duration.class, Units::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -100,18 +100,6 @@ public final class TurnstileCommand {
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException("'" + text + "' is not HOST:PORT");
     }
-  }
-
-  /** Each refused form would silently be relative to the working directory. */
-  private static Path parsePath(String text) {
-    if (text.isBlank()) {
-      throw new TypeConversionException("the path is empty");
-    }
-    if (text.startsWith("~") || text.startsWith("$")) {
-      throw new TypeConversionException(
-          "'" + text + "' has a ~ or a variable that no shell has expanded; give the full path");
-    }
-    return Path.of(text);
   }
 
   private static int reportInvalidArguments(ParameterException exception) {
