@@ -432,12 +432,17 @@ public final class ArchiveWriter implements AutoCloseable {
   }
 
   private void appendBatches(List<Batch> batches) {
+    boolean isFirstAppend = !batches.isEmpty() && isLastPartEmpty();
     try {
       batches.forEach(new LogCopier(part)::appendBatch);
     } catch (BackupException e) {
       // An append reports a damaged segment as a full disk.
       syncAndVerifyPart();
       throw e;
+    }
+    if (isFirstAppend) {
+      syncAndVerifyPart();
+      archive.storeStart();
     }
   }
 

@@ -10,14 +10,17 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.SegmentScrubber;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.log.Terms;
+import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.StateFile;
 import io.turnstile.runtime.SystemDisk;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -26,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the log in an archive or a data directory. An archive is a sequence of change logs, its
@@ -36,6 +41,7 @@ public record LogArchive(Disk disk, Path directory) {
   /** The number of deleted segments, and the backup's position, which they all precede. */
   public record PruneResult(int segmentCount, LogPosition position) {}
 
+  private static final Logger logger = LoggerFactory.getLogger(LogArchive.class);
   private static final String PART_NAME_PATTERN = "log-\\d{6}";
   private static final String PRUNED_PART_NAME = "log-pruned";
 
@@ -92,6 +98,7 @@ public record LogArchive(Disk disk, Path directory) {
   /** Opens the last part for appending. Keeps every intact batch, and fails if it is damaged. */
   SegmentedChangeLog openLastPart(Environment environment, ChangeLogConfiguration configuration) {
     deleteUnusedPart();
+    storeStart();
     List<Path> paths = listPartDirectories();
     Path path = paths.isEmpty() ? getNextPartDirectory() : paths.getLast();
     try {
@@ -108,12 +115,24 @@ public record LogArchive(Disk disk, Path directory) {
     return part;
   }
 
-  /** Returns a scrubber for each part but the last, oldest first. */
+  /**
+   * Returns a scrubber for each part but the last, oldest first. A part without any segment has
+   * nothing left to check, and new commits must still be archived for the backups that follow it.
+   */
   List<SegmentScrubber> createEarlierScrubbers() {
     List<Path> paths = listPartDirectories();
-    return paths.subList(0, paths.size() - 1).stream()
-        .map(path -> new LogInspector(disk, path).createScrubber())
-        .toList();
+    List<SegmentScrubber> scrubbers = new ArrayList<>();
+    for (Path path : paths.subList(0, paths.size() - 1)) {
+      var part = new LogInspector(disk, path);
+      if (part.hasLostAllSegments()) {
+        logger.warn(
+            "The segments in directory={}, from before a forced recovery, are missing. No restore can pass them: unless a backup is from after that recovery, take one now. 'turnstile log prune' with that backup ends this warning",
+            path);
+      } else {
+        scrubbers.add(part.createScrubber());
+      }
+    }
+    return scrubbers;
   }
 
   /** Returns the archive's directory, also if {@link #directory} is that of one part. */
@@ -131,32 +150,62 @@ public record LogArchive(Disk disk, Path directory) {
   }
 
   /**
-   * Throws {@link MalformedDataException} if a position from {@code from} through {@code to} is in
-   * a segment before the first file, which the manifest lists and the prune marker does not cover.
-   * Without a marker it only warns, because an earlier release may have pruned that segment.
+   * Stores the position after which the archive begins, unless an earlier one is stored. A part's
+   * manifest states it only until the part is opened without its first segment.
    */
-  void checkFirstSegment(LogPosition from, LogPosition to, Consumer<String> warningConsumer) {
+  void storeStart() {
+    Optional<LogPosition> stored;
+    try {
+      stored = getStartFile().read();
+    } catch (MalformedDataException e) {
+      logger.warn("Storing the archive's present start again: {}", e.getMessage());
+      stored = Optional.empty();
+    }
+    Optional<LogPosition> start = findOriginalStart(stored);
+    if (!start.equals(stored)) {
+      getStartFile().write(start.orElseThrow());
+    }
+  }
+
+  private StateFile<LogPosition> getStartFile() {
+    return new StateFile<>(
+        disk, getRootDirectory().resolve("archive-start"), 1, Codec.derive(LogPosition.class));
+  }
+
+  /** Returns the earliest of {@code stored} and the starts that the parts' manifests state. */
+  private Optional<LogPosition> findOriginalStart(Optional<LogPosition> stored) {
+    Stream<LogPosition> manifestStarts =
+        listParts().stream()
+            .flatMap(part -> part.findManifestStart().stream())
+            .map(Cursor::position);
+    return Stream.concat(stored.stream(), manifestStarts).min(Comparator.naturalOrder());
+  }
+
+  /**
+   * Throws {@link MalformedDataException} if a position from {@code from} through {@code to}
+   * precedes the first segment, although it was archived and not pruned. A node's log begins
+   * wherever the node has purged it.
+   */
+  void checkFirstSegment(LogPosition from, LogPosition to) {
     List<LogInspector> parts = listParts();
     if (parts.isEmpty() || !isArchivePart(parts.getFirst().directory())) {
       return;
     }
-    LogInspector part = parts.getFirst();
     // A concurrent prune writes its marker before it deletes, so the files are listed first.
-    LogPosition start = listSegmentStarts().stream().findFirst().orElse(LogPosition.ZERO);
-    LogPosition prunedPosition = part.findPrunedPosition();
+    LogPosition start = listSegmentStarts().getFirst();
+    LogPosition prunedPosition =
+        parts.stream()
+            .map(LogInspector::findPrunedPosition)
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
     LogPosition end = LogPosition.min(start, to);
-    if (from.isAfter(end)
-        || !prunedPosition.isBefore(end)
-        || part.findManifestStart().map(Cursor::position).filter(end::isAfter).isEmpty()) {
-      return;
+    if (!from.isAfter(end)
+        && prunedPosition.isBefore(end)
+        && findOriginalStart(getStartFile().read()).filter(end::isAfter).isPresent()) {
+      throw new MalformedDataException(
+          "the log in directory=%s is missing before position=%s. If no backup needs it, or 'log prune' of 0.3.0 deleted it, run 'turnstile log prune', or give --from %s"
+              .formatted(directory, start, start.plus(1)));
     }
-    String message =
-        "the log in directory=%s is missing before position=%s".formatted(part.directory(), start);
-    if (prunedPosition.isAfter(LogPosition.ZERO)) {
-      throw new MalformedDataException(message);
-    }
-    warningConsumer.accept(
-        message + ". It is lost, unless 'log prune' of 0.3.0 or earlier deleted it");
   }
 
   /**
@@ -303,13 +352,19 @@ public record LogArchive(Disk disk, Path directory) {
     // it.
     LogPosition limit =
         LogPosition.min(backup.position(), parts.getLast().findMark().orElse(backup.position()));
+    List<LogInspector> obsoleteParts = new ArrayList<>();
+    for (LogInspector part : parts.subList(0, parts.size() - 1)) {
+      if (getStart(part).isBefore(backup.position()) && !containsBackup(part, backup)) {
+        obsoleteParts.add(part);
+      }
+    }
     int segmentCount = 0;
+    // The markers of the remaining parts come first, because they also cover the obsolete ones.
     for (LogInspector part : parts) {
-      boolean mayFollowBackup =
-          part.equals(parts.getLast())
-              || !getStart(part).isBefore(backup.position())
-              || containsBackup(part, backup);
-      segmentCount += mayFollowBackup ? part.deleteSegmentsBefore(limit) : deletePart(part);
+      segmentCount += obsoleteParts.contains(part) ? 0 : part.deleteSegmentsBefore(limit);
+    }
+    for (LogInspector part : obsoleteParts) {
+      segmentCount += deletePart(part);
     }
     return segmentCount;
   }

@@ -74,7 +74,13 @@ public final class LogDump {
             "--table has excluded records of %s, whose table names are unknown. Give one of these as --table"
                 .formatted(String.join(", ", dump.excludedRelations)));
       }
-      archive.checkFirstSegment(filter.from, filter.to, warningConsumer);
+      archive.checkFirstSegment(filter.from, filter.to);
+      LogPosition start = archive.listSegmentStarts().getFirst();
+      if (filter.from.isAfter(LogPosition.ZERO) && !filter.from.isAfter(start)) {
+        warningConsumer.accept(
+            "--from %s precedes the log, which begins after position=%s"
+                .formatted(filter.from, start));
+      }
     } catch (MalformedDataException e) {
       throw OutputDirectory.translateFailure(e);
     }

@@ -1,7 +1,6 @@
 package io.turnstile.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.backup.BackupException.Kind;
@@ -19,7 +18,6 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.backup.BackupProtocol;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.RpcMethod;
@@ -28,6 +26,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -310,11 +309,25 @@ final class ArchiveWriterTest {
         .forEach(disk::deleteRecursively);
     survivor.batches = recovered;
 
-    KnownIssue.expectFailure(
-        () -> assertThatCode(() -> archiveOnce(recovered)).doesNotThrowAnyException());
+    archiveOnce(recovered);
+    assertThatThrownBy(this::dumpArchive).hasMessageContaining("missing");
 
     var _ = new LogArchive(disk, directory).deleteBefore(getEnd(recovered, 15));
     archiveOnce(recovered);
+  }
+
+  @Test
+  void dumpFailsWithoutTheFirstPartUntilItIsPruned() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered;
+    archiveOnce(recovered);
+    dumpArchive();
+    new SystemDisk().deleteRecursively(directory.resolve("log-000001"));
+    archiveOnce(recovered);
+    assertThatThrownBy(this::dumpArchive).hasMessageContaining("is missing before position=");
+    var _ = new LogArchive(new SystemDisk(), directory).deleteBefore(getEnd(recovered, 15));
+    dumpArchive();
   }
 
   @Test
@@ -422,6 +435,21 @@ final class ArchiveWriterTest {
     new LogArchive(new SystemDisk(), directory)
         .visitBatches(LogPosition.ZERO, LogPosition.MAX, batch -> ends.add(batch.getEndCursor()));
     assertThat(ends).isEqualTo(expected.stream().map(Batch::getEndCursor).toList());
+  }
+
+  private void dumpArchive() {
+    LogDump.visitEntries(
+        new LogArchive(new SystemDisk(), directory),
+        new LogDump.Filter(
+            LogPosition.ZERO,
+            LogPosition.MAX,
+            Instant.EPOCH,
+            Instant.MAX,
+            Optional.empty(),
+            Optional.empty(),
+            0),
+        _ -> true,
+        _ -> {});
   }
 
   private void archiveOnce(List<Batch> history) {

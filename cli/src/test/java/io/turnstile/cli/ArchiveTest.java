@@ -11,7 +11,6 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -335,7 +334,7 @@ final class ArchiveTest {
     Files.delete(firstSegment);
     TestCluster.CommandResult unmarked = runCommand("log", "dump", archive);
     assertThat(unmarked.output()).contains("is missing before position=" + ends.get(0));
-    KnownIssue.expectFailure(() -> assertThat(unmarked.exitCode()).isEqualTo(ExitCode.MISMATCH));
+    assertThat(unmarked.exitCode()).isEqualTo(ExitCode.MISMATCH);
 
     assertThat(inspector.deleteSegmentsBefore(ends.get(0))).isZero();
     assertThat(runCommand("log", "dump", archive).assertSuccess()).doesNotContain("is missing");
@@ -350,7 +349,7 @@ final class ArchiveTest {
     executeSql(node, "CREATE TABLE later (id int)");
     archiveOnce("archive").assertSuccess();
     TestCluster.CommandResult unlisted = runCommand("log", "dump", archive);
-    KnownIssue.expectFailure(() -> assertThat(unlisted.exitCode()).isEqualTo(ExitCode.MISMATCH));
+    assertThat(unlisted.exitCode()).isEqualTo(ExitCode.MISMATCH);
   }
 
   @Test
