@@ -47,6 +47,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Evidence of identity outside the data directory](identity-evidence.md)
 - [Seeing each test fail on release 0.1.0](release-faults.md)
 - [Liveness, readiness and scale-down](membership-liveness.md)
+- [Two nodes are two voters](two-voters.md)
 - [Chunk scheduling: a chain or many peers](chunk-scheduling.md)
 - [Who uploads: the load on each link](relay-load.md)
 - [Rate control on a source](copy-rate-control.md)

@@ -20,4 +20,4 @@ only voter whenever its replica is down, and make commits depend on a clock. A c
 no sooner than 1.5 s after each answering node. Two peer messages changed.
 
 **Tests.** In `HistorySimulationTest`: `pausedOnlyVoter...`, `processEndsWhenItsNodeIdHasALaterIncarnation`, `copyOfAnOnlyVoterWaitsWhileAMemberHearsTheOriginal` and
-`onlyVoterEndsOnceItReachesAMemberThatFollowsItsCopy`. `onlyVoterThatReachesNoMember...` shows the remaining case, as an expected failure.
+`onlyVoterEndsOnceItReachesAMemberThatFollowsItsCopy`. Two nodes are now [two voters](two-voters.md), which `firstOfTwoNodesThatReachesNoMember...` checks.

@@ -10,14 +10,11 @@ import java.util.OptionalLong;
 
 /**
  * Delays the readiness of a node that has begun to serve, while the voters would lose their
- * majority by one stop and a promotion is due that ends this: as the third node, after a demotion
- * for a copy, or beside a voter that is down or displaced. Thread-safe.
+ * majority by one stop and a promotion is due: as the second or third node, after a demotion for a
+ * copy, or beside a voter that is down or displaced. Thread-safe.
  */
 final class PromotionMonitor {
-  /**
-   * Covers a replacement and a slow learner. The promotion may never come, for example if the other
-   * candidate beside an only voter has a full disk.
-   */
+  /** Covers a replacement and a slow learner. The promotion may never come. */
   private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(60);
 
   /** Bounds the wait of a voter, which depends on another node's progress. */
@@ -54,19 +51,22 @@ final class PromotionMonitor {
       long startNanos = timeoutStartNanos.orElse(nowNanos);
       timeoutStartNanos = OptionalLong.of(startNanos);
       boolean hasTimedOut = nowNanos - startNanos >= TIMEOUT.toNanos();
-      // Growth adds two voters, and a replacement ends with a removal.
+      // Growth continues with the next candidate, and a replacement ends with a removal.
+      boolean isChangeDue =
+          view.members().stream()
+              .anyMatch(
+                  other ->
+                      other.isVoter()
+                          ? !other.isLive()
+                          : VoterEligibility.isCandidate(view, other));
       return !hasTimedOut
-          && (candidacyStartNanos.isPresent() || voters.stream().anyMatch(Member::isDisplaced));
+          && ((candidacyStartNanos.isPresent() && isChangeDue)
+              || voters.stream().anyMatch(Member::isDisplaced));
     }
-    List<Member> eligibleMembers =
-        view.members().stream()
-            .filter(other -> !other.isVoter() && other.isLive() && !other.isLeaving())
-            .filter(other -> VoterEligibility.findRestriction(view, other).isEmpty())
-            .toList();
-    List<Member> others = eligibleMembers.stream().filter(other -> !other.equals(member)).toList();
     if (voters.isEmpty()
-        || !eligibleMembers.contains(member)
-        || (voters.size() == 1 && others.stream().noneMatch(Member::isServing))) {
+        || !member.isLive()
+        || member.isLeaving()
+        || VoterEligibility.findRestriction(view, member).isPresent()) {
       return false;
     }
     long candidacyNanos = candidacyStartNanos.orElse(nowNanos);

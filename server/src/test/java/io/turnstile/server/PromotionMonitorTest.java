@@ -77,9 +77,10 @@ final class PromotionMonitorTest {
   }
 
   @Test
-  void staysReadyWhileTheVotersGrow() {
-    assertThat(isWaiting(2, createMembers(2, 1, true), 0)).isFalse();
-    assertThat(isWaiting(2, createMembers(3, 1, true), 1)).isFalse();
+  void secondNodeWaitsForItsPromotionAndStaysReadyWhileTheVotersGrow() {
+    assertThat(isWaiting(2, createMembers(2, 1, true), 0)).isTrue();
+    assertThat(isWaiting(2, createMembers(2, 2, true), 1)).isFalse();
+    assertThat(isWaiting(2, createMembers(3, 2, true), 2)).isFalse();
   }
 
   @Test

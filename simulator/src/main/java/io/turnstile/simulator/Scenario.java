@@ -75,12 +75,24 @@ record Scenario(
   }
 
   NodeCore.Configuration configureNode(
-      Address address, Machine machine, boolean shouldBootstrap, List<Address> seedAddresses) {
+      Address address,
+      String zone,
+      boolean canVote,
+      Machine machine,
+      boolean shouldBootstrap,
+      List<Address> seedAddresses) {
     return new NodeCore.Configuration(
         new JoinConfiguration(
             SimulatedNode.DATA_DIRECTORY,
             machine,
-            new NodeDescriptor(new UUID(0, 0), address, address, address, ""),
+            new NodeDescriptor(
+                new UUID(0, 0),
+                address,
+                address,
+                address,
+                zone,
+                0,
+                new NodeDescriptor.VoterProfile(canVote, 0, 0)),
             shouldBootstrap,
             shardCount),
         new CopyLimits(

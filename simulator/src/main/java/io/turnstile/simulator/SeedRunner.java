@@ -168,7 +168,11 @@ final class SeedRunner {
     if (simulation.drawChance(0.3)) {
       cluster.getNodes().getFirst().saveImage();
     }
-    cluster.addNodes(nodeCount - 1, clientsPerNode);
+    if (nodeCount == 2 && simulation.drawChance(0.5)) {
+      cluster.addNonVoters(1, clientsPerNode);
+    } else {
+      cluster.addNodes(nodeCount - 1, clientsPerNode);
+    }
     if (nodeCount >= 5 && simulation.drawChance(0.3)) {
       saveImagesOfTwoVoters();
     }

@@ -130,6 +130,15 @@ final class SimulatedCluster {
     }
   }
 
+  /** Starts nodes with empty disks and {@code --never-vote}. */
+  void addNonVoters(int nodeCount, int clientsPerNode) {
+    for (int i = 0; i < nodeCount; i++) {
+      var node = new SimulatedNode(this, clientsPerNode, /* shouldBootstrap= */ false);
+      node.setCanVote(false);
+      addNode(node);
+    }
+  }
+
   void addCopy(SimulatedNode original, boolean isMemoryClone) {
     if (nodes.size() < MAX_NODE_COUNT) {
       addNode(original.createCopy(isMemoryClone));

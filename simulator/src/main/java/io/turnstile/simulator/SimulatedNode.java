@@ -57,6 +57,8 @@ final class SimulatedNode {
   private int copiedNodeId;
   private final boolean shouldBootstrap;
   private boolean hasJoinOption = true;
+  private String zone = "";
+  private boolean canVote = true;
   private boolean isMoveUnconfirmed;
   private boolean hasBeenFaulted;
   private boolean hasAlteredContents;
@@ -76,6 +78,8 @@ final class SimulatedNode {
   SimulatedNode createCopy(boolean isMemoryClone) {
     var copy = new SimulatedNode(cluster, 1, shouldBootstrap);
     copy.disk = disk.copyDisk();
+    copy.zone = zone;
+    copy.canVote = canVote;
     if (isMemoryClone) {
       copy.machine = machine.cloneMemory(copy.host);
     }
@@ -88,6 +92,8 @@ final class SimulatedNode {
     var replacement = new SimulatedNode(cluster, 0, shouldBootstrap);
     replacement.disk = disk.copyDisk();
     replacement.host = host;
+    replacement.zone = zone;
+    replacement.canVote = canVote;
     replacement.machine.addHost(host);
     cluster.getNodes().add(replacement);
     replacement.startProcess();
@@ -240,6 +246,20 @@ final class SimulatedNode {
     hasJoinOption = isGiven || !shouldBootstrap;
   }
 
+  /** Sets whether later starts lack {@code --never-vote}. */
+  void setCanVote(boolean canVote) {
+    this.canVote = canVote;
+  }
+
+  String getZone() {
+    return zone;
+  }
+
+  /** Sets the {@code --zone} of later starts. */
+  void setZone(String zone) {
+    this.zone = zone;
+  }
+
   void wipeDisk() {
     disk = new SimulatedDisk(simulation);
     image = null;
@@ -384,7 +404,8 @@ final class SimulatedNode {
     network.setBulkBytesPerSecond(scenario.bulkBytesPerSecond());
     List<Address> seedAddresses = hasJoinOption ? cluster.listSeedAddresses() : List.of();
     NodeCore.Configuration configuration =
-        scenario.configureNode(getAddress(), machine, shouldBootstrap, seedAddresses);
+        scenario.configureNode(
+            getAddress(), zone, canVote, machine, shouldBootstrap, seedAddresses);
     var core =
         new NodeCore(
             process,

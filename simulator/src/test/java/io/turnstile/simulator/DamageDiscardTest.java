@@ -183,10 +183,15 @@ final class DamageDiscardTest {
     }
   }
 
+  /** Of two nodes, the second does not vote. */
   private List<SimulatedNode> startNodesInSequence(int nodeCount) {
     cluster.markEstablishedNodeFaulted();
     for (int i = 0; i < nodeCount; i++) {
-      cluster.addNodes(1, i == 0 ? 2 : 0);
+      if (nodeCount == 2 && i == 1) {
+        cluster.addNonVoters(1, 0);
+      } else {
+        cluster.addNodes(1, i == 0 ? 2 : 0);
+      }
       operator.waitForAll(SimulatedNode::isServing, "serve");
       // The snapshots expire, so that each log has another start.
       simulation.runFor(Duration.ofSeconds(20));

@@ -507,9 +507,15 @@ final class DamagedSurvivorTest {
     return startNodes(survivorCount, /* clientCount= */ 0);
   }
 
+  /** A single survivor does not vote. */
   private List<SimulatedNode> startNodes(int survivorCount, int clientCount) {
     cluster.markEstablishedNodeFaulted();
-    cluster.addNodes(1 + survivorCount, clientCount);
+    if (survivorCount == 1) {
+      cluster.addNodes(1, clientCount);
+      cluster.addNonVoters(1, clientCount);
+    } else {
+      cluster.addNodes(1 + survivorCount, clientCount);
+    }
     new Operator(cluster).waitForAll(SimulatedNode::isServing, "serve");
     simulation.runFor(SETTLING_TIME);
     nodes.forEach(SimulatedNode::markFaulted);

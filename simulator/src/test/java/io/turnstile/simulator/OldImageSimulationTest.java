@@ -357,7 +357,12 @@ final class OldImageSimulationTest {
 
   private void addNodes(int nodeCount, int expectedVoterCount) {
     cluster.markEstablishedNodeFaulted();
-    cluster.addNodes(nodeCount, 0);
+    if (nodeCount == 2 && expectedVoterCount == 1) {
+      cluster.addNodes(1, 0);
+      cluster.addNonVoters(1, 0);
+    } else {
+      cluster.addNodes(nodeCount, 0);
+    }
     operator.waitForAll(
         node ->
             node.isServing()

@@ -333,9 +333,15 @@ final class PendingDiscardTest {
         .toList();
   }
 
+  /** Of two nodes, the second does not vote. */
   private void startNodes(int nodeCount) {
     cluster.markEstablishedNodeFaulted();
-    cluster.addNodes(nodeCount, 0);
+    if (nodeCount == 2) {
+      cluster.addNodes(1, 0);
+      cluster.addNonVoters(1, 0);
+    } else {
+      cluster.addNodes(nodeCount, 0);
+    }
     new Operator(cluster)
         .waitForAll(
             node ->

@@ -55,8 +55,13 @@ final class RemovalDuringPromotionTest {
     simulation.runUntil(() -> raft.getProposedVoterNodeIds().size() == 3, TIMEOUT);
     int nodeId = leaving.getHeldNodeId();
     cluster.recordRemovalRequest(nodeId);
+    // The promotion cannot commit without the second voter, so the removal request precedes that.
+    voter.getProcess().setPaused(true);
     var _ = nodes.getFirst().runCommand(core -> core.getSequencerClient().removeNode(nodeId));
+    simulation.runFor(Duration.ofMillis(20));
+    voter.getProcess().setPaused(false);
     simulation.runUntil(drainStart::isDone, TIMEOUT);
+    assertThat(raft.getProposedVoterNodeIds()).contains(nodeId);
     voter.killProcess();
     simulation.runFor(Duration.ofSeconds(10));
     leaving.getProcess().runStep(() -> drainEnd.complete(null));

@@ -51,7 +51,8 @@ final class RepairDiskSpaceTest {
   @BeforeEach
   void createStoppedReplica() {
     cluster.markEstablishedNodeFaulted();
-    cluster.addNodes(2, 0);
+    cluster.addNodes(1, 0);
+    cluster.addNonVoters(1, 0);
     new Operator(cluster).waitForAll(SimulatedNode::isServing, "serve");
     simulation.runFor(Duration.ofMinutes(1));
     nodes.forEach(SimulatedNode::markFaulted);

@@ -319,11 +319,16 @@ final class RepairSimulationTest {
     return report.resultNow();
   }
 
+  /** Of two nodes, the second does not vote. */
   private List<SimulatedNode> startNodes(int nodeCount) {
     cluster.markEstablishedNodeFaulted();
     cluster.addNodes(1, 2);
     waitUntilAllServeAndCommit();
-    cluster.addNodes(nodeCount - 1, 1);
+    if (nodeCount == 2) {
+      cluster.addNonVoters(1, 1);
+    } else {
+      cluster.addNodes(nodeCount - 1, 1);
+    }
     waitUntil(() -> countVoters() == (nodeCount == 3 ? 3 : 1));
     waitUntilAllServeAndCommit();
     waitUntil(

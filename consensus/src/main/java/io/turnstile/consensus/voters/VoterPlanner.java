@@ -75,11 +75,10 @@ final class VoterPlanner {
         Math.max(
             countBetterThan(voters, Condition.DEMOTED),
             Math.min(countBetterThan(voters, Condition.LEAVING), MIN_REDUNDANT_VOTER_COUNT));
-    long availableCount = Math.min(MAX_VOTER_COUNT, staying.size() + candidates.size());
-    // The largest odd size that the nodes allow, but never a shrink merely to reach an odd size.
+    int availableCount = staying.size() + candidates.size();
+    // Never a shrink merely to reach the preferred count.
     long targetCount =
-        Math.max(
-            availableCount - (availableCount + 1) % 2, Math.min(remainingCount, MAX_VOTER_COUNT));
+        Math.max(getPreferredCount(availableCount), Math.min(remainingCount, MAX_VOTER_COUNT));
 
     Comparator<Node> candidateOrder =
         Comparator.comparingInt((Node node) -> pool.timedOutNodeIds().indexOf(node.nodeId()))
@@ -144,6 +143,14 @@ final class VoterPlanner {
                         && voters.size() > MIN_REDUNDANT_VOTER_COUNT)
                     || isSurplus)
         .map(voter -> new Change.Remove(voter.nodeId()));
+  }
+
+  /**
+   * A fourth voter would raise the majority and tolerate no further failure. A second one does the
+   * same, but puts each commit on two disks and admits only one history. See journal/two-voters.md.
+   */
+  private static int getPreferredCount(int availableCount) {
+    return availableCount == 4 ? 3 : Math.min(availableCount, MAX_VOTER_COUNT);
   }
 
   private static boolean hasBetterJoiner(List<Node> voters, Node candidate, Pool pool) {

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class VoterPlannerTest {
   @ParameterizedTest
-  @CsvSource({"1, 1", "2, 1", "3, 3", "4, 3", "5, 5", "128, 5"})
-  void growsToTheLargestOddSize(int nodeCount, int expectedVoterCount) {
+  @CsvSource({"1, 1", "2, 2", "3, 3", "4, 3", "5, 5", "128, 5"})
+  void growsToTwoVotersOrTheLargestOddCount(int nodeCount, int expectedVoterCount) {
     List<Node> nodes =
         IntStream.rangeClosed(1, nodeCount)
             .mapToObj(nodeId -> new Node(nodeId, "a", Condition.HEALTHY, true))
