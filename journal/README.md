@@ -109,6 +109,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Tests that failed at random](random-test-failures.md)
 - [Checking every transaction on every joiner](workload-checker.md)
 - [The mix `shop`, and one command for separate machines](shop-benchmark.md)
+- [A `shop` whose work does not grow](stationary-shop.md)
+- [Latency across a window's end, and time to capacity](time-to-capacity.md)
 - [Independent check of the promises](independent-check.md)
 - [Independent check of 0.3.0](independent-check-0.3.0.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)

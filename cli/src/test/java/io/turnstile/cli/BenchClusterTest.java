@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.workload.Json;
 import io.turnstile.workload.Tasks;
 import io.turnstile.workload.benchmark.ClusterReport;
+import io.turnstile.workload.benchmark.ReadPeak;
 import io.turnstile.workload.load.LatencySummary;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +22,7 @@ final class BenchClusterTest {
     Path secretsDirectory = directory.resolve("secrets");
     TestCluster.runCommand("secrets", "create", "--dir=" + secretsDirectory).assertSuccess();
     String options =
-        "--nodes=%s,%s --joiners=%s,%s --secrets-dir=%s --mix=shop --rate=200 --clients-per-node=2 --slow-per-thousand=0 --data-size=1MiB --events=4 --seats=2000 --warmup=1s --before=1s --control=2s --after=1s --peak=1s --start-flag=--memory=1GiB"
+        "--nodes=%s,%s --joiners=%s,%s --secrets-dir=%s --mix=shop --rate=200 --clients-per-node=2 --slow-per-thousand=0 --data-size=1MiB --events=4 --seats=2000 --warmup=1s --before=1s --control=2s --capacity=3s --read-peak=1s --after=1s --peak=1s --start-flag=--memory=1GiB"
             .formatted(
                 getMachine(0), getMachine(1), getMachine(2), getMachine(3), secretsDirectory);
 
@@ -39,7 +40,20 @@ final class BenchClusterTest {
     assertThat(report.joins().probe().linkBytesPerSecond()).isPositive();
     assertThat(report.whole().operationCounts()).containsKeys("SHOP_BUY", "SHOP_REFUND");
     assertThat(report.windows().keySet())
-        .containsExactly("before", "control", "during", "after", "peak");
+        .containsExactly(
+            "before",
+            "control",
+            "during",
+            "capacity",
+            "strict-one",
+            "strict-all",
+            "stale-one",
+            "stale-all",
+            "after",
+            "peak");
+    assertThat(report.joins().capacity().joinerLatency().count()).isPositive();
+    assertThat(report.joins().capacity().existingNodeLatency().count()).isPositive();
+    assertThat(report.joins().readPeaks()).map(ReadPeak::replicaCount).containsExactly(1, 2, 1, 2);
     ClusterReport.Window during = report.windows().get("during");
     List<Long> writeCounts =
         during.machineWriteLatencies().stream().map(LatencySummary::count).toList();

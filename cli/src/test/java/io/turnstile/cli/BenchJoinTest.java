@@ -18,7 +18,7 @@ final class BenchJoinTest {
   void afterWindowFollowsTheNewReplicaProbe(@TempDir Path directory) throws IOException {
     Path timeSeriesFile = directory.resolve("series.jsonl");
     String options =
-        "bench join --mix=random-update --nodes=1 --joiners=1 --rate=100 --clients-per-node=4 --data-size=1MiB --events=4 --seats=5000 --warmup=1s --before=1s --after=5s --skip-probe --insecure";
+        "bench join --mix=random-update --nodes=1 --joiners=1 --rate=100 --clients-per-node=4 --data-size=1MiB --events=4 --seats=5000 --warmup=1s --before=1s --after=5s --capacity=3s --read-peak=1s --skip-probe --insecure";
     var arguments = new ArrayList<>(List.of(options.split(" ", -1)));
     arguments.addAll(List.of("--dir=" + directory, "--time-series=" + timeSeriesFile));
 
@@ -27,7 +27,10 @@ final class BenchJoinTest {
     assertThat(output.lines().toList().getLast()).as(output).startsWith("{");
     JsonNode report = NodeClient.JSON.readTree(output.lines().toList().getLast());
     assertThat(report.get("correct").asBoolean()).as(output).isTrue();
-    assertThat(report.get("newReplica").isObject()).isTrue();
+    assertThat(report.at("/newReplica/writeLatency/count").asInt()).isPositive();
+    assertThat(report.at("/capacity/joinerLatency/count").asInt()).isPositive();
+    assertThat(report.get("readPeaks").findValuesAsString("name"))
+        .containsExactly("strict-one", "strict-all", "stale-one", "stale-all");
     assertThat(report.get("after").get("durationSeconds").asInt()).isEqualTo(5);
     String windows =
         Files.readAllLines(timeSeriesFile).stream()

@@ -15,6 +15,7 @@ import io.turnstile.workload.machine.MachineMonitor;
 import io.turnstile.workload.machine.Rendezvous;
 import io.turnstile.workload.probe.Probe;
 import io.turnstile.workload.sale.SaleLoader;
+import io.turnstile.workload.sale.SaleOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -48,6 +49,7 @@ final class BenchClusterCommand implements Callable<Integer> {
   @Mixin private LoadOptions load;
   @Mixin private WriteMixOption mix;
   @Mixin private DataOptions data;
+  @Mixin private ReadOptions reads;
 
   @Option(
       names = "--nodes",
@@ -239,17 +241,20 @@ final class BenchClusterCommand implements Callable<Integer> {
   }
 
   private ClusterPlan createPlan() {
+    SaleOptions sale =
+        load.createSaleOptions(mix.getMix(), nodeMachines.size(), false, Optional.empty());
     var plan =
         new ClusterPlan(
             nodeMachines.size(),
             joinerMachines.size(),
             generatorMachines.size(),
             loadNodeCount,
-            load.createSaleOptions(mix.getMix(), nodeMachines.size(), false, Optional.empty()),
+            sale,
             load.getWarmup(),
             before,
             control,
             absence,
+            reads.createPlan(sale, nodeMachines.size()),
             after,
             peak,
             freeMemoryBytes,

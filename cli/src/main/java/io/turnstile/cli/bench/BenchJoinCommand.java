@@ -53,6 +53,7 @@ final class BenchJoinCommand implements Callable<Integer> {
   @Mixin private LoadOptions load;
 
   @Mixin private WriteMixOption mix;
+  @Mixin private ReadOptions reads;
 
   @Option(
       names = "--before",
@@ -144,7 +145,7 @@ final class BenchJoinCommand implements Callable<Integer> {
     initialRatePerSecond.ifPresent(
         rate -> Options.checkRange("--initial-rate", rate, 1, 10_000_000));
     checkModeOptions();
-    createSaleOptions(1);
+    reads.createPlan(createSaleOptions(1), 1);
     PrintWriter output = spec.commandLine().getOut();
     JoinReport report;
     try (var timeSeries =
@@ -194,12 +195,15 @@ final class BenchJoinCommand implements Callable<Integer> {
   }
 
   private JoinPlan createPlan(Deployment deployment, Optional<ProbeResult> probeResult) {
+    int nodeCount = deployment.getExistingNodes().size();
+    SaleOptions sale = createSaleOptions(nodeCount);
     return new JoinPlan(
-        createSaleOptions(deployment.getExistingNodes().size()),
+        sale,
         initialRatePerSecond.map(OptionalInt::of).orElse(OptionalInt.empty()),
         load.getWarmup().plus(local.getAbsence()),
         before,
         after,
+        reads.createPlan(sale, nodeCount),
         joinEpochSecond.map(OptionalLong::of).orElse(OptionalLong.empty()),
         stagger,
         timeout,

@@ -6,6 +6,7 @@ import io.turnstile.workload.benchmark.JoinBenchmark;
 import io.turnstile.workload.benchmark.JoinPlan;
 import io.turnstile.workload.benchmark.JoinProgress;
 import io.turnstile.workload.benchmark.JoinReport;
+import io.turnstile.workload.benchmark.ReadPlan;
 import io.turnstile.workload.sale.SaleOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -79,6 +80,7 @@ public final class DemoCommand implements Callable<Integer> {
             WARMUP,
             BASELINE,
             LOAD_AFTER_JOINS,
+            ReadPlan.NONE,
             OptionalLong.empty(),
             Duration.ZERO,
             TIMEOUT,

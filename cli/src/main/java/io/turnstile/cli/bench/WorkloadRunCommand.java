@@ -90,11 +90,13 @@ final class WorkloadRunCommand implements Callable<Integer> {
     long endSecond = startSecond + duration.toSeconds();
     var generator = LoadGenerator.start(endpoints, workload.clientGroups(), startSecond);
     try (generator) {
+      generator.endArrivalsAt(endSecond);
       for (long second = EpochClock.getSeconds(); second < endSecond; second++) {
         output.printf(
             "%4d s %s%n",
             second + 1 - startSecond, generator.summarize(second, second + 1).describe());
       }
+      generator.finishAt(endSecond);
     }
     if (workload instanceof SaleWorkload sale) {
       historyFile.ifPresent(file -> HistoryFile.write(file, sale.histories()));

@@ -5,10 +5,11 @@ import io.turnstile.workload.Json;
 import io.turnstile.workload.SqlEndpoint;
 import io.turnstile.workload.Tasks;
 import io.turnstile.workload.WorkloadException;
-import io.turnstile.workload.benchmark.ClusterReport.TimeRange;
 import io.turnstile.workload.check.CheckResult;
 import io.turnstile.workload.check.SaleChecker;
 import io.turnstile.workload.load.LoadGenerator;
+import io.turnstile.workload.load.LoadInterval;
+import io.turnstile.workload.load.LoadSummary;
 import io.turnstile.workload.machine.MachineSample;
 import io.turnstile.workload.machine.Rendezvous;
 import io.turnstile.workload.probe.Probe;
@@ -40,6 +41,8 @@ public final class ClusterBenchmark {
   /** Lets a backlog of one window drain before the next. */
   private static final int WINDOW_GAP_SECONDS = 2;
 
+  private static final Duration READER_WARMUP = Duration.ofSeconds(5);
+
   /**
    * The addresses of all machines.
    *
@@ -57,6 +60,8 @@ public final class ClusterBenchmark {
   private final Map<String, TimeRange> windows = new LinkedHashMap<>();
   private final List<LoadGenerator> generators = new ArrayList<>();
   private final List<WriterHistory> ownHistories = new ArrayList<>();
+  private final Map<String, List<LoadInterval>> seatMapIntervals = new LinkedHashMap<>();
+  private long failedMarkerWriteCount;
 
   /** Empty until the load has ended. */
   private final List<WriterHistory> allHistories = new ArrayList<>();
@@ -115,22 +120,94 @@ public final class ClusterBenchmark {
   /** Runs the load through all windows. Only a joiner's machine uses its {@code probe}. */
   public void measure(Probe probe) throws IOException, InterruptedException {
     prepareJoiners();
+    warmReaders();
     Duration warmup = plan.warmup().plus(plan.absence().orElse(Duration.ZERO));
     long startSecond = startLoad(/* isClosedLoop= */ false, warmup.toSeconds());
-    try (var _ = generators.getLast()) {
+    try (var generator = generators.getLast()) {
       awaitWindow(ClusterReport.BEFORE, startSecond, plan.before());
       if (plan.joinerCount() > 1 && plan.control().isPositive()) {
         runControl(probe);
       }
       if (plan.joinerCount() > 0) {
-        awaitWindow("after", runJoins(), plan.after());
+        awaitWindow("after", runReads(runJoins()), plan.after());
       }
+      generator.finishAt(EpochClock.getSeconds());
     }
     if (plan.peak().isPositive()) {
       long peakSecond = startLoad(/* isClosedLoop= */ true, WINDOW_GAP_SECONDS);
       try (var _ = generators.getLast()) {
         awaitWindow(ClusterReport.PEAK, peakSecond, plan.peak());
       }
+    }
+  }
+
+  /** Keeps the compilation of the readers' own code out of a joiner's latency. */
+  private void warmReaders() {
+    if (plan.joinerCount() > 0 && plan.reads().capacity().isPositive()) {
+      var range = TimeRange.create(rendezvous.awaitAllMachines(), READER_WARMUP);
+      SqlEndpoint existingNode = addresses.sqlEndpoints().get(machineIndex % plan.nodeCount());
+      var _ = readSeatMaps(existingNode, range, plan.reads().ratePerSecond(), Optional.empty());
+    }
+  }
+
+  /** Runs the windows of the {@link ReadPlan}, and returns the epoch second after them. */
+  private long runReads(long firstSecond) {
+    ReadPlan reads = plan.reads();
+    long nextSecond = firstSecond;
+    if (reads.capacity().isPositive()) {
+      nextSecond =
+          runReadWindow(
+              ClusterReport.CAPACITY,
+              TimeRange.create(nextSecond + 1, reads.capacity()),
+              plan.isExistingNode(machineIndex) || plan.isJoiner(machineIndex),
+              reads.ratePerSecond(),
+              Optional.empty());
+    }
+    for (ReadPlan.PeakWindow window : reads.listPeakWindows(plan.joinerCount())) {
+      nextSecond =
+          runReadWindow(
+              window.name(),
+              TimeRange.create(nextSecond + WINDOW_GAP_SECONDS, reads.peak()),
+              plan.isJoiner(machineIndex)
+                  && machineIndex - plan.nodeCount() < window.replicaCount(),
+              0,
+              window.maxStaleness());
+    }
+    return nextSecond;
+  }
+
+  private long runReadWindow(
+      String name,
+      TimeRange range,
+      boolean hasReaders,
+      double ratePerSecond,
+      Optional<Duration> maxStaleness) {
+    if (hasReaders) {
+      seatMapIntervals.put(
+          name, readSeatMaps(getOwnEndpoint(), range, ratePerSecond, maxStaleness));
+    }
+    awaitWindow(name, range);
+    return rendezvous.awaitAllMachines();
+  }
+
+  private List<LoadInterval> readSeatMaps(
+      SqlEndpoint readNode,
+      TimeRange range,
+      double ratePerSecond,
+      Optional<Duration> maxStaleness) {
+    SqlEndpoint writeNode = addresses.sqlEndpoints().get((machineIndex + 1) % plan.nodeCount());
+    try (var load =
+        new SeatMapLoad(
+            writeNode,
+            List.of(readNode),
+            range,
+            ratePerSecond,
+            plan.reads().clientCount(),
+            maxStaleness)) {
+      List<LoadInterval> intervals = load.finish().getFirst();
+      LoadSummary writes = load.summarizeWrites();
+      failedMarkerWriteCount += writes.refusedWriteCount() + writes.unknownWriteCount();
+      return intervals;
     }
   }
 
@@ -172,7 +249,10 @@ public final class ClusterBenchmark {
   }
 
   private void awaitWindow(String name, long startSecond, Duration duration) {
-    var range = new TimeRange(startSecond, startSecond + duration.toSeconds());
+    awaitWindow(name, TimeRange.create(startSecond, duration));
+  }
+
+  private void awaitWindow(String name, TimeRange range) {
     windows.put(name, range);
     progressListener.accept(name + ": " + range);
     var _ = generators.getLast().summarize(range.endSecond(), range.endSecond());
@@ -245,6 +325,8 @@ public final class ClusterBenchmark {
     var ownResult =
         new MachineResult(
             generators.stream().flatMap(generator -> generator.getIntervals().stream()).toList(),
+            seatMapIntervals,
+            failedMarkerWriteCount,
             generators.stream().flatMap(generator -> generator.getErrors().stream()).toList(),
             samples.get(),
             join,

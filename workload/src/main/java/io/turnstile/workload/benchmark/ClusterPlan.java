@@ -28,6 +28,7 @@ public record ClusterPlan(
     Duration before,
     Duration control,
     Optional<Duration> absence,
+    ReadPlan reads,
     Duration after,
     Duration peak,
     Optional<Long> freeMemoryBytes,

@@ -41,14 +41,8 @@ public record ClusterReport(
   static final String BEFORE = "before";
   static final String CONTROL = "control";
   static final String DURING = "during";
+  static final String CAPACITY = "capacity";
   static final String PEAK = "peak";
-
-  /** Epoch seconds; the end is exclusive. */
-  public record TimeRange(long startSecond, long endSecond) {
-    LoadSummary summarize(List<LoadInterval> intervals) {
-      return LoadSummary.summarize(intervals, startSecond, endSecond);
-    }
-  }
 
   /** One window. Both lists are by machine index. */
   public record Window(
@@ -64,6 +58,8 @@ public record ClusterReport(
    */
   public record Joins(
       double timeToServeSeconds,
+      @Nullable ReadCapacity capacity,
+      List<ReadPeak> readPeaks,
       @Nullable Double floorSeconds,
       @Nullable ProbeResult probe,
       long logBytesPerSecond,
@@ -111,6 +107,7 @@ public record ClusterReport(
         check.isPassed()
             && check.transactionCount() > 0
             && isVerified
+            && results.stream().allMatch(result -> result.failedMarkerWriteCount() == 0)
             && whole.refusedWriteCount() + whole.unknownWriteCount() == 0;
     double ratePerSecond = plan.saleOptions().ratePerSecond();
     var rate = new OfferedRate(ratePerSecond, ratePerSecond, startSecond);
@@ -155,6 +152,10 @@ public record ClusterReport(
         joiners.stream().map(MachineResult.Join::timeToServeSeconds).toList();
     return new Joins(
         Collections.max(joinerSeconds),
+        summarizeCapacity(plan, windows, results),
+        plan.reads().listPeakWindows(plan.joinerCount()).stream()
+            .map(peak -> summarizeReadPeak(peak, windows, results))
+            .toList(),
         probe.flatMap(transfer::computeFloorSeconds).map(Json::round).orElse(null),
         probe.orElse(null),
         transfer.getLogBytesPerSecond(),
@@ -164,6 +165,36 @@ public record ClusterReport(
         Json.round(during.minWritesPerSecond() / plan.saleOptions().ratePerSecond()),
         joinerSeconds,
         joiners.stream().map(MachineResult.Join::atEnd).toList());
+  }
+
+  private static @Nullable ReadCapacity summarizeCapacity(
+      ClusterPlan plan, Map<String, Window> windows, List<MachineResult> results) {
+    Window window = windows.get(CAPACITY);
+    if (window == null) {
+      return null;
+    }
+    return ReadCapacity.compute(
+        Objects.requireNonNull(windows.get(DURING)).range().startSecond(),
+        window.range(),
+        plan.reads().ratePerSecond(),
+        listSeatMapIntervals(results.subList(plan.nodeCount(), results.size()), CAPACITY),
+        listSeatMapIntervals(results.subList(0, plan.nodeCount()), CAPACITY));
+  }
+
+  private static ReadPeak summarizeReadPeak(
+      ReadPlan.PeakWindow peak, Map<String, Window> windows, List<MachineResult> results) {
+    Window window = Objects.requireNonNull(windows.get(peak.name()));
+    List<LoadInterval> intervals =
+        ReadCapacity.mergeNodes(listSeatMapIntervals(results, peak.name()));
+    return new ReadPeak(
+        peak.name(), peak.replicaCount(), window.range().summarize(intervals), window.load());
+  }
+
+  private static List<List<LoadInterval>> listSeatMapIntervals(
+      List<MachineResult> results, String windowName) {
+    return results.stream()
+        .flatMap(result -> Optional.ofNullable(result.seatMapIntervals().get(windowName)).stream())
+        .toList();
   }
 
   /** Returns the report for a reader, in several lines. */
@@ -205,6 +236,10 @@ public record ClusterReport(
               joins.uploadedCopies(),
               joins.p99Ratio(),
               100 * joins.minThroughputFraction()));
+      if (joins.capacity() != null) {
+        lines.add(joins.capacity().describe());
+      }
+      joins.readPeaks().forEach(peak -> lines.add(peak.describe()));
       if (joins.probe() != null) {
         lines.add(JoinReport.describeRates(joins.probe(), joins.logBytesPerSecond()));
       }

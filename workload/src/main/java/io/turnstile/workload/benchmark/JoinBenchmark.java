@@ -10,12 +10,14 @@ import io.turnstile.workload.check.CheckResult;
 import io.turnstile.workload.check.SaleChecker;
 import io.turnstile.workload.check.Violation;
 import io.turnstile.workload.load.LoadGenerator;
+import io.turnstile.workload.load.LoadInterval;
 import io.turnstile.workload.load.LoadSummary;
 import io.turnstile.workload.sale.SaleLoader;
 import io.turnstile.workload.sale.SaleWorkload;
 import io.turnstile.workload.sale.WriterHistory;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,6 +46,15 @@ public final class JoinBenchmark {
   private final List<JoinerObserver> observers = new CopyOnWriteArrayList<>();
   private long joinSecond;
   private Optional<NewReplicaProbe> replicaProbe = Optional.empty();
+
+  private final List<SeatMapLoad> seatMapLoads = new ArrayList<>();
+  private Optional<ReadCapacity> capacity = Optional.empty();
+
+  /** Evaluated after the load, so that the sale's writes that end after a window count. */
+  private final List<Supplier<ReadPeak>> readPeaks = new ArrayList<>();
+
+  /** The epoch second whose progress is reported next. */
+  private long second;
 
   /** What is known when the load stops. */
   private record Measurement(
@@ -95,11 +107,12 @@ public final class JoinBenchmark {
             second -> rate.getRate(second) / rate.fullPerSecond());
     try (monitor) {
       Measurement measurement = measure(generator, histories);
-      generator.close();
+      generator.finishAt(measurement.endSecond());
       return createReport(generator, measurement, histories, logicalBytes);
     } finally {
       observers.forEach(JoinerObserver::close);
       replicaProbe.ifPresent(NewReplicaProbe::close);
+      seatMapLoads.forEach(SeatMapLoad::close);
       generator.close();
     }
   }
@@ -123,21 +136,16 @@ public final class JoinBenchmark {
   }
 
   private Measurement measure(LoadGenerator generator, List<WriterHistory> histories) {
-    long second = EpochClock.getSeconds();
-    while (second < joinSecond - 1) {
-      reportSecond(
-          generator,
-          second,
-          second < joinSecond - plan.before().toSeconds() ? Window.WARMUP : Window.BEFORE);
-      second++;
-    }
+    second = EpochClock.getSeconds();
+    reportUntil(generator, joinSecond - plan.before().toSeconds(), Window.WARMUP);
+    reportUntil(generator, joinSecond - 1, Window.BEFORE);
     Future<List<NodeSample>> nodesAtJoinStart =
         Tasks.start("joiner-starter", () -> startJoiners(histories));
-    reportSecond(generator, second++, Window.BEFORE);
+    reportSecond(generator, Window.BEFORE);
     long deadlineSecond =
         getStartMicros(joinerCount - 1) / EpochClock.MICROS_PER_SECOND + plan.timeout().toSeconds();
     do {
-      reportSecond(generator, second++, Window.DURING);
+      reportSecond(generator, Window.DURING);
     } while (countServing() < joinerCount
         && second < deadlineSecond
         && nodesAtJoinStart.state() != Future.State.FAILED);
@@ -145,26 +153,77 @@ public final class JoinBenchmark {
     List<NodeSample> startSamples = Tasks.getResult(nodesAtJoinStart);
     List<OptionalLong> servingMicros =
         observers.stream().map(JoinerObserver::getServingMicros).toList();
-    Optional<NewReplicaProbe> startedProbe =
-        replicaProbe.filter(_ -> servingMicros.stream().allMatch(OptionalLong::isPresent));
-    startedProbe.ifPresent(probe -> probe.start(findLastJoiner(servingMicros), joinEndSecond));
-    List<NodeSample> endSamples = monitor.takeSamples(0, nodeCount + joinerCount);
-    if (startedProbe.isPresent()) {
-      while (second < startedProbe.get().getEndSecond()) {
-        reportSecond(generator, second++, Window.PROBE);
-      }
-      startedProbe.get().close();
-      // The second in which the probe's clients have stopped still had their load.
-      for (long stopSecond = EpochClock.getSeconds(); second <= stopSecond; ) {
-        reportSecond(generator, second++, Window.PROBE);
-      }
+    Future<List<NodeSample>> endSamples =
+        Tasks.start("end-sampler", () -> monitor.takeSamples(0, nodeCount + joinerCount));
+    if (replicaProbe.isPresent() && servingMicros.stream().allMatch(OptionalLong::isPresent)) {
+      probeLastJoiner(generator, replicaProbe.get(), findLastJoiner(servingMicros));
+      plan.reads().listPeakWindows(joinerCount).forEach(window -> measurePeak(generator, window));
+      // The second in which the extra clients have stopped still had their load.
+      reportUntil(generator, EpochClock.getSeconds() + 1, Window.PROBE);
     }
     long afterStartSecond = second;
-    while (second < afterStartSecond + plan.after().toSeconds()) {
-      reportSecond(generator, second++, Window.AFTER);
-    }
+    reportUntil(generator, afterStartSecond + plan.after().toSeconds(), Window.AFTER);
     return new Measurement(
-        joinEndSecond, afterStartSecond, second, startSamples, endSamples, servingMicros);
+        joinEndSecond,
+        afterStartSecond,
+        second,
+        startSamples,
+        Tasks.getResult(endSamples),
+        servingMicros);
+  }
+
+  private void probeLastJoiner(LoadGenerator generator, NewReplicaProbe probe, SqlEndpoint joiner) {
+    probe.start(joiner, second);
+    ReadPlan reads = plan.reads();
+    if (reads.capacity().isPositive()) {
+      var range = TimeRange.create(second + 1, reads.capacity());
+      List<SqlEndpoint> nodes = List.of(joiner, deployment.getExistingNodes().getLast());
+      List<List<LoadInterval>> intervals =
+          readSeatMaps(generator, nodes, range, reads.ratePerSecond(), Optional.empty());
+      capacity =
+          Optional.of(
+              ReadCapacity.compute(
+                  joinSecond,
+                  range,
+                  reads.ratePerSecond(),
+                  intervals.subList(0, 1),
+                  intervals.subList(1, 2)));
+    }
+    reportUntil(generator, probe.getEndSecond(), Window.PROBE);
+    probe.finish();
+  }
+
+  private void measurePeak(LoadGenerator generator, ReadPlan.PeakWindow window) {
+    var range = TimeRange.create(EpochClock.getSeconds() + 2, plan.reads().peak());
+    List<SqlEndpoint> replicas = deployment.getJoiners().subList(0, window.replicaCount());
+    List<List<LoadInterval>> intervals =
+        readSeatMaps(generator, replicas, range, 0, window.maxStaleness());
+    readPeaks.add(
+        () ->
+            new ReadPeak(
+                window.name(),
+                window.replicaCount(),
+                range.summarize(ReadCapacity.mergeNodes(intervals)),
+                range.summarize(generator.getIntervals())));
+  }
+
+  private List<List<LoadInterval>> readSeatMaps(
+      LoadGenerator generator,
+      List<SqlEndpoint> nodes,
+      TimeRange range,
+      double ratePerSecond,
+      Optional<Duration> maxStaleness) {
+    var load =
+        new SeatMapLoad(
+            deployment.getExistingNodes().getFirst(),
+            nodes,
+            range,
+            ratePerSecond,
+            plan.reads().clientCount(),
+            maxStaleness);
+    seatMapLoads.add(load);
+    reportUntil(generator, range.endSecond(), Window.PROBE);
+    return load.finish();
   }
 
   private SqlEndpoint findLastJoiner(List<OptionalLong> servingMicros) {
@@ -217,7 +276,13 @@ public final class JoinBenchmark {
         observers.stream().filter(observer -> observer.getServingMicros().isPresent()).count();
   }
 
-  private void reportSecond(LoadGenerator generator, long second, Window window) {
+  private void reportUntil(LoadGenerator generator, long endSecond, Window window) {
+    while (second < endSecond) {
+      reportSecond(generator, window);
+    }
+  }
+
+  private void reportSecond(LoadGenerator generator, Window window) {
     LoadSummary load = generator.summarize(second, second + 1);
     deployment.checkRunning();
     List<Double> fractions = new ArrayList<>();
@@ -229,7 +294,7 @@ public final class JoinBenchmark {
       fractions.add(isServing ? 1 : Json.round(Math.min(0.99, copiedFraction)));
     }
     progressListener.accept(
-        new JoinProgress(second + 1 - joinSecond, window, load, countServing(), fractions));
+        new JoinProgress(++second - joinSecond, window, load, countServing(), fractions));
   }
 
   private CheckResult checkFinalState(Measurement measurement, List<WriterHistory> histories) {
@@ -281,8 +346,11 @@ public final class JoinBenchmark {
     boolean isPostgres = deployment.isPostgres();
     OfferedRate rate = getOfferedRate();
     List<LoadSummary> loads =
-        Stream.concat(
-                Stream.of(whole), replicaProbe.stream().flatMap(NewReplicaProbe::summarizeAll))
+        Stream.of(
+                Stream.of(whole),
+                replicaProbe.stream().flatMap(NewReplicaProbe::summarizeAll),
+                seatMapLoads.stream().map(SeatMapLoad::summarizeWrites))
+            .flatMap(summaries -> summaries)
             .toList();
     long refusedWriteCount = loads.stream().mapToLong(LoadSummary::refusedWriteCount).sum();
     long unknownWriteCount = loads.stream().mapToLong(LoadSummary::unknownWriteCount).sum();
@@ -296,9 +364,9 @@ public final class JoinBenchmark {
     double minThroughputFraction =
         LongStream.range(joinSecond, measurement.joinEndSecond())
             .mapToDouble(
-                second ->
-                    generator.summarize(second, second + 1).writesPerSecond()
-                        / rate.getRate(second))
+                epochSecond ->
+                    generator.summarize(epochSecond, epochSecond + 1).writesPerSecond()
+                        / rate.getRate(epochSecond))
             .min()
             .orElseThrow();
     return new JoinReport(
@@ -340,6 +408,8 @@ public final class JoinBenchmark {
         during,
         generator.summarize(measurement.afterStartSecond(), measurement.endSecond()),
         replicaProbe.flatMap(NewReplicaProbe::summarize).orElse(null),
+        capacity.orElse(null),
+        readPeaks.stream().map(Supplier::get).toList(),
         generator.getErrors(),
         IntStream.range(0, joinerCount)
             .mapToObj(index -> describeJoiner(measurement, index))

@@ -22,6 +22,7 @@ public record JoinPlan(
     Duration warmup,
     Duration before,
     Duration after,
+    ReadPlan reads,
     OptionalLong joinEpochSecond,
     Duration stagger,
     Duration timeout,

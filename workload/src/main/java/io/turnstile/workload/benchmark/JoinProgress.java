@@ -17,7 +17,7 @@ public record JoinProgress(
     WARMUP,
     BEFORE,
     DURING,
-    /** The load also includes that of {@link NewReplicaProbe}. */
+    /** The load also includes that of {@link NewReplicaProbe} or of the {@link ReadPlan}. */
     PROBE,
     AFTER
   }

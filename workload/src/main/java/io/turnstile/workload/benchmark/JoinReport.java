@@ -53,6 +53,8 @@ public record JoinReport(
     LoadSummary during,
     LoadSummary after,
     @Nullable NewReplica newReplica,
+    @Nullable ReadCapacity capacity,
+    List<ReadPeak> readPeaks,
     List<ErrorCount> errors,
     List<Joiner> joiners) {
 
@@ -84,6 +86,9 @@ public record JoinReport(
             joinerCount,
             formatFigure(floorSeconds),
             formatFigure(floorRatio)));
+    if (capacity != null) {
+      lines.add(capacity.describe());
+    }
     lines.add(
         formatLine(
             "each joiner",
@@ -128,6 +133,7 @@ public record JoinReport(
               NewReplicaProbe.DURATION_SECONDS,
               newReplica.p99Ratio()));
     }
+    readPeaks.forEach(peak -> lines.add(peak.describe()));
     lines.add(
         formatLine(
             "writes",

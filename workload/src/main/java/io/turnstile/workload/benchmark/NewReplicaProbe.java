@@ -52,6 +52,14 @@ final class NewReplicaProbe implements AutoCloseable {
         LoadGenerator.startAt(List.of(replica), replicaWorkload.clientGroups(), startSecond));
     generators.add(
         LoadGenerator.startAt(List.of(existingNode), existingWorkload.clientGroups(), startSecond));
+    generators.forEach(generator -> generator.endArrivalsAt(getEndSecond()));
+  }
+
+  /**
+   * Waits for every write that was due in the window, so that a stalled replica shows its delay.
+   */
+  void finish() {
+    generators.forEach(generator -> generator.finishAt(getEndSecond()));
   }
 
   /** Returns the epoch second at which the measured load ends. */
@@ -59,7 +67,7 @@ final class NewReplicaProbe implements AutoCloseable {
     return startSecond + DURATION_SECONDS;
   }
 
-  /** Returns empty if the probe was not started. Call it after {@link #close}. */
+  /** Returns empty if the probe was not started. Call it after {@link #finish}. */
   Optional<JoinReport.NewReplica> summarize() {
     if (generators.isEmpty()) {
       return Optional.empty();

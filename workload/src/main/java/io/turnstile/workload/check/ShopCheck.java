@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Checks the shop's orders against the audit rows, and what its purchases read. */
 final class ShopCheck {
-  /** The customers with the lowest IDs are the busiest, so their purchases overlap most often. */
-  private static final long CHECKED_CUSTOMER_COUNT = 200;
+  /** The customers of the lowest ranks are the busiest, so their purchases overlap most often. */
+  private static final long CHECKED_RANK_COUNT = 200;
 
   private final Connection connection;
   private final Findings findings;
@@ -29,11 +29,13 @@ final class ShopCheck {
 
   /** Scans the table once, and returns the sum of its {@code refund_count}. */
   long run() throws SQLException {
+    ShopData shop = ShopData.read(connection);
+    long rankCount = shop.getCustomerCount();
     Queries.forEachRow(
         connection,
         """
         SELECT writer_id, count(*), sum(seat_count * order_number), sum(refund_count),
-          sum(CASE WHEN customer_id < ? THEN 1 ELSE 0 END)
+          sum(CASE WHEN customer_id % ? < ? THEN 1 ELSE 0 END)
         FROM shop_orders GROUP BY writer_id\
         """,
         row -> {
@@ -42,8 +44,9 @@ final class ShopCheck {
           refundCount += row.getLong(4);
           checkedCustomerOrderCount += row.getLong(5);
         },
-        CHECKED_CUSTOMER_COUNT);
-    long expectedCount = ShopData.read(connection).loadedOrderCount();
+        rankCount,
+        CHECKED_RANK_COUNT);
+    long expectedCount = shop.loadedOrderCount();
     findings.add(
         Violation.ORDER_MISMATCH,
         Math.abs(loadedOrderCount - expectedCount),
@@ -54,19 +57,34 @@ final class ShopCheck {
                 Violation.ORDER_MISMATCH,
                 difference == 0 ? 0 : 1,
                 () -> "the shop_orders of writerId=" + writerId + " differ from its audit rows"));
-    checkBusiestCustomers();
+    long maxCustomerId =
+        Queries.queryLong(connection, "SELECT max(customer_id) FROM shop_customers");
+    long indexedCount = 0;
+    for (long firstId = 0; firstId <= maxCustomerId; firstId += rankCount) {
+      indexedCount += checkCustomers(firstId, firstId + Math.min(rankCount, CHECKED_RANK_COUNT));
+    }
+    long difference = indexedCount - checkedCustomerOrderCount;
+    findings.add(
+        Violation.ORDER_MISMATCH,
+        Math.abs(difference),
+        () ->
+            "the busiest customers have %d shop_orders by their index and %d by a table scan"
+                .formatted(checkedCustomerOrderCount + difference, checkedCustomerOrderCount));
     return refundCount;
   }
 
-  /** In a serial order, each purchase counts one order more than its customer's previous one. */
-  private void checkBusiestCustomers() throws SQLException {
+  /**
+   * In a serial order, each purchase counts one order more than its customer's previous one.
+   * Returns the order count of the customers from {@code firstId} to {@code endId} (exclusive).
+   */
+  private long checkCustomers(long firstId, long endId) throws SQLException {
     var indexedCount = new AtomicLong();
     Map<Long, Integer> orderCounts = new HashMap<>();
     Queries.forEachRow(
         connection,
         """
-        SELECT customer_id, writer_id, earlier_order_count FROM shop_orders WHERE customer_id < ?
-        ORDER BY earlier_order_count, writer_id\
+        SELECT customer_id, writer_id, earlier_order_count FROM shop_orders
+        WHERE customer_id >= ? AND customer_id < ? ORDER BY earlier_order_count, writer_id\
         """,
         row -> {
           indexedCount.incrementAndGet();
@@ -80,12 +98,8 @@ final class ShopCheck {
                   "a purchase of customerId=%d read %d earlier orders; expected %d"
                       .formatted(customerId, readCount, expectedCount));
         },
-        CHECKED_CUSTOMER_COUNT);
-    findings.add(
-        Violation.ORDER_MISMATCH,
-        Math.abs(indexedCount.get() - checkedCustomerOrderCount),
-        () ->
-            "the busiest customers have %d shop_orders by their index and %d by a table scan"
-                .formatted(indexedCount.get(), checkedCustomerOrderCount));
+        firstId,
+        endId);
+    return indexedCount.get();
   }
 }

@@ -16,6 +16,9 @@ final class ArrivalSchedule {
   private final LongToDoubleFunction rateFactorAtSecond;
   private final AtomicLong nextArrivalNanos;
 
+  /** No arrival at or after this epoch time is due. */
+  private volatile long endMicros = Long.MAX_VALUE;
+
   /** Until {@code warmupEndMicros}, late arrivals are dropped: a cold JVM leaves no backlog. */
   ArrivalSchedule(
       double ratePerSecond,
@@ -31,7 +34,7 @@ final class ArrivalSchedule {
   /** Returns the intended start of the next transaction, in epoch microseconds. */
   long claimArrival(long nowMicros) {
     if (ratePerSecond == 0) {
-      return nowMicros;
+      return Math.max(nowMicros, nextArrivalNanos.get() / 1000);
     }
     long earliestNanos = (Math.min(nowMicros, warmupEndMicros) - MAX_WARMUP_BACKLOG_MICROS) * 1000;
     if (nextArrivalNanos.get() < earliestNanos) {
@@ -43,8 +46,23 @@ final class ArrivalSchedule {
     return nextArrivalNanos.addAndGet(gapNanos) / 1000;
   }
 
+  void endAt(long endMicros) {
+    this.endMicros = endMicros;
+  }
+
+  boolean isAfterEnd(long arrivalMicros) {
+    return arrivalMicros >= endMicros;
+  }
+
+  /** Returns whether every arrival before the end has been claimed. */
+  boolean isExhausted(long nowMicros) {
+    return isAfterEnd(ratePerSecond == 0 ? nowMicros : nextArrivalNanos.get() / 1000);
+  }
+
   /** Returns the age of the oldest arrival that no client has claimed. */
   long getBacklogMicros(long nowMicros) {
-    return ratePerSecond == 0 ? 0 : Math.max(0, nowMicros - nextArrivalNanos.get() / 1000);
+    return ratePerSecond == 0 || isExhausted(nowMicros)
+        ? 0
+        : Math.max(0, nowMicros - nextArrivalNanos.get() / 1000);
   }
 }

@@ -7,5 +7,7 @@ public enum Category {
   SLOW_WRITE,
   /** A one-round-trip purchase, which is also counted as a {@link #WRITE}. */
   PURCHASE,
-  READ
+  READ,
+  /** A transaction that only coordinates the generators. No summary reports it. */
+  MAINTENANCE
 }

@@ -24,11 +24,15 @@ record ClientLoop(
 
   void run() {
     try (session) {
-      while (!isStopped.getAsBoolean()) {
-        if (prepareConnection()) {
+      while (!isStopped.getAsBoolean() && !schedule.isExhausted(EpochClock.getMicros())) {
+        // An arrival that has timed out needs no connection to be counted as refused.
+        if (schedule.getBacklogMicros(EpochClock.getMicros()) > TIMEOUT_MICROS
+            || prepareConnection()) {
           long arrivalMicros = schedule.claimArrival(EpochClock.getMicros());
-          EpochClock.sleepUntil(arrivalMicros, isStopped);
-          if (!isStopped.getAsBoolean()) {
+          BooleanSupplier isCancelled =
+              () -> isStopped.getAsBoolean() || schedule.isAfterEnd(arrivalMicros);
+          EpochClock.sleepUntil(arrivalMicros, isCancelled);
+          if (!isCancelled.getAsBoolean()) {
             runTransaction(arrivalMicros);
           }
         }
@@ -63,10 +67,10 @@ record ClientLoop(
       operation.recordOutcome(outcome);
     }
     if (outcome == Outcome.ACKNOWLEDGED) {
-      metrics.recordAcknowledgment(category, operation, EpochClock.getMicros() - arrivalMicros);
+      metrics.recordAcknowledgment(category, operation, arrivalMicros, EpochClock.getMicros());
     } else if (category == Category.READ) {
       metrics.count(Counter.FAILED_READS);
-    } else {
+    } else if (category != Category.MAINTENANCE) {
       metrics.count(outcome == Outcome.UNKNOWN ? Counter.UNKNOWN_WRITES : Counter.REFUSED_WRITES);
     }
   }

@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class LoadGenerator implements AutoCloseable {
   private final LoadMetrics metrics = new LoadMetrics();
   private final List<ArrivalSchedule> schedules = new ArrayList<>();
-  private final List<Thread> threads = new ArrayList<>();
+  private final List<Thread> clientThreads = new ArrayList<>();
+  private final Thread samplerThread;
   private final List<LoadInterval> intervals = new CopyOnWriteArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile boolean isStopped;
 
-  private LoadGenerator() {}
+  private LoadGenerator() {
+    samplerThread = createThread("load-sampler", this::takeIntervals);
+  }
 
   /**
    * Starts the clients, spread evenly over {@code endpoints}.
@@ -73,21 +76,21 @@ public final class LoadGenerator implements AutoCloseable {
                 schedule,
                 generator.metrics,
                 () -> generator.isStopped);
-        generator.addThread("client-" + group.category() + "-" + index, loop::run);
+        generator.clientThreads.add(
+            generator.createThread("client-" + group.category() + "-" + index, loop::run));
       }
     }
-    generator.addThread("load-sampler", generator::takeIntervals);
-    generator.threads.reversed().forEach(Thread::start);
+    generator.samplerThread.start();
+    generator.clientThreads.reversed().forEach(Thread::start);
     return generator;
   }
 
-  private void addThread(String name, Runnable task) {
-    threads.add(
-        Thread.ofPlatform()
-            .daemon()
-            .name(name)
-            .uncaughtExceptionHandler((_, throwable) -> failure.compareAndSet(null, throwable))
-            .unstarted(task));
+  private Thread createThread(String name, Runnable task) {
+    return Thread.ofPlatform()
+        .daemon()
+        .name(name)
+        .uncaughtExceptionHandler((_, throwable) -> failure.compareAndSet(null, throwable))
+        .unstarted(task);
   }
 
   private void takeIntervals() {
@@ -110,6 +113,7 @@ public final class LoadGenerator implements AutoCloseable {
    * Waits until {@code endSecond} (exclusive) and summarizes the seconds from {@code startSecond}.
    */
   public LoadSummary summarize(long startSecond, long endSecond) {
+    checkClients();
     while (!isStopped
         && (intervals.isEmpty() || intervals.getLast().epochSecond() < endSecond - 1)) {
       checkClients();
@@ -133,6 +137,32 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
+  /** Schedules no arrival from {@code endSecond} on, and returns at once. */
+  public void endArrivalsAt(long endSecond) {
+    schedules.forEach(schedule -> schedule.endAt(endSecond * EpochClock.MICROS_PER_SECOND));
+    clientThreads.forEach(LockSupport::unpark);
+  }
+
+  /**
+   * Waits until each arrival before {@code endSecond} has been acknowledged or has timed out, and
+   * closes. Unlike {@link #close} alone, it drops no backlog from the measurement.
+   */
+  public void finishAt(long endSecond) {
+    endArrivalsAt(endSecond);
+    clientThreads.forEach(LoadGenerator::joinThread);
+    var _ = summarize(endSecond, endSecond);
+    close();
+  }
+
+  private static void joinThread(Thread thread) {
+    try {
+      thread.join();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new WorkloadException("interrupted while stopping the clients", exception);
+    }
+  }
+
   /** Stops the arrivals and waits for the transactions in flight, which form a last interval. */
   @Override
   public void close() {
@@ -140,15 +170,10 @@ public final class LoadGenerator implements AutoCloseable {
       return;
     }
     isStopped = true;
-    threads.forEach(LockSupport::unpark);
-    try {
-      for (Thread thread : threads) {
-        thread.join();
-      }
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw new WorkloadException("interrupted while stopping the clients", exception);
-    }
+    LockSupport.unpark(samplerThread);
+    clientThreads.forEach(LockSupport::unpark);
+    joinThread(samplerThread);
+    clientThreads.forEach(LoadGenerator::joinThread);
     intervals.add(metrics.takeInterval(EpochClock.getSeconds(), 0));
     checkClients();
   }

@@ -18,6 +18,8 @@ import tools.jackson.databind.util.StdConverter;
  * The transactions that ended during one second.
  *
  * @param latencyMicros of acknowledged transactions, from the intended start, retries included
+ * @param inFlightLatencyMicros of those that were due before the end of the second and acknowledged
+ *     after it. Clients add to these until they stop; each histogram's lock guards it.
  * @param backlogMicros the age of the oldest arrival that had not started at the end of the second
  */
 public record LoadInterval(
@@ -25,6 +27,9 @@ public record LoadInterval(
     @JsonSerialize(contentConverter = HistogramEncoder.class)
         @JsonDeserialize(contentConverter = HistogramDecoder.class)
         Map<Category, Histogram> latencyMicros,
+    @JsonSerialize(contentConverter = HistogramEncoder.class)
+        @JsonDeserialize(contentConverter = HistogramDecoder.class)
+        Map<Category, Histogram> inFlightLatencyMicros,
     Map<LoadInterval.Counter, Long> counts,
     Map<String, Long> operationCounts,
     long backlogMicros) {
@@ -64,12 +69,11 @@ public record LoadInterval(
   }
 
   private LoadInterval merge(LoadInterval other) {
+    BinaryOperator<Histogram> adder = (first, second) -> sumHistograms(Stream.of(first, second));
     return new LoadInterval(
         epochSecond,
-        mergeMaps(
-            latencyMicros,
-            other.latencyMicros,
-            (first, second) -> sumHistograms(Stream.of(first, second))),
+        mergeMaps(latencyMicros, other.latencyMicros, adder),
+        mergeMaps(inFlightLatencyMicros, other.inFlightLatencyMicros, adder),
         mergeMaps(counts, other.counts, Long::sum),
         mergeMaps(operationCounts, other.operationCounts, Long::sum),
         Math.max(backlogMicros, other.backlogMicros));
@@ -77,7 +81,12 @@ public record LoadInterval(
 
   static Histogram sumHistograms(Stream<Histogram> histograms) {
     var sum = new Histogram(LoadMetrics.SIGNIFICANT_DIGITS);
-    histograms.forEach(sum::add);
+    histograms.forEach(
+        histogram -> {
+          synchronized (histogram) {
+            sum.add(histogram);
+          }
+        });
     return sum;
   }
 
@@ -90,6 +99,14 @@ public record LoadInterval(
 
   public Histogram getLatencyMicros(Category category) {
     return Objects.requireNonNull(latencyMicros.get(category));
+  }
+
+  Histogram getInFlightLatencyMicros(Category category) {
+    return Objects.requireNonNull(inFlightLatencyMicros.get(category));
+  }
+
+  long getReadCount() {
+    return getLatencyMicros(Category.READ).getTotalCount();
   }
 
   long getWriteCount() {

@@ -1,5 +1,6 @@
 package io.turnstile.workload.load;
 
+import io.turnstile.workload.EpochClock;
 import io.turnstile.workload.load.LoadInterval.Counter;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,12 +14,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.HdrHistogram.SynchronizedHistogram;
 
 /** Collects the results of all clients. Any thread records; one thread takes intervals. */
 final class LoadMetrics {
   static final int SIGNIFICANT_DIGITS = 2;
 
   private final Map<Category, Recorder> recorders = new EnumMap<>(Category.class);
+
+  /** By epoch second; see {@link LoadInterval#inFlightLatencyMicros}. */
+  private final Map<Long, Map<Category, Histogram>> inFlightHistograms = new ConcurrentHashMap<>();
+
   private final Map<Counter, LongAdder> counters = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> operationCounters = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> errorCounters = new ConcurrentHashMap<>();
@@ -30,10 +36,14 @@ final class LoadMetrics {
     }
   }
 
-  void recordAcknowledgment(Category category, Operation operation, long latencyMicros) {
-    recordLatency(category, latencyMicros);
+  void recordAcknowledgment(
+      Category category, Operation operation, long arrivalMicros, long endMicros) {
+    if (category == Category.MAINTENANCE) {
+      return;
+    }
+    recordLatency(category, arrivalMicros, endMicros);
     if (category == Category.WRITE && operation.isPurchase()) {
-      recordLatency(Category.PURCHASE, latencyMicros);
+      recordLatency(Category.PURCHASE, arrivalMicros, endMicros);
     }
     increment(operationCounters, operation.getName(), 1);
     increment(counters, Counter.WRITTEN_ROWS, operation.getWrittenRowCount());
@@ -67,13 +77,33 @@ final class LoadMetrics {
     return new LoadInterval(
         epochSecond,
         histograms,
+        getInFlightHistograms(epochSecond),
         takeCounts(counters),
         takeCounts(operationCounters),
         backlogMicros);
   }
 
-  private void recordLatency(Category category, long latencyMicros) {
-    Objects.requireNonNull(recorders.get(category)).recordValue(Math.max(0, latencyMicros));
+  private void recordLatency(Category category, long arrivalMicros, long endMicros) {
+    long latencyMicros = Math.max(0, endMicros - arrivalMicros);
+    Objects.requireNonNull(recorders.get(category)).recordValue(latencyMicros);
+    for (long second = arrivalMicros / EpochClock.MICROS_PER_SECOND;
+        second < endMicros / EpochClock.MICROS_PER_SECOND;
+        second++) {
+      Objects.requireNonNull(getInFlightHistograms(second).get(category))
+          .recordValue(latencyMicros);
+    }
+  }
+
+  private Map<Category, Histogram> getInFlightHistograms(long epochSecond) {
+    return inFlightHistograms.computeIfAbsent(
+        epochSecond,
+        _ -> {
+          Map<Category, Histogram> histograms = new EnumMap<>(Category.class);
+          for (Category category : Category.values()) {
+            histograms.put(category, new SynchronizedHistogram(SIGNIFICANT_DIGITS));
+          }
+          return histograms;
+        });
   }
 
   private static <K> void increment(Map<K, LongAdder> adders, K key, long amount) {

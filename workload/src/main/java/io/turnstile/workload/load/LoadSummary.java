@@ -43,7 +43,6 @@ public record LoadSummary(
     var writeCounts = intervals.stream().mapToLong(LoadInterval::getWriteCount).summaryStatistics();
     double seconds = Math.max(1, intervals.size());
     double writeCount = (double) Math.max(1, writeCounts.getSum());
-    LatencySummary readLatency = LatencySummary.summarize(intervals, Category.READ);
     Map<String, Long> operationCounts = new TreeMap<>();
     for (LoadInterval interval : intervals) {
       interval
@@ -54,11 +53,11 @@ public record LoadSummary(
         intervals.size(),
         Json.round(writeCounts.getSum() / seconds),
         intervals.isEmpty() ? 0 : writeCounts.getMin(),
-        Json.round(readLatency.count() / seconds),
+        Json.round(intervals.stream().mapToLong(LoadInterval::getReadCount).sum() / seconds),
         LatencySummary.summarize(intervals, Category.WRITE),
         LatencySummary.summarize(intervals, Category.PURCHASE),
         LatencySummary.summarize(intervals, Category.SLOW_WRITE),
-        readLatency,
+        LatencySummary.summarize(intervals, Category.READ),
         sumCounter(intervals, Counter.REFUSED_WRITES),
         sumCounter(intervals, Counter.UNKNOWN_WRITES),
         sumCounter(intervals, Counter.FAILED_READS),

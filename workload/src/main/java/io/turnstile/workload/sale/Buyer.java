@@ -32,7 +32,7 @@ final class Buyer {
 
   private final WriterHistory history;
   private final SeatChooser chooser;
-  private final Optional<ShopData> shop;
+  private final Optional<Shop> shop;
   private final Queue<Order> holds = new ArrayDeque<>();
   private final Queue<Order> purchases = new ArrayDeque<>();
   private final Queue<AbandonedHold> abandonedHolds = new ArrayDeque<>();
@@ -44,7 +44,7 @@ final class Buyer {
   }
 
   /** With a {@code shop}, purchases and refunds also use its large table. */
-  Buyer(WriterHistory history, SeatChooser chooser, Optional<ShopData> shop) {
+  Buyer(WriterHistory history, SeatChooser chooser, Optional<Shop> shop) {
     this.shop = shop;
     this.history = history;
     this.chooser = chooser;

@@ -62,14 +62,19 @@ final class CustomerData {
 
   /** Appends one row of {@code shop_customers}. */
   static void addCustomer(CopyBuffer buffer, long customerId, RandomGenerator random) {
+    buffer.addLong(customerId);
+    generateCustomerFields(random).forEach(buffer::addText);
+    buffer.endRow();
+  }
+
+  /** Returns a name, an email address and a postal address. */
+  static List<String> generateCustomerFields(RandomGenerator random) {
     String givenName = generateWord(random);
     String familyName = generateWord(random);
-    buffer
-        .addLong(customerId)
-        .addText(givenName + " " + familyName)
-        .addText(formatEmail(givenName, familyName, random))
-        .addText(generateAddress(random))
-        .endRow();
+    return List.of(
+        givenName + " " + familyName,
+        formatEmail(givenName, familyName, random),
+        generateAddress(random));
   }
 
   static Instant getPastOrderTime(long orderIndex) {

@@ -34,6 +34,10 @@ public record SaleLayout(int eventCount, int seatsPerEvent) {
     return layouts.getFirst();
   }
 
+  static int getLoadedPriceCents(int seatId) {
+    return 2500 + 500 * ((seatId - 1) / SECTION_SEAT_COUNT % 40);
+  }
+
   public long getSeatCount() {
     return (eventCount + 1L) * seatsPerEvent;
   }

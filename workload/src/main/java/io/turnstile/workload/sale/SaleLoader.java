@@ -175,7 +175,7 @@ public final class SaleLoader {
 
   private void addSeat(CopyBuffer buffer, long rowIndex) {
     int seatIndex = (int) (rowIndex % layout.seatsPerEvent());
-    int priceCents = 2500 + 500 * (seatIndex / SaleLayout.SECTION_SEAT_COUNT % 40);
+    int priceCents = SaleLayout.getLoadedPriceCents(seatIndex + 1);
     buffer.addInt((int) (rowIndex / layout.seatsPerEvent())).addInt(seatIndex + 1);
     buffer.addText("available").addInt(0).addInt(0).addInt(priceCents).addInt(0).endRow();
   }

@@ -54,6 +54,13 @@ public final class SaleSchema {
             version int NOT NULL)\
           """);
 
+  /** A missing counter starts at zero. */
+  static final String ADD_TO_COUNTER =
+      """
+      INSERT INTO counters (total, name) VALUES (?, ?)
+      ON CONFLICT (name) DO UPDATE SET total = counters.total + excluded.total RETURNING total\
+      """;
+
   private SaleSchema() {}
 
   public static long readCounter(Connection connection, String name) throws SQLException {
@@ -62,10 +69,15 @@ public final class SaleSchema {
 
   /** Returns the counter's new value. */
   static long addToCounter(Connection connection, String name, long amount) throws SQLException {
-    return Queries.queryLong(
-        connection,
-        "UPDATE counters SET total = total + ? WHERE name = ? RETURNING total",
-        amount,
-        name);
+    while (true) {
+      try {
+        return Queries.queryLong(connection, ADD_TO_COUNTER, amount, name);
+      } catch (SQLException exception) {
+        // A conflict means that another generator has succeeded, so the retries are finite.
+        if (!"40001".equals(exception.getSQLState())) {
+          throw exception;
+        }
+      }
+    }
   }
 }

@@ -72,6 +72,9 @@ final class SaleStatements {
             SELECT count(*) AS order_count, coalesce(sum(total_cents), 0) AS spent_cents
             FROM shop_orders WHERE customer_id = ?),
           bought AS (SELECT count(*) AS seat_count, sum(price_cents) AS total_cents FROM changed),
+          registered AS (
+            INSERT INTO shop_customers SELECT ?, ?, ?, ? FROM earlier WHERE order_count = 0
+            ON CONFLICT DO NOTHING),
           recorded AS (
             INSERT INTO shop_orders SELECT ?, ?, ?, ?, seat_count, total_cents, now(), ?, ?, ?, ?, ?,
               order_count, spent_cents, 0 FROM bought, earlier WHERE seat_count > 0)
@@ -117,6 +120,9 @@ final class SaleStatements {
 
   static final String READ_SEAT_MAP =
       "SELECT seat_id, status, price_cents FROM seats WHERE event_id = ? AND seat_id BETWEEN ? AND ?";
+
+  static final String RAISE_PRICE =
+      "UPDATE seats SET price_cents = price_cents + 1 WHERE event_id = ? AND seat_id = ? RETURNING price_cents";
 
   static final String READ_SEAT =
       "SELECT status, price_cents FROM seats WHERE event_id = ? AND seat_id = ?";

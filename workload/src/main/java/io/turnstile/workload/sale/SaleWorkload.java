@@ -62,7 +62,7 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
       int count = options.clientCount();
       switch (options.mix()) {
         case SALE -> addSaleGroups(rate, count, Optional.empty());
-        case SHOP -> addSaleGroups(rate, count, Optional.of(ShopData.read(connection)));
+        case SHOP -> addSaleGroups(rate, count, Optional.of(new Shop(connection)));
         case HOT_EVENT ->
             addWriters(
                 Category.WRITE,
@@ -96,8 +96,7 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
       }
     }
 
-    private void addSaleGroups(double rate, int count, Optional<ShopData> shop)
-        throws SQLException {
+    private void addSaleGroups(double rate, int count, Optional<Shop> shop) throws SQLException {
       double slowRate = rate * options.slowPerThousand() / 1000;
       addWriters(
           Category.WRITE,
@@ -113,6 +112,7 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
             slowCount,
             history -> new Buyer(history, chooser, shop)::createSlowOperation);
       }
+      shop.map(Shop::createReporter).ifPresent(groups::add);
       if (rate > 0) {
         addReaders(
             rate * READS_PER_WRITE,
@@ -127,7 +127,8 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
         int count,
         Function<WriterHistory, Supplier<Operation>> factory)
         throws SQLException {
-      int lastWriterId = Math.toIntExact(allocateWriterIds(count));
+      int lastWriterId =
+          Math.toIntExact(SaleSchema.addToCounter(connection, SaleSchema.WRITER_COUNTER, count));
       List<Supplier<Operation>> clients = new ArrayList<>();
       for (int writerId = lastWriterId - count + 1; writerId <= lastWriterId; writerId++) {
         var history = new WriterHistory(writerId);
@@ -137,19 +138,6 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
       groups.add(
           new ClientGroup(
               category, rate, clients, List.of(options.isolation().getSessionStatement())));
-    }
-
-    private long allocateWriterIds(int count) throws SQLException {
-      while (true) {
-        try {
-          return SaleSchema.addToCounter(connection, SaleSchema.WRITER_COUNTER, count);
-        } catch (SQLException exception) {
-          // A conflict means that another generator received its IDs, so the retries are finite.
-          if (!"40001".equals(exception.getSQLState())) {
-            throw exception;
-          }
-        }
-      }
     }
 
     /**
@@ -162,12 +150,12 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
             return new SeatRead(
                 kinds.get(random.nextInt(kinds.size())), chooser.chooseSection(random));
           };
-      List<String> statements =
-          options.maxStaleness().stream()
-              .map(staleness -> "SET turnstile.max_staleness = '" + staleness.toMillis() + "ms'")
-              .toList();
       groups.add(
-          new ClientGroup(Category.READ, rate, Collections.nCopies(count, reader), statements));
+          new ClientGroup(
+              Category.READ,
+              rate,
+              Collections.nCopies(count, reader),
+              SeatRead.listSessionStatements(options.maxStaleness())));
     }
   }
 }

@@ -32,6 +32,10 @@ final class SeatChooser {
     return getSection(index >= 0 ? index + 1 : -index, random.nextInt(Integer.MAX_VALUE));
   }
 
+  SeatRange chooseSectionOfQuietestEvent(RandomGenerator random) {
+    return getSection(layout.eventCount(), random.nextInt(Integer.MAX_VALUE));
+  }
+
   /** Returns a section of event 0; consecutive writer IDs get different sections. */
   SeatRange getReservedSection(int writerId) {
     return getSection(0, writerId);

@@ -5,6 +5,9 @@ import io.turnstile.workload.load.Operation;
 import io.turnstile.workload.load.Session;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A read-only transaction of one statement. */
@@ -13,6 +16,12 @@ record SeatRead(Kind kind, SeatRange section) implements Operation {
     READ_SEAT_MAP,
     READ_SEAT,
     COUNT_SALES
+  }
+
+  static List<String> listSessionStatements(Optional<Duration> maxStaleness) {
+    return maxStaleness.stream()
+        .map(staleness -> "SET turnstile.max_staleness = '" + staleness.toMillis() + "ms'")
+        .toList();
   }
 
   @Override

@@ -10,10 +10,12 @@ import java.util.random.RandomGenerator;
 
 /**
  * The customers and the loaded orders of the mix {@code shop}. Orders and purchases choose their
- * customer with Zipf's law (exponent 1/3), so the customers with the lowest IDs are the busiest.
+ * customer's rank with Zipf's law (exponent 1/3), so the lowest ranks are the busiest. A customer's
+ * ID is its rank plus a multiple of the loaded customer count.
  */
 public record ShopData(long loadedOrderCount) {
   static final String ORDER_COUNTER = "shop_orders";
+  static final String PURCHASE_COUNTER = "shop_purchases";
 
   static final List<String> CREATE_STATEMENTS =
       List.of(
@@ -53,12 +55,27 @@ public record ShopData(long loadedOrderCount) {
     return new ShopData(orderCount);
   }
 
-  long getCustomerCount() {
+  /** Returns the number of ranks, each of which has one loaded customer. */
+  public long getCustomerCount() {
     return (long) Math.ceil(loadedOrderCount / MEAN_ORDERS_PER_CUSTOMER);
   }
 
-  long chooseCustomerId(RandomGenerator random) {
-    return (long) (getCustomerCount() * Math.pow(random.nextDouble(), 1.5));
+  /**
+   * Chooses the customer of the order that follows {@code purchaseCount} purchases. Each rank
+   * passes to a new customer at the events of a Poisson process, once on average for each {@code
+   * loadedOrderCount} purchases. The expected order count of a rank's current customer is then
+   * constant, and all generators agree on that customer.
+   */
+  long chooseCustomerId(long purchaseCount, RandomGenerator random) {
+    long rank = (long) (getCustomerCount() * Math.pow(random.nextDouble(), 1.5));
+    var lifetimes = new SplittableRandom(rank);
+    long customerId = rank;
+    for (double growth = (double) purchaseCount / loadedOrderCount - lifetimes.nextExponential();
+        growth > 0;
+        growth -= lifetimes.nextExponential()) {
+      customerId += getCustomerCount();
+    }
+    return customerId;
   }
 
   UUID chooseLoadedOrderId(RandomGenerator random) {
@@ -84,7 +101,7 @@ public record ShopData(long loadedOrderCount) {
     buffer
         .addUuid(getLoadedOrderId(orderIndex))
         .addUuid(CustomerData.generateUuid(random))
-        .addLong(chooseCustomerId(random))
+        .addLong(chooseCustomerId(0, random))
         .addInt(random.nextInt(1, 5000))
         .addInt(seatCount)
         .addLong((long) seatCount * priceCents)

@@ -14,19 +14,22 @@ import java.util.random.RandomGenerator;
 
 /** A purchase or a refund that also reads and writes the shop's large table. */
 final class ShopOrderWrite extends OrderWrite {
-  private final ShopData shop;
+  private final Shop shop;
+
+  /** Zero in a refund. */
   private final long customerId;
+
   private final UUID idempotencyKey;
 
   ShopOrderWrite(
       WriterHistory history,
       Action action,
       Order order,
-      ShopData shop,
+      Shop shop,
       Consumer<Outcome> outcomeConsumer) {
     super(history, action, order, outcomeConsumer);
     this.shop = shop;
-    customerId = shop.chooseCustomerId(ThreadLocalRandom.current());
+    customerId = isPurchase() ? shop.chooseCustomerId(ThreadLocalRandom.current()) : 0;
     idempotencyKey = CustomerData.generateUuid(ThreadLocalRandom.current());
   }
 
@@ -39,9 +42,10 @@ final class ShopOrderWrite extends OrderWrite {
   ResultSet changeOrder(Session session, List<Object> parameters) throws SQLException {
     RandomGenerator random = ThreadLocalRandom.current();
     if (isPurchase()) {
+      Collections.addAll(parameters, customerId, customerId);
+      parameters.addAll(CustomerData.generateCustomerFields(random));
       Collections.addAll(
           parameters,
-          customerId,
           ShopData.generateOrderId(EpochClock.getMicros() / 1000, random),
           idempotencyKey,
           customerId,
@@ -54,7 +58,7 @@ final class ShopOrderWrite extends OrderWrite {
           history.getWriterId(),
           order.orderNumber());
     } else {
-      parameters.add(shop.chooseLoadedOrderId(random));
+      parameters.add(shop.getData().chooseLoadedOrderId(random));
     }
     return queryWithAuditRow(
         session, isPurchase() ? SaleStatements.SHOP_BUY : SaleStatements.SHOP_REFUND, parameters);

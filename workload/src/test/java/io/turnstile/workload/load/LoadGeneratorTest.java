@@ -15,6 +15,7 @@ import io.turnstile.workload.sale.SaleLayout;
 import io.turnstile.workload.sale.SaleLoader;
 import io.turnstile.workload.sale.SaleOptions;
 import io.turnstile.workload.sale.SaleWorkload;
+import io.turnstile.workload.sale.SeatMapReads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -96,6 +97,52 @@ final class LoadGeneratorTest {
     assertThat(workload.check(endpoints).violations()).containsKey(Violation.DEPENDENCY_CYCLE);
   }
 
+  /** The only client stalls in its first write, so nothing ends within the window. */
+  @Test
+  void countsWritesThatEndOrBeginAfterTheirWindow() {
+    long startSecond = EpochClock.getSeconds() + 1;
+    Operation stalledWrite =
+        new Operation() {
+          @Override
+          public String getName() {
+            return "STALLED_WRITE";
+          }
+
+          @Override
+          public void attempt(Session session) {
+            EpochClock.sleepUntil((startSecond + 3) * EpochClock.MICROS_PER_SECOND);
+          }
+        };
+    var group = new ClientGroup(Category.WRITE, 200, List.of(() -> stalledWrite), List.of());
+    var generator = LoadGenerator.startAt(endpoints, List.of(group), startSecond);
+
+    generator.finishAt(startSecond + 1);
+
+    LoadSummary summary = generator.summarize(startSecond, startSecond + 1);
+    assertThat(summary.writesPerSecond()).isZero();
+    assertThat(summary.writeLatency().count()).isBetween(100L, 300L);
+    assertThat(summary.writeLatency().p50Millis()).isGreaterThan(2000);
+  }
+
+  @Test
+  void acceptsCurrentSeatMapsAndFailsOnAStaleOne() {
+    var reads = new SeatMapReads(server.getEndpoint());
+    ClientGroup readers = reads.createReaders(0, 2, Optional.empty());
+    runUntil(
+        List.of(reads.createMarkerWriter(), readers),
+        total -> total.writeLatency().count() >= 20 && total.readLatency().count() >= 1000,
+        () -> {});
+
+    var staleReaders =
+        new ClientGroup(
+            Category.READ, 0, readers.clients(), List.of("BEGIN ISOLATION LEVEL REPEATABLE READ"));
+    assertThatThrownBy(
+            () -> runUntil(List.of(reads.createMarkerWriter(), staleReaders), _ -> false, () -> {}))
+        .isInstanceOf(WorkloadException.class)
+        .rootCause()
+        .hasMessageContaining("expected at least");
+  }
+
   @Test
   void refusesToLoadOverExistingSale() {
     assertThatThrownBy(() -> new SaleLoader(SaleLayout.DEFAULT, 0).load(endpoints, 1))
@@ -145,7 +192,12 @@ final class LoadGeneratorTest {
 
   private static LoadSummary runUntil(
       Workload workload, Predicate<LoadSummary> condition, Runnable fault) {
-    var generator = LoadGenerator.start(endpoints, workload.clientGroups(), 0);
+    return runUntil(workload.clientGroups(), condition, fault);
+  }
+
+  private static LoadSummary runUntil(
+      List<ClientGroup> groups, Predicate<LoadSummary> condition, Runnable fault) {
+    var generator = LoadGenerator.start(endpoints, groups, 0);
     try (generator) {
       while (!condition.test(generator.summarize(0, EpochClock.getSeconds()))) {
         EpochClock.sleepMicros(100_000);

@@ -1,0 +1,64 @@
+package io.turnstile.workload.benchmark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.workload.load.Category;
+import io.turnstile.workload.load.LoadInterval;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+
+final class ReadCapacityTest {
+  private static final long JOIN_SECOND = 70;
+  private static final TimeRange RANGE = new TimeRange(100, 107);
+  private static final int NO_READ = 0;
+
+  @Test
+  void beginsWithTheSlowestJoinersFirstThreeSecondsWithinTheRatio() {
+    assertThat(computeSeconds(createNode(3, 3, 3, 3, 3, 3, 3), createNode(90, 3, 3, 5, 3, 3, 3)))
+        .isEqualTo(34);
+  }
+
+  @Test
+  void isNotReachedByAJoinerThatIsSlowOrAnswersNothing() {
+    assertThat(computeSeconds(createNode(5, 5, 5, 5, 5, 3, 3))).isNull();
+    assertThat(computeSeconds(createNode(9, NO_READ, NO_READ, NO_READ, 9, 9, 9))).isNull();
+  }
+
+  /** The existing node's p99 is 2 ms, but for one pause. */
+  @SafeVarargs
+  private static Double computeSeconds(List<LoadInterval>... joiners) {
+    return ReadCapacity.compute(
+            JOIN_SECOND, RANGE, 1, List.of(joiners), List.of(createNode(2, 2, 500, 2, 2, 2, 2)))
+        .timeToCapacitySeconds();
+  }
+
+  /** Returns intervals with one read each. */
+  private static List<LoadInterval> createNode(int... latenciesMillis) {
+    return IntStream.range(0, latenciesMillis.length)
+        .mapToObj(
+            index ->
+                new LoadInterval(
+                    RANGE.startSecond() + index,
+                    createHistograms(latenciesMillis[index]),
+                    createHistograms(NO_READ),
+                    Map.of(),
+                    Map.of(),
+                    0))
+        .toList();
+  }
+
+  private static Map<Category, Histogram> createHistograms(int readMillis) {
+    Map<Category, Histogram> histograms = new EnumMap<>(Category.class);
+    for (Category category : Category.values()) {
+      histograms.put(category, new Histogram(2));
+    }
+    if (readMillis != NO_READ) {
+      histograms.get(Category.READ).recordValue(readMillis * 1000L);
+    }
+    return histograms;
+  }
+}
