@@ -209,7 +209,8 @@ final class ApplyPass implements Batch.Visitor {
         break;
       }
       activateWrites(batch.getPreviousCursor());
-      batch.visitRecords(this);
+      // A cached batch can have changed in memory. That halts the node, which then reads the file.
+      Batch.parse(batch.getBytes()).visitRecords(this);
       end = batch.getEndCursor();
       for (ShardWrite write : activeWrites) {
         if (write != null) {

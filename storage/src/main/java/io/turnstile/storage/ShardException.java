@@ -20,7 +20,10 @@ public final class ShardException extends IllegalStateException {
     DAMAGED,
     /** The files are intact, but the change log does not continue from their cursor. */
     STALE,
-    /** The device failed an operation: the shard must be reopened, and its files verified. */
+    /**
+     * The device failed an operation, or a row has changed in memory: the shard must be reopened,
+     * and its files verified.
+     */
     DEVICE_ERROR,
     /** Disk space or another resource is exhausted: the operation can be retried. */
     TRANSIENT,

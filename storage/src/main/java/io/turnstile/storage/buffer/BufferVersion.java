@@ -22,7 +22,11 @@ record BufferVersion(RecordBuffer buffer, int endOffset, long writeNumber, byte[
 
   /** Returns the offset of the newest record of {@code key}, or {@link RecordBuffer#NO_RECORD}. */
   int findRecord(byte[] key) {
-    return endOffset == 0 ? RecordBuffer.NO_RECORD : buffer.findRecord(key, endOffset);
+    int offset = endOffset == 0 ? RecordBuffer.NO_RECORD : buffer.findRecord(key, endOffset);
+    if (offset != RecordBuffer.NO_RECORD) {
+      buffer.checkRecord(offset);
+    }
+    return offset;
   }
 
   boolean isPut(int offset) {
@@ -48,7 +52,7 @@ record BufferVersion(RecordBuffer buffer, int endOffset, long writeNumber, byte[
   EmptyRanges.EmptyRange excludePutsFrom(int startOffset, EmptyRanges.EmptyRange range) {
     byte[] records = buffer.getRecords();
     EmptyRanges.EmptyRange remaining = range;
-    for (int offset = startOffset + RecordBuffer.LINK_BYTES;
+    for (int offset = startOffset + RecordBuffer.PREFIX_BYTES;
         offset < endOffset;
         offset = buffer.findNextRecord(offset)) {
       if (BufferRecords.isPut(records, offset)) {
@@ -64,12 +68,13 @@ record BufferVersion(RecordBuffer buffer, int endOffset, long writeNumber, byte[
 
   /** Returns the newest record of each key that was written after {@code startOffset}. */
   SortedRun sortRecordsFrom(int startOffset) {
-    // Records are longer than a link, so this many bytes hold the start of at most one.
-    int bytesPerBit = RecordBuffer.LINK_BYTES;
+    // Records are longer than their prefix, so this many bytes hold the start of at most one.
+    int bytesPerBit = RecordBuffer.PREFIX_BYTES;
     var replacedRecords = new BitSet((endOffset - startOffset) / bytesPerBit);
-    int firstOffset = startOffset + RecordBuffer.LINK_BYTES;
+    int firstOffset = startOffset + RecordBuffer.PREFIX_BYTES;
     int recordCount = 0;
     for (int offset = firstOffset; offset < endOffset; offset = buffer.findNextRecord(offset)) {
+      buffer.checkRecord(offset);
       int olderOffset = buffer.getOlderVersion(offset);
       if (olderOffset >= firstOffset) {
         replacedRecords.set((olderOffset - firstOffset) / bytesPerBit);

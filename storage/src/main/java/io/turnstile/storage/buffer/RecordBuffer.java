@@ -2,6 +2,7 @@ package io.turnstile.storage.buffer;
 
 import io.turnstile.log.Hashes;
 import io.turnstile.storage.EncodedMutations;
+import io.turnstile.storage.ShardException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.zip.CRC32C;
 
 /**
  * One write buffer of a shard: an append-only array of puts and deletes, and a hash table of the
@@ -16,21 +18,25 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * after any write are the records before an offset, which makes a snapshot free. See
  * journal/write-buffer.md.
  *
- * <p>Each of the {@link BufferRecords} is preceded by a 4-byte link. A key's first record links,
- * with a negated offset, to the previous such record of its relation, from which a scan builds its
- * {@link ScanIndex}. Each later record links to the key's record before that write, or is 0.
+ * <p>Each of the {@link BufferRecords} is preceded by a checksum and a link, of 4 bytes each. The
+ * checksum covers the link and the record, so that a row that changes in memory is neither read nor
+ * stored; see journal/row-protection.md. A key's first record links, with a negated offset, to the
+ * previous such record of its relation, from which a scan builds its {@link ScanIndex}. Each later
+ * record links to the key's record before that write, or is 0.
  *
  * <p>One thread at a time appends. Any thread may read the records before an end offset that it has
  * received from that thread.
  */
 final class RecordBuffer {
-  static final int LINK_BYTES = Integer.BYTES;
+  static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
-  /** Is no record's offset, because a link precedes the first record. */
+  private static final int LINK_BYTES = Integer.BYTES;
+
+  /** Is no record's offset, because a prefix precedes the first record. */
   static final int NO_RECORD = 0;
 
   private static final int OFFSET_MASK = SortedRun.MAX_RECORDS_BYTES - 1;
-  private static final VarHandle LINK =
+  private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 
@@ -99,7 +105,7 @@ final class RecordBuffer {
   static boolean fits(EncodedMutations mutations, int freeBytes, int freeKeyCount) {
     return mutations.size() <= freeKeyCount
         && mutations.getPayloadBytes()
-                + (long) mutations.size() * (LINK_BYTES + BufferRecords.MAX_HEADER_BYTES)
+                + (long) mutations.size() * (PREFIX_BYTES + BufferRecords.MAX_HEADER_BYTES)
             <= freeBytes - SortedRecords.RESERVED_BYTES;
   }
 
@@ -108,7 +114,7 @@ final class RecordBuffer {
     int writeStartOffset = endOffset;
     for (int first = 0; first < mutations.size(); first += PREFETCH_COUNT) {
       int count = Math.min(PREFETCH_COUNT, mutations.size() - first);
-      int offset = endOffset + LINK_BYTES;
+      int offset = endOffset + PREFIX_BYTES;
       for (int i = 0; i < count; i++) {
         pendingHashes[i] =
             hashKey(
@@ -116,7 +122,7 @@ final class RecordBuffer {
                 mutations.getKeyStart(first + i),
                 mutations.getKeyLength(first + i));
         endOffset =
-            BufferRecords.writeRecord(records, endOffset + LINK_BYTES, mutations, first + i);
+            BufferRecords.writeRecord(records, endOffset + PREFIX_BYTES, mutations, first + i);
       }
       prefetchSlots(count);
       for (int i = 0; i < count; i++) {
@@ -141,9 +147,26 @@ final class RecordBuffer {
     return offset;
   }
 
+  /** Throws a {@code DEVICE_ERROR} if the record at {@code offset} has changed in memory. */
+  void checkRecord(int offset) {
+    boolean isIntact;
+    try {
+      isIntact = (int) INT.get(records, offset - PREFIX_BYTES) == computeChecksum(offset);
+    } catch (IndexOutOfBoundsException _) {
+      isIntact = false;
+    }
+    if (!isIntact) {
+      throw new ShardException(
+          ShardException.Kind.DEVICE_ERROR,
+          "the row at offset="
+              + offset
+              + " of a write buffer fails its checksum; test this machine's memory");
+    }
+  }
+
   /** Returns the record that follows the one at {@code offset}, even if it is not written yet. */
   int findNextRecord(int offset) {
-    return BufferRecords.findRecordEnd(records, offset) + LINK_BYTES;
+    return BufferRecords.findRecordEnd(records, offset) + PREFIX_BYTES;
   }
 
   /** Returns the record of the same key from an earlier write, or {@link #NO_RECORD}. */
@@ -192,15 +215,13 @@ final class RecordBuffer {
     int olderOffset = slots[slotIndex] & OFFSET_MASK;
     if (olderOffset == NO_RECORD) {
       int relationSlot = RelationSlots.getSlot(records, keyStart, keyEnd);
-      LINK.set(records, offset - LINK_BYTES, -lastNewKeys.getPlain(relationSlot));
+      writePrefix(offset, -lastNewKeys.getPlain(relationSlot));
       lastNewKeys.setRelease(relationSlot, offset);
       keyCount++;
     } else {
       // No snapshot sees a version within a write, so a hot key's chain skips those.
-      LINK.set(
-          records,
-          offset - LINK_BYTES,
-          olderOffset < writeStartOffset ? olderOffset : getOlderVersion(olderOffset));
+      writePrefix(
+          offset, olderOffset < writeStartOffset ? olderOffset : getOlderVersion(olderOffset));
     }
     SLOT.setRelease(slots, slotIndex, (hash & ~OFFSET_MASK) | offset);
   }
@@ -217,8 +238,20 @@ final class RecordBuffer {
     }
   }
 
+  private void writePrefix(int offset, int link) {
+    INT.set(records, offset - LINK_BYTES, link);
+    INT.set(records, offset - PREFIX_BYTES, computeChecksum(offset));
+  }
+
+  private int computeChecksum(int offset) {
+    int start = offset - LINK_BYTES;
+    var checksum = new CRC32C();
+    checksum.update(records, start, BufferRecords.findRecordEnd(records, offset) - start);
+    return (int) checksum.getValue();
+  }
+
   private int getLink(int offset) {
-    return (int) LINK.get(records, offset - LINK_BYTES);
+    return (int) INT.get(records, offset - LINK_BYTES);
   }
 
   private int hashKey(byte[] bytes, int keyStart, int keyLength) {

@@ -248,12 +248,17 @@ final class RocksDbEngine implements BaseEngine {
     return guard.call(() -> database.getLongProperty(BACKGROUND_ERRORS_PROPERTY) > 0);
   }
 
-  /** Only a write returns the error of a flush or compaction, if it is still in effect. */
-  private void checkBackgroundErrors() throws RocksDBException {
-    if (database.getLongProperty(BACKGROUND_ERRORS_PROPERTY) > 0) {
-      try (var emptyBatch = new WriteBatch()) {
-        database.write(writeOptions, emptyBatch);
-      } catch (RocksDBException e) {
+  /**
+   * Only a write returns the error that has made the database read-only. {@link
+   * #BACKGROUND_ERRORS_PROPERTY} omits some causes, such as a failed merge of small files.
+   */
+  private void checkBackgroundErrors() {
+    try (var emptyBatch = new WriteBatch();
+        var options = new WriteOptions().setDisableWAL(true).setNoSlowdown(true)) {
+      database.write(options, emptyBatch);
+    } catch (RocksDBException e) {
+      // This code stands for a write stall.
+      if (e.getStatus().getCode() != Status.Code.Incomplete) {
         throw RocksDbFailures.translateBackgroundError(directory, e);
       }
     }

@@ -12,6 +12,9 @@ final class RocksDbFailures {
   private static final Status UNKNOWN_STATUS =
       new Status(Status.Code.Undefined, Status.SubCode.None, "");
 
+  /** A row has changed in memory. The files are intact, and a replay of the log restores it. */
+  private static final String MEMORY_ERROR_TEXT = "per key-value checksum verification failed";
+
   private RocksDbFailures() {}
 
   /**
@@ -37,19 +40,21 @@ final class RocksDbFailures {
     String message = String.valueOf(failure.getMessage());
     Status status = Objects.requireNonNullElse(failure.getStatus(), UNKNOWN_STATUS);
     ShardException.Kind kind =
-        switch (status.getCode()) {
-          case Busy, Incomplete, TimedOut, TryAgain, Aborted, ShutdownInProgress ->
-              ShardException.Kind.TRANSIENT;
-          case IOError ->
-              status.getSubCode() == Status.SubCode.NoSpace
-                  ? ShardException.Kind.TRANSIENT
-                  : SystemErrors.classifyError(message);
-          // RocksDB reports a table file that it cannot open as a corrupt manifest.
-          default ->
-              SystemErrors.isEnvironmentError(message)
-                  ? ShardException.Kind.TRANSIENT
-                  : ShardException.Kind.DAMAGED;
-        };
+        message.contains(MEMORY_ERROR_TEXT)
+            ? ShardException.Kind.DEVICE_ERROR
+            : switch (status.getCode()) {
+              case Busy, Incomplete, TimedOut, TryAgain, Aborted, ShutdownInProgress ->
+                  ShardException.Kind.TRANSIENT;
+              case IOError ->
+                  status.getSubCode() == Status.SubCode.NoSpace
+                      ? ShardException.Kind.TRANSIENT
+                      : SystemErrors.classifyError(message);
+              // RocksDB reports a table file that it cannot open as a corrupt manifest.
+              default ->
+                  SystemErrors.isEnvironmentError(message)
+                      ? ShardException.Kind.TRANSIENT
+                      : ShardException.Kind.DAMAGED;
+            };
     return new ShardException(
         kind, "RocksDB failed in path=" + directory + ": " + message, failure);
   }

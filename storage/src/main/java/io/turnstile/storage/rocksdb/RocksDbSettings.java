@@ -1,10 +1,12 @@
 package io.turnstile.storage.rocksdb;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
@@ -47,6 +49,15 @@ final class RocksDbSettings implements AutoCloseable {
   /** Every checkpoint copies the manifest, which by default grows to 1 GiB. */
   static final long MAX_MANIFEST_BYTES = 4 << 20;
 
+  /**
+   * Table files travel between nodes of different releases, so an upgrade of RocksDB must not
+   * change what they need in order to be read. See docs/formats.md.
+   */
+  private static final int TABLE_FORMAT_VERSION = 7;
+
+  private static final Map<String, String> PROTECTION_OPTIONS =
+      Map.of("memtable_protection_bytes_per_key", "4");
+
   private final Cache cache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter = new BloomFilter(10);
@@ -58,6 +69,10 @@ final class RocksDbSettings implements AutoCloseable {
   private final Options options;
 
   RocksDbSettings(long memoryBytes) {
+    this(memoryBytes, PROTECTION_OPTIONS);
+  }
+
+  RocksDbSettings(long memoryBytes, Map<String, String> protectionOptions) {
     configureThreadPools();
     openFiles = OpenFileBudget.createForProcess(memoryBytes);
     cache = new LRUCache(memoryBytes, 4, false, 0.5);
@@ -68,7 +83,7 @@ final class RocksDbSettings implements AutoCloseable {
     long baseLevelBytes = memtableBytes / 2;
     pacer = new CompactionPacer(32 * baseLevelBytes);
     options =
-        createOptions()
+        createOptions(protectionOptions)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
             .setMaxLogFileSize(1 << 20)
@@ -110,6 +125,8 @@ final class RocksDbSettings implements AutoCloseable {
             .setCompressionOptions(compression)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
+                    .setFormatVersion(TABLE_FORMAT_VERSION)
+                    .setChecksumType(ChecksumType.kXXH3)
                     .setBlockCache(cache)
                     .setBlockSize(8 << 10)
                     .setEnableIndexCompression(false)
@@ -148,8 +165,9 @@ final class RocksDbSettings implements AutoCloseable {
   }
 
   /** Sets the options that have no setter in Java. */
-  private static Options createOptions() {
+  private static Options createOptions(Map<String, String> protectionOptions) {
     var properties = new Properties();
+    properties.putAll(protectionOptions);
     properties.setProperty(
         "bottommost_file_compaction_delay", String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()));
     try (var databaseOptions = new DBOptions();

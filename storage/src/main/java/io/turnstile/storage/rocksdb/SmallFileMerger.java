@@ -53,10 +53,12 @@ final class SmallFileMerger {
             try {
               guard.run(() -> mergeFiles(tableBytes));
             } catch (ShardException e) {
-              // A compaction can have taken an input. Damage is reported as a background error.
+              // A compaction can have taken an input. A failed read or write makes the database
+              // read-only, which the next maintenance of the engine reports.
               logger.debug("Small table files were not merged", e);
+            } finally {
+              finishMerge();
             }
-            finishMerge();
           });
     }
   }

@@ -1,6 +1,7 @@
 package io.turnstile.storage.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.SystemDisk;
@@ -11,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -94,17 +97,7 @@ final class CompactionTest {
   @EnabledOnOs(OS.LINUX)
   void readsManyTableFilesThroughFewDescriptorsAndMergesThem() {
     Path shard = directory.resolve("shard");
-    factory.createEngine(shard, STATE);
-    var random = new Random(1);
-    List<Mutation> rows =
-        IntStream.range(0, 1200).mapToObj(i -> createPut(1, i, 17_000, random)).toList();
-    try (ShardEngine engine = factory.openEngine(shard)) {
-      engine.write(rows, STATE);
-      engine.flush();
-    }
-    try (var settings = new RocksDbSettings(8 << 20)) {
-      TableSplitter.splitTables(settings, shard, rows.size());
-    }
+    List<Mutation> rows = createSmallFiles(shard);
     ShardEngine engine = factory.openEngine(shard);
     assertThat(engine.listTableFiles()).hasSizeGreaterThan(350);
     try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
@@ -127,6 +120,44 @@ final class CompactionTest {
       assertThat(rows)
           .allSatisfy(row -> assertThat(snapshot.get(row.key())).isEqualTo(row.value()));
     }
+  }
+
+  @Test
+  void reportsAFailedMergeOfSmallFiles() throws IOException {
+    Path shard = directory.resolve("shard");
+    var _ = createSmallFiles(shard);
+    ShardEngine engine = factory.openEngine(shard);
+    int lastNumber = Integer.parseInt(Collections.max(engine.listTableFiles()).replace(".sst", ""));
+    for (int number = lastNumber + 1; number < lastNumber + 100; number++) {
+      Files.createDirectory(shard.resolve(String.format(Locale.ROOT, "%06d.sst", number)));
+    }
+    engine.setServing(true);
+
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    assertThatThrownBy(
+            () -> {
+              while (System.nanoTime() < deadlineNanos) {
+                engine.runMaintenance();
+                LockSupport.parkNanos(100_000);
+              }
+            })
+        .hasMessageContaining("Is a directory");
+  }
+
+  /** Creates a closed shard with enough small files for a merge, and returns its rows. */
+  private List<Mutation> createSmallFiles(Path shard) {
+    factory.createEngine(shard, STATE);
+    var random = new Random(1);
+    List<Mutation> rows =
+        IntStream.range(0, 1200).mapToObj(i -> createPut(1, i, 17_000, random)).toList();
+    try (ShardEngine engine = factory.openEngine(shard)) {
+      engine.write(rows, STATE);
+      engine.flush();
+    }
+    try (var settings = new RocksDbSettings(8 << 20)) {
+      TableSplitter.splitTables(settings, shard, rows.size());
+    }
+    return rows;
   }
 
   @Test
