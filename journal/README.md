@@ -70,6 +70,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 
 ## Storage
 
+- [Keeping one node's memory error out of every copy](row-protection.md)
 - [Routing by the first key column](shard-routing.md)
 - [A sorted write buffer in front of RocksDB](write-buffer.md)
 - [Compaction that leaves static rows alone](compaction.md)
@@ -296,6 +297,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A test of file reuse depended on compaction](bug-reuse-test-needs-shared-files.md)
 - [A source that sent no chunk was never replaced](bug-source-sends-no-chunks.md)
 - [A joiner waited for a source that had failed as a relay](bug-suspended-relay-as-source.md)
+- [One failed merge of small files stalled the apply](bug-failed-merge-stalled-apply.md)
 - [After `verify`, wrong nodes served without an alert](bug-verify-alerts.md)
 - [`TurnstileNodeDown` fired for a removed node](bug-alert-for-removed-node.md)
 - [A lateral subquery reused volatile results](bug-volatile-lateral-join.md)

@@ -24,6 +24,7 @@ final class NativeGuard {
   private final Path directory;
   private final StampedLock lock = new StampedLock();
   private volatile boolean isClosed;
+  private volatile @Nullable RocksDBException blockCacheError;
 
   NativeGuard(Path directory) {
     this.directory = directory;
@@ -37,6 +38,9 @@ final class NativeGuard {
       checkOpen();
       return call.call();
     } catch (RocksDBException e) {
+      if (RocksDbFailures.isBlockCacheError(e)) {
+        blockCacheError = e;
+      }
       throw RocksDbFailures.translate(directory, e);
     } finally {
       lock.unlockRead(stamp);
@@ -73,6 +77,14 @@ final class NativeGuard {
       interruptCalls.run();
       lock.unlockWrite(lock.writeLock());
       freeMemory.run();
+    }
+  }
+
+  /** Throws the failure that halts the node, if any call has met a changed block in the cache. */
+  void checkBlockCache() {
+    RocksDBException error = blockCacheError;
+    if (error != null) {
+      throw RocksDbFailures.translateBackgroundError(directory, error);
     }
   }
 

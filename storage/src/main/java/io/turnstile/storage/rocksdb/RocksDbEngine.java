@@ -228,6 +228,7 @@ final class RocksDbEngine implements BaseEngine {
 
   @Override
   public void runMaintenance() {
+    guard.checkBlockCache();
     guard.run(
         () -> {
           checkBackgroundErrors();

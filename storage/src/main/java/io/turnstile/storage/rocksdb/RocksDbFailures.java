@@ -12,8 +12,12 @@ final class RocksDbFailures {
   private static final Status UNKNOWN_STATUS =
       new Status(Status.Code.Undefined, Status.SubCode.None, "");
 
-  /** A row has changed in memory. The files are intact, and a replay of the log restores it. */
-  private static final String MEMORY_ERROR_TEXT = "per key-value checksum verification failed";
+  /** The files are intact, and a replay of the log restores the row. */
+  private static final String MEMTABLE_ERROR_TEXT =
+      "Corrupted memtable entry, per key-value checksum";
+
+  private static final String BLOCK_CACHE_ERROR_TEXT =
+      "Corrupted block entry: per key-value checksum";
 
   private RocksDbFailures() {}
 
@@ -23,6 +27,13 @@ final class RocksDbFailures {
    * are intact, so the result is not a {@link ShardException}, and halts the node.
    */
   static RuntimeException translateBackgroundError(Path directory, RocksDBException failure) {
+    if (isBlockCacheError(failure)) {
+      return new IllegalStateException(
+          "a cached block of directory="
+              + directory
+              + " has changed in memory; restart the node, and test this machine's memory",
+          failure);
+    }
     ShardException translated = translate(directory, failure);
     Status status = failure.getStatus();
     boolean needsReopen =
@@ -36,11 +47,16 @@ final class RocksDbFailures {
         : translated;
   }
 
+  /** The block stays cached when its shard is reopened or copied, so only a restart removes it. */
+  static boolean isBlockCacheError(RocksDBException failure) {
+    return String.valueOf(failure.getMessage()).contains(BLOCK_CACHE_ERROR_TEXT);
+  }
+
   static ShardException translate(Path directory, RocksDBException failure) {
     String message = String.valueOf(failure.getMessage());
     Status status = Objects.requireNonNullElse(failure.getStatus(), UNKNOWN_STATUS);
     ShardException.Kind kind =
-        message.contains(MEMORY_ERROR_TEXT)
+        message.contains(MEMTABLE_ERROR_TEXT)
             ? ShardException.Kind.DEVICE_ERROR
             : switch (status.getCode()) {
               case Busy, Incomplete, TimedOut, TryAgain, Aborted, ShutdownInProgress ->
@@ -51,7 +67,7 @@ final class RocksDbFailures {
                       : SystemErrors.classifyError(message);
               // RocksDB reports a table file that it cannot open as a corrupt manifest.
               default ->
-                  SystemErrors.isEnvironmentError(message)
+                  SystemErrors.isEnvironmentError(message) || isBlockCacheError(failure)
                       ? ShardException.Kind.TRANSIENT
                       : ShardException.Kind.DAMAGED;
             };

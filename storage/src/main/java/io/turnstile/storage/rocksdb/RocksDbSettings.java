@@ -55,8 +55,11 @@ final class RocksDbSettings implements AutoCloseable {
    */
   private static final int TABLE_FORMAT_VERSION = 7;
 
+  /**
+   * Checksums for rows in memory, which add nothing to the files. See journal/row-protection.md.
+   */
   private static final Map<String, String> PROTECTION_OPTIONS =
-      Map.of("memtable_protection_bytes_per_key", "4");
+      Map.of("memtable_protection_bytes_per_key", "4", "block_protection_bytes_per_key", "2");
 
   private final Cache cache;
   private final WriteBufferManager writeBufferManager;
