@@ -34,6 +34,9 @@ class LocalCluster:
     def get_connection_string(self, node_index):
         return f"host=127.0.0.1 port={BASE_PORT + node_index} user=turnstile passfile={self.directory}/secrets/pgpass"
 
+    def get_endpoint_options(self):
+        return [f"--endpoints=127.0.0.1:{BASE_PORT + 200}", f"--secrets-dir={self.directory}/secrets"]
+
     def get_workload_command(self, verb, *options):
         addresses = ",".join(f"127.0.0.1:{BASE_PORT + index}" for index in range(self.node_count))
         return [self.launcher, "workload", verb, f"--urls={addresses}", f"--secrets-dir={self.directory}/secrets", *options]
