@@ -30,7 +30,7 @@ final class DamagedFilesTest {
 
   @Test
   void damagedPartialFileIsFetchedAgain() throws Exception {
-    cluster.start(1, 48 << 20);
+    cluster.startWithOnlyVoter(1, 48 << 20);
     cluster.startLoad();
     for (Damage damage : Damage.values()) {
       ObservedJoin join = ObservedJoin.startHeld(cluster, 1, NodeOptions.NONE);
@@ -57,7 +57,7 @@ final class DamagedFilesTest {
 
   @Test
   void shardDamagedAfterItsInstallationIsCopiedAgainBeforeTheJoinerServes() throws Exception {
-    cluster.start(1, 32 << 20, "--shards=16");
+    cluster.startWithOnlyVoter(1, 32 << 20, "--shards=16");
     cluster.startLoad();
     for (Damage damage : Damage.values()) {
       ObservedJoin join = ObservedJoin.startHeldAfterInstallation(cluster, 1);

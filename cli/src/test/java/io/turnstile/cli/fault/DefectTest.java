@@ -31,7 +31,7 @@ final class DefectTest {
 
   @Test
   void readGateStaysClosedWhileApplyIsBehindTheReadyBarrier() throws Exception {
-    cluster.start(1, 1 << 20);
+    cluster.startWithOnlyVoter(1, 1 << 20);
     cluster.startLoad();
     assertThat(isReadyWhileApplyIsSuspended(List.of())).isFalse();
     assertThat(isReadyWhileApplyIsSuspended(List.of(createOption(Defect.EARLY_READ_GATE))))

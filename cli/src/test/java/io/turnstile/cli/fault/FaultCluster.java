@@ -66,11 +66,18 @@ final class FaultCluster implements AfterEachCallback {
   private Path directory;
   private LocalCluster cluster;
   private ClientLoad load;
+  private boolean canOnlyFirstNodeVote;
 
   /** Starts {@code nodeCount} nodes without TLS, and loads {@code historyBytes} of past orders. */
   void start(int nodeCount, long historyBytes, String... startFlags) throws Exception {
     create(/* isInsecure= */ true, startFlags);
     startNodes(nodeCount, historyBytes);
+  }
+
+  /** Like {@link #start}, but all nodes except the first have {@code --never-vote}, later too. */
+  void startWithOnlyVoter(int nodeCount, long historyBytes, String... startFlags) throws Exception {
+    canOnlyFirstNodeVote = true;
+    start(nodeCount, historyBytes, startFlags);
   }
 
   /** Creates the cluster's directory, and starts no node. */
@@ -144,6 +151,9 @@ final class FaultCluster implements AfterEachCallback {
             .collect(Collectors.joining(","));
     var flags = new ArrayList<>(options.startFlags());
     flags.addAll(List.of("--advertise", getProxyAddress(nodeIndex).toString(), "--join", seeds));
+    if (canOnlyFirstNodeVote && nodeIndex > 0) {
+      flags.add("--never-vote");
+    }
     var proxiedOptions = new NodeOptions(flags, options.javaOptions(), options.environment());
     if (nodeIndex < cluster.getNodes().size()) {
       cluster.startNode(cluster.getNode(nodeIndex), proxiedOptions);
@@ -235,7 +245,7 @@ final class FaultCluster implements AfterEachCallback {
   /** Waits until all nodes serve, no voter is gated, and the voter count is complete. */
   void waitUntilStable() throws Exception {
     int nodeCount = cluster.getNodes().size();
-    int voterCount = nodeCount < 3 ? 1 : nodeCount < 5 ? 3 : 5;
+    int voterCount = canOnlyFirstNodeVote ? 1 : Math.min(nodeCount, nodeCount < 5 ? 3 : 5);
     for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
       waitUntilServing(nodeIndex);
       waitForStatus(

@@ -39,7 +39,7 @@ final class FileReuseJoinTest {
   @Test
   void staleReplicaReusesItsIntactFilesAndLosesWhatWasDeleted() throws Exception {
     // About ten full table files, of which later compactions rewrite only those at the ends.
-    cluster.start(1, 176 << 20, "--shards=1", "--log-retention=" + RETENTION_BYTES);
+    cluster.startWithOnlyVoter(1, 176 << 20, "--shards=1", "--log-retention=" + RETENTION_BYTES);
     createTableAndStartLoad();
     waitUntilHistoryIsCompacted();
     checkRejoinWithDamagedFiles(5);
@@ -48,7 +48,7 @@ final class FileReuseJoinTest {
   /** Compactions decide how many files stay shared, so fewer than five can be damaged. */
   @Test
   void staleReplicaReusesTheIntactFilesOfSeveralShards() throws Exception {
-    cluster.start(1, 96 << 20, "--log-retention=" + RETENTION_BYTES);
+    cluster.startWithOnlyVoter(1, 96 << 20, "--log-retention=" + RETENTION_BYTES);
     createTableAndStartLoad();
     checkRejoinWithDamagedFiles(1);
   }
@@ -99,7 +99,7 @@ final class FileReuseJoinTest {
 
   @Test
   void copiesOfOneStaleVolumeBecomeNewReplicas() throws Exception {
-    cluster.start(1, 96 << 20, "--shards=1", "--log-retention=" + RETENTION_BYTES);
+    cluster.startWithOnlyVoter(1, 96 << 20, "--shards=1", "--log-retention=" + RETENTION_BYTES);
     cluster.startLoad();
     waitUntilHistoryIsCompacted();
     int originalNodeId = ObservedJoin.start(cluster, REPLICA, NodeOptions.NONE).finish().nodeId();
@@ -124,7 +124,7 @@ final class FileReuseJoinTest {
 
   @Test
   void damagedFileOfAServingNodeIsFetchedWithoutTheRestOfItsShard() throws Exception {
-    cluster.start(1, 96 << 20);
+    cluster.startWithOnlyVoter(1, 96 << 20);
     cluster.startLoad();
     ObservedJoin.start(cluster, REPLICA, NodeOptions.NONE).finish();
     // The node would otherwise resume the snapshot that it keeps for other joiners.

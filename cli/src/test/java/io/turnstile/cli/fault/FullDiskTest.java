@@ -63,7 +63,7 @@ final class FullDiskTest {
 
   @Test
   void replicaKilledWithAFullDiskRecovers() throws Exception {
-    cluster.start(1, 4 << 20);
+    cluster.startWithOnlyVoter(1, 4 << 20);
     cluster.startLoad();
     SmallDisk disk = mountDisk(1);
     ObservedJoin.start(cluster, 1, NodeOptions.NONE).finish();

@@ -35,7 +35,7 @@ final class HandoffTest {
 
   @Test
   void longTransactionsCommitAcrossTheBarriersAndATailReconnect() throws Exception {
-    cluster.start(2, 4 << 20);
+    cluster.startWithOnlyVoter(2, 4 << 20);
     cluster.startLoad();
     try (Connection shortWriter = cluster.connect(ORIGIN);
         Connection longWriter = cluster.connect(ORIGIN);

@@ -23,7 +23,7 @@ final class HungBackupSourceTest {
     "io.turnstile.transport.ServerConnection, sendFile"
   })
   void backupFinishesFromAnotherNode(String className, String methodName) throws Exception {
-    cluster.start(1, 1 << 20);
+    cluster.startWithOnlyVoter(1, 1 << 20);
     var suspension = new CompletableFuture<Void>();
     Debugger debugger = cluster.addResource(new Debugger());
     debugger.addBreakpoint(className, methodName, _ -> suspension.join());
