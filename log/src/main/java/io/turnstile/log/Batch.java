@@ -3,6 +3,8 @@ package io.turnstile.log;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.message.OpaqueEncoding;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,9 +47,10 @@ public final class Batch {
   /** Exceeds the header and the worst-case LZ4 expansion of {@link #MAX_UNCOMPRESSED_BYTES}. */
   public static final int MAX_ENCODED_BYTES = MAX_UNCOMPRESSED_BYTES + (1 << 20);
 
-  public static final Codec<Batch> CODEC =
-      Codec.of(
-          (batch, writer) -> writer.writeBytes(batch.bytes), reader -> parse(reader.readBytes()));
+  public static final OpaqueEncoding<Batch> OPAQUE_ENCODING =
+      new OpaqueEncoding<>(
+          batch -> ByteBuffer.wrap(batch.bytes),
+          reader -> parse(reader.readRaw(reader.getRemainingBytes())));
 
   static final int HEADER_BYTES = 58;
   static final int FLAG_CONTROL_RECORDS = 1;

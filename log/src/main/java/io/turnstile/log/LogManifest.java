@@ -35,10 +35,10 @@ record LogManifest(
   }
 
   /**
-   * Has the fields of version 2. It must grow with the version of batches and views, because an
-   * earlier release cuts the log at the first batch that it cannot read.
+   * Has the fields of versions 2 and 3. It keeps out the releases before cluster versions, which
+   * cut the log at the first batch that they cannot read.
    */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   static LogManifest create(List<Segment> segments, CommitPoint point) {
     return new LogManifest(
@@ -46,14 +46,23 @@ record LogManifest(
   }
 
   static Optional<Stored> read(Disk disk, Path directory) {
-    return getFile(disk, directory)
-        .readAnyVersion(
-            manifest -> new Stored(manifest, FORMAT_VERSION),
-            Map.of(
-                1,
-                reader -> upgrade(Codec.derive(Version1.class).read(reader)),
-                2,
-                reader -> new Stored(Codec.derive(LogManifest.class).read(reader), 2)));
+    return read(getFile(disk, directory));
+  }
+
+  static Optional<LogManifest> readCopy(Disk disk, Path directory) {
+    return read(getCopyFile(disk, directory)).map(Stored::manifest);
+  }
+
+  private static Optional<Stored> read(StateFile<LogManifest> file) {
+    return file.readAnyVersion(
+        manifest -> new Stored(manifest, FORMAT_VERSION),
+        Map.of(
+            1,
+            reader -> upgrade(Codec.derive(Version1.class).read(reader)),
+            2,
+            reader -> new Stored(file.codec().read(reader), 2),
+            3,
+            reader -> new Stored(file.codec().read(reader), 3)));
   }
 
   /** Returns the file of a recent manifest, which replaces a damaged one. */

@@ -112,7 +112,7 @@ final class LogRecovery {
   /** The copy has the voters of purged batches, and bounds the suffix that is read into memory. */
   private boolean loadManifestCopy() {
     try {
-      Optional<LogManifest> copy = LogManifest.getCopyFile(disk, directory).read();
+      Optional<LogManifest> copy = LogManifest.readCopy(disk, directory);
       if (copy.isPresent()) {
         segments.addAll(copy.get().segments());
         commitPoint = copy.get().getCommitPoint();

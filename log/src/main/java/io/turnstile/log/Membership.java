@@ -1,5 +1,6 @@
 package io.turnstile.log;
 
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Codec;
 import java.util.Comparator;
 import java.util.List;
@@ -9,9 +10,14 @@ import java.util.UUID;
 /**
  * The complete membership view. Every change logs the whole view.
  *
+ * <p>It is stored and sent as a {@link io.turnstile.runtime.message.MessageCodec} message, so it
+ * and the records in it can gain components. A sequencer drops those that its release lacks, so a
+ * new one keeps its default until {@code clusterVersion} says that every member knows it.
+ *
  * @param position the position of the record that holds this view
  * @param members in node ID order
  * @param history of the log up to this view
+ * @param clusterVersion every member's release supports it, and it never decreases
  */
 public record Membership(
     UUID clusterId,
@@ -21,14 +27,15 @@ public record Membership(
     int sequencerNodeId,
     int nextNodeId,
     List<Member> members,
-    TermHistory history) {
+    TermHistory history,
+    ClusterVersion clusterVersion) {
   public static final Codec<Membership> CODEC = new MembershipCodec();
 
   /** The term comes first, because recovery from a lost majority can lower the position. */
   private static final Comparator<Membership> AGE_ORDER =
       Comparator.comparingLong(Membership::term).thenComparing(Membership::position);
 
-  /** Creates the view of a log without earlier terms. */
+  /** Creates the view of a log without earlier terms, at the first cluster version. */
   public Membership(
       UUID clusterId,
       LogPosition position,
@@ -45,12 +52,34 @@ public record Membership(
         sequencerNodeId,
         nextNodeId,
         members,
-        TermHistory.EMPTY);
+        TermHistory.EMPTY,
+        ClusterVersion.FIRST);
   }
 
   public Membership withHistory(TermHistory value) {
     return new Membership(
-        clusterId, position, shardCount, term, sequencerNodeId, nextNodeId, members, value);
+        clusterId,
+        position,
+        shardCount,
+        term,
+        sequencerNodeId,
+        nextNodeId,
+        members,
+        value,
+        clusterVersion);
+  }
+
+  public Membership withClusterVersion(ClusterVersion value) {
+    return new Membership(
+        clusterId,
+        position,
+        shardCount,
+        term,
+        sequencerNodeId,
+        nextNodeId,
+        members,
+        history,
+        value);
   }
 
   public Optional<Member> findMember(int nodeId) {
@@ -101,7 +130,15 @@ public record Membership(
     }
     List<Member> movedMembers = members.stream().map(member -> applyMoves(member, moves)).toList();
     return new Membership(
-        clusterId, position, shardCount, term, sequencerNodeId, nextNodeId, movedMembers, history);
+        clusterId,
+        position,
+        shardCount,
+        term,
+        sequencerNodeId,
+        nextNodeId,
+        movedMembers,
+        history,
+        clusterVersion);
   }
 
   private static Member applyMoves(Member member, List<NodeDescriptor> moves) {

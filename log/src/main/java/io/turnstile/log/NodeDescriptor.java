@@ -1,5 +1,6 @@
 package io.turnstile.log;
 
+import io.turnstile.runtime.Release;
 import io.turnstile.transport.Address;
 import java.util.UUID;
 
@@ -9,6 +10,7 @@ import java.util.UUID;
  * @param diskId random, persisted before the first registration, which it makes idempotent
  * @param moveCount how often the node has changed its peer address; of two descriptors of one node,
  *     the one with the higher count has the current address
+ * @param release the one with which the node last registered
  */
 public record NodeDescriptor(
     UUID diskId,
@@ -17,7 +19,8 @@ public record NodeDescriptor(
     Address httpAddress,
     String zone,
     int moveCount,
-    VoterProfile voterProfile) {
+    VoterProfile voterProfile,
+    Release release) {
   /**
    * How suitable the node is as a voter. A size of zero is unknown.
    *
@@ -27,10 +30,18 @@ public record NodeDescriptor(
     public static final VoterProfile UNKNOWN = new VoterProfile(true, 0, 0);
   }
 
-  /** Describes a node of unknown size that has never moved. */
+  /** Describes a node of unknown size and release that has never moved. */
   public NodeDescriptor(
       UUID diskId, Address peerAddress, Address sqlAddress, Address httpAddress, String zone) {
-    this(diskId, peerAddress, sqlAddress, httpAddress, zone, 0, VoterProfile.UNKNOWN);
+    this(
+        diskId,
+        peerAddress,
+        sqlAddress,
+        httpAddress,
+        zone,
+        0,
+        VoterProfile.UNKNOWN,
+        Release.UNKNOWN);
   }
 
   /**
@@ -42,6 +53,11 @@ public record NodeDescriptor(
 
   public NodeDescriptor withIdentity(UUID newDiskId, int newMoveCount) {
     return new NodeDescriptor(
-        newDiskId, peerAddress, sqlAddress, httpAddress, zone, newMoveCount, voterProfile);
+        newDiskId, peerAddress, sqlAddress, httpAddress, zone, newMoveCount, voterProfile, release);
+  }
+
+  public NodeDescriptor withRelease(Release value) {
+    return new NodeDescriptor(
+        diskId, peerAddress, sqlAddress, httpAddress, zone, moveCount, voterProfile, value);
   }
 }

@@ -3,6 +3,8 @@ package io.turnstile.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.runtime.ClusterVersion;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.transport.Address;
 import java.io.IOException;
@@ -63,6 +65,9 @@ class LogFormatTest {
   static final String MEMBERSHIP_V3 =
       "00000000000000010000000000000002b10200031007020401020000000000000005000000000000000604686f7374883a04686f7374883a04686f7374883a017a0300808080800408820101c801010201010107af0209";
 
+  static final String MEMBERSHIP_V4 =
+      "00000000000000010000000000000002b102000499010a1000000000000000010000000000000002120308b10218102007280230043a67080212530a100000000000000005000000000000000612090a04686f737410883a1a090a04686f737410883a22090a04686f737410883a2a017a30033a081080808080041808420f0a05302e352e30120208011a0208021a03088201220308c801280130023801420b0a090807120308af0218094a020802";
+
   static Member createMember(int nodeId, Optional<LogPosition> servingSince, boolean isVoter) {
     var descriptor =
         new NodeDescriptor(
@@ -114,13 +119,14 @@ class LogFormatTest {
   }
 
   @Test
-  void readsMembershipOfVersion2AndWritesVersion3() {
+  void readsMembershipOfEveryVersionAndWritesVersion4() {
     var address = new Address("host", 7432);
     var profile = new NodeDescriptor.VoterProfile(false, 1 << 30, 8);
     Member member =
         createMember(2, Optional.of(new LogPosition(200)), true)
             .withDescriptor(
-                new NodeDescriptor(new UUID(5, 6), address, address, address, "z", 3, profile))
+                new NodeDescriptor(
+                    new UUID(5, 6), address, address, address, "z", 3, profile, Release.UNKNOWN))
             .withLiveness(Member.Liveness.DISPLACED)
             .withLeaving(true);
     var view =
@@ -128,7 +134,20 @@ class LogFormatTest {
     Membership withHistory =
         view.withHistory(
             TermHistory.EMPTY.withTerm(new TermHistory.Entry(7, new LogPosition(303), 9)));
-    assertThat(HEX.formatHex(Membership.CODEC.encode(withHistory))).isEqualTo(MEMBERSHIP_V3);
+    var release = new Release("0.5.0", ClusterVersion.FIRST, new ClusterVersion(2));
+    Membership withVersions =
+        new Membership(
+                CURSOR.clusterId(),
+                new LogPosition(305),
+                16,
+                7,
+                2,
+                4,
+                List.of(member.withDescriptor(member.descriptor().withRelease(release))))
+            .withHistory(withHistory.history())
+            .withClusterVersion(release.maxVersion());
+    assertThat(HEX.formatHex(Membership.CODEC.encode(withVersions))).isEqualTo(MEMBERSHIP_V4);
+    assertThat(Membership.CODEC.decode(HEX.parseHex(MEMBERSHIP_V4))).isEqualTo(withVersions);
     assertThat(Membership.CODEC.decode(HEX.parseHex(MEMBERSHIP_V3))).isEqualTo(withHistory);
     assertThat(Membership.CODEC.decode(HEX.parseHex(MEMBERSHIP_V2))).isEqualTo(view);
   }

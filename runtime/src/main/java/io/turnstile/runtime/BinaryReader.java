@@ -11,7 +11,7 @@ public final class BinaryReader {
     this(ByteBuffer.wrap(bytes));
   }
 
-  /** Consumes the remaining bytes of {@code buffer}. Results never refer to its memory. */
+  /** Consumes the remaining bytes of {@code buffer}. Only a region refers to its memory. */
   public BinaryReader(ByteBuffer buffer) {
     this.buffer = buffer;
   }
@@ -60,6 +60,13 @@ public final class BinaryReader {
     byte[] bytes = new byte[length];
     input.get(bytes);
     return bytes;
+  }
+
+  /** Consumes {@code length} bytes, and returns a view of them. */
+  public ByteBuffer readRegion(int length) {
+    ByteBuffer region = requireBytes(length).slice(buffer.position(), length);
+    skipBytes(length);
+    return region;
   }
 
   public void skipBytes(int length) {

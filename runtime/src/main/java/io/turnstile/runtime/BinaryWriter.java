@@ -71,6 +71,13 @@ public final class BinaryWriter {
     sizeBytes += length;
   }
 
+  /** Appends {@code length} bytes, which the caller fills before the next write. */
+  public ByteBuffer appendRegion(int length) {
+    reserveBytes(length);
+    sizeBytes += length;
+    return ByteBuffer.wrap(buffer, sizeBytes - length, length);
+  }
+
   public int getSizeBytes() {
     return sizeBytes;
   }

@@ -16,7 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives codecs by reflection, for control messages and state files.
+ * Derives codecs by reflection, for stored records. Peer messages use {@link
+ * io.turnstile.runtime.message.MessageCodec}.
  *
  * <p>A record is its components in declaration order, an enum its ordinal, and a sealed interface
  * the index of the permitted subtype followed by that subtype. Declaration order is therefore part

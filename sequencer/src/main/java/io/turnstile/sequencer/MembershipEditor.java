@@ -134,7 +134,8 @@ final class MembershipEditor {
               sequencerNodeId,
               nextNodeId,
               List.copyOf(members.values()),
-              membership.history());
+              membership.history(),
+              membership.clusterVersion());
       groupCommit.append(new LogRecord.MembershipChange(membership), 0);
     }
     Membership view = membership;

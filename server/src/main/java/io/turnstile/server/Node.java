@@ -11,6 +11,7 @@ import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.pgwire.PgServerConfiguration;
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.backup.ArchiveRegistry;
@@ -270,7 +271,8 @@ public final class Node {
             new VoterProfile(
                 configuration.canVote(),
                 configuration.memoryBytes(),
-                Runtime.getRuntime().availableProcessors()));
+                Runtime.getRuntime().availableProcessors()),
+            Release.CURRENT);
     return new NodeCore.Configuration(
         new JoinConfiguration(
             configuration.dataDirectory(),

@@ -235,7 +235,7 @@ public final class StatusService {
     return switch (reason) {
       case TIMEOUT -> member.liveness() == Liveness.LIVE && hasSequencerContact;
       // A joiner refuses calls until the reply to its registration arrives.
-      case HANDLER_FAILED, WRONG_CLUSTER -> member.joining();
+      case HANDLER_FAILED, UNKNOWN_METHOD, WRONG_CLUSTER -> member.joining();
       case UNREACHABLE, CONNECTION_LOST -> false;
     };
   }

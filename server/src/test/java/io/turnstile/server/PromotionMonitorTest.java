@@ -6,6 +6,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.runtime.Release;
 import io.turnstile.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,7 +133,8 @@ final class PromotionMonitorTest {
   private static NodeDescriptor createDescriptor(String zone, boolean canVote, int machineSize) {
     var address = Address.parse("node:1");
     var profile = new NodeDescriptor.VoterProfile(canVote, machineSize, machineSize);
-    return new NodeDescriptor(new UUID(0, 0), address, address, address, zone, 0, profile);
+    return new NodeDescriptor(
+        new UUID(0, 0), address, address, address, zone, 0, profile, Release.CURRENT);
   }
 
   private static List<Member> createMembers(int memberCount, int voterCount, boolean canVote) {

@@ -2,7 +2,6 @@ package io.turnstile.snapshot;
 
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
-import io.turnstile.runtime.Codec;
 import io.turnstile.storage.FileSample;
 import io.turnstile.transport.BulkMethod;
 import io.turnstile.transport.RpcMethod;
@@ -141,9 +140,9 @@ public final class SnapshotProtocol {
       RpcMethod.of("copy.probeLink", TrafficClass.BULK, RpcMethod.Empty.class, ProbeData.class);
 
   public static final BulkMethod<ChunkRequest> FETCH_SOURCE_CHUNK =
-      new BulkMethod<>("copy.fetchSourceChunk", Codec.derive(ChunkRequest.class));
+      BulkMethod.of("copy.fetchSourceChunk", ChunkRequest.class);
   public static final BulkMethod<ChunkRequest> FETCH_RELAYED_CHUNK =
-      new BulkMethod<>("copy.fetchRelayedChunk", Codec.derive(ChunkRequest.class));
+      BulkMethod.of("copy.fetchRelayedChunk", ChunkRequest.class);
 
   private SnapshotProtocol() {}
 }

@@ -288,7 +288,7 @@ public final class SimulatedNetwork implements Network {
                   () ->
                       response.completeExceptionally(
                           new RpcException(
-                              handler == null ? Reason.HANDLER_FAILED : Reason.WRONG_CLUSTER,
+                              handler == null ? Reason.UNKNOWN_METHOD : Reason.WRONG_CLUSTER,
                               methodName)));
               return;
             }

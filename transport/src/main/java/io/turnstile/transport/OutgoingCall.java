@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call in progress. After its submission, only the connection's event loop touches it. */
@@ -55,10 +56,9 @@ final class OutgoingCall<T> {
           data.close();
         }
       } else if (frame.type() == Frame.Type.FAILURE) {
-        boolean isWrongCluster = frame.tag() == RpcException.Reason.WRONG_CLUSTER.ordinal();
         fail(
             address,
-            isWrongCluster ? RpcException.Reason.WRONG_CLUSTER : RpcException.Reason.HANDLER_FAILED,
+            getFailureReason(frame),
             Codec.derive(String.class).read(new BinaryReader(body.nioBuffer())));
       } else {
         throw new MalformedDataException(
@@ -67,6 +67,14 @@ final class OutgoingCall<T> {
     } catch (RuntimeException e) {
       fail(address, RpcException.Reason.HANDLER_FAILED, "malformed response: " + e.getMessage());
     }
+  }
+
+  /** A reason of a later release counts as a failed handler, which promises nothing. */
+  private static RpcException.Reason getFailureReason(Frame frame) {
+    return Stream.of(RpcException.Reason.WRONG_CLUSTER, RpcException.Reason.UNKNOWN_METHOD)
+        .filter(reason -> reason.ordinal() == frame.tag())
+        .findFirst()
+        .orElse(RpcException.Reason.HANDLER_FAILED);
   }
 
   void fail(Address address, RpcException.Reason reason, String message) {

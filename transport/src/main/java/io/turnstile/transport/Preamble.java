@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.Promise;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.Release;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -16,14 +17,17 @@ import java.util.Optional;
  * before TLS starts, and let the caller name a mismatch.
  *
  * <p>The caller offers its highest version, and the server answers with the highest that both
- * support. A release that keeps its predecessor's version in its range can be rolled out node by
- * node.
+ * support. Each cluster version has one protocol version, so two releases can connect exactly if
+ * they have a cluster version in common.
  *
  * @param isJoiner whether the caller is a joiner; an answer repeats it if that caller is admitted
  */
 record Preamble(int version, TrafficClass trafficClass, boolean usesTls, boolean isJoiner) {
-  static final int MIN_VERSION = 5;
-  static final int MAX_VERSION = 5;
+  /** The protocol version of release 0.3.1, the last one without a cluster version. */
+  private static final int BASE_VERSION = 5;
+
+  static final int MIN_VERSION = BASE_VERSION + Release.CURRENT.minVersion().number();
+  static final int MAX_VERSION = BASE_VERSION + Release.CURRENT.maxVersion().number();
 
   private static final int MAGIC = 0x54_52_4E_53;
   private static final int SIZE_BYTES = 8;
@@ -60,9 +64,14 @@ record Preamble(int version, TrafficClass trafficClass, boolean usesTls, boolean
   }
 
   private static String describeVersionMismatch(Preamble peer) {
-    return "the peer runs %s release, with protocolVersion=%d; this one has protocolVersion=%d. Stop all nodes, and start them with the same release"
+    return "the peer runs %s release, with protocolVersion=%d; this one has protocolVersion=%d. %s"
         .formatted(
-            peer.version < MIN_VERSION ? "an earlier" : "a later", peer.version, MAX_VERSION);
+            peer.version < MIN_VERSION ? "an earlier" : "a later",
+            peer.version,
+            MAX_VERSION,
+            peer.version <= BASE_VERSION
+                ? "Stop all nodes, and start them with the same release"
+                : "Upgrade by one cluster version at a time");
   }
 
   /** Returns why a node with this preamble cannot talk to {@code peer}, if it cannot. */

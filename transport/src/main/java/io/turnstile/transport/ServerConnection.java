@@ -136,7 +136,7 @@ final class ServerConnection implements FrameDecoder.Listener {
               + peerClusterId);
     } else if (handler == null) {
       sendFailure(
-          frame.callId(), RpcException.Reason.HANDLER_FAILED, "the method is not registered");
+          frame.callId(), RpcException.Reason.UNKNOWN_METHOD, "the method is not registered");
     } else {
       handler.invoke(this, frame.callId(), new BinaryReader(body.nioBuffer()));
     }

@@ -1,6 +1,5 @@
 package io.turnstile.transport;
 
-import io.turnstile.runtime.Codec;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * journal/transport.md.
  */
 public final class BulkTransferBenchmark {
-  private static final BulkMethod<Integer> READ =
-      new BulkMethod<>("read", Codec.derive(Integer.class));
+  private static final BulkMethod<Integer> READ = BulkMethod.of("read", Integer.class);
   private static final int SLICE_BYTES = 1 << 20;
   private static final int FILE_SLICE_COUNT = 256;
   private static final int ROUND_SLICE_COUNT = 8_192;

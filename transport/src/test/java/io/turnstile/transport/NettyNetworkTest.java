@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
-import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.DescriptorReserve;
 import io.turnstile.runtime.DirectIo;
 import io.turnstile.transport.RpcException.Reason;
@@ -39,7 +38,7 @@ class NettyNetworkTest {
       RpcMethod.of("echo", TrafficClass.COMMIT, byte[].class, byte[].class);
   static final RpcMethod<Integer, Integer> NUMBER =
       RpcMethod.of("number", TrafficClass.COMMIT, Integer.class, Integer.class);
-  static final BulkMethod<Range> READ = new BulkMethod<>("read", Codec.derive(Range.class));
+  static final BulkMethod<Range> READ = BulkMethod.of("read", Range.class);
 
   record Range(String name, long offset, int length) {}
 
@@ -270,7 +269,7 @@ class NettyNetworkTest {
 
   @Test
   void namesTheVersionOfAnIncompatibleServer() throws Exception {
-    for (int version : List.of(1, 2, 3, 4, Preamble.MAX_VERSION + 1)) {
+    for (int version : List.of(1, 2, 3, 4, 5, Preamble.MAX_VERSION + 1)) {
       try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         var call =
             client.call(

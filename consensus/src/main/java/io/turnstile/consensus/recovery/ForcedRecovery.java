@@ -171,7 +171,8 @@ public final class ForcedRecovery {
         logView
             .map(Membership::history)
             .orElseGet(() -> known.history().truncateAfter(kept.position()))
-            .withRecovery(recovery, known.history()));
+            .withRecovery(recovery, known.history()),
+        newest.clusterVersion());
   }
 
   private static RefusedException createPlanChangedException(long actual, long expected) {

@@ -10,6 +10,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.TermHistory;
 import io.turnstile.membership.identity.RefusalFile;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.sequencer.SequencerClient.RejectedException;
 import java.lang.reflect.Proxy;
@@ -76,6 +77,7 @@ final class DiscardCheckTest {
       position = new LogPosition(POSITIONS_PER_TERM * term);
       history = history.withTerm(new TermHistory.Entry(term, position, 0));
     }
-    return new Membership(CLUSTER_ID, position, 1, termCount, 1, 2, List.of(), history);
+    return new Membership(
+        CLUSTER_ID, position, 1, termCount, 1, 2, List.of(), history, ClusterVersion.FIRST);
   }
 }

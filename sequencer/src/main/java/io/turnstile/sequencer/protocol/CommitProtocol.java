@@ -1,6 +1,7 @@
 package io.turnstile.sequencer.protocol;
 
 import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.message.MessageCodec;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
@@ -63,15 +64,12 @@ public final class CommitProtocol {
 
   /** An operation, with an ID that is unique within the origin's incarnation. */
   public record Request(long requestId, Operation operation) {
-    public static final Codec<Request> CODEC =
-        Codec.of(ExchangeCodecs::writeRequest, ExchangeCodecs::readRequest);
+    /** Encodes a request that travels as {@link Operation.Fragment}s. */
+    public static final Codec<Request> CODEC = MessageCodec.derive(Request.class);
   }
 
   /** The outcome of the request with this ID. */
-  public record Reply(long requestId, Outcome outcome) {
-    public static final Codec<Reply> CODEC =
-        Codec.of(ExchangeCodecs::writeReply, ExchangeCodecs::readReply);
-  }
+  public record Reply(long requestId, Outcome outcome) {}
 
   /**
    * The request of {@link #EXCHANGE}.

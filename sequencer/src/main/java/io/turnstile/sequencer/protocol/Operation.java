@@ -1,6 +1,7 @@
 package io.turnstile.sequencer.protocol;
 
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.message.OpaqueEncoding;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,7 +57,10 @@ public sealed interface Operation {
       boolean hasSentResults,
       Optional<LockEpoch> requiredLockEpoch,
       StagedWrites stagedWrites)
-      implements Operation {}
+      implements Operation {
+    public static final OpaqueEncoding<Commit> OPAQUE_ENCODING =
+        new OpaqueEncoding<>(CommitEncoding::encodeCommit, CommitEncoding::readCommit);
+  }
 
   /**
    * Locks {@code keys}, in their order, and reports the position of their last write.

@@ -68,6 +68,6 @@ final class SingleNodeNetwork implements Network {
 
   private static <T> CompletableFuture<T> rejectCall(String description) {
     return CompletableFuture.failedFuture(
-        new RpcException(RpcException.Reason.HANDLER_FAILED, "method=" + description));
+        new RpcException(RpcException.Reason.UNKNOWN_METHOD, "method=" + description));
   }
 }
