@@ -359,6 +359,19 @@ final class RejoinSimulationTest {
   @ParameterizedTest
   @ValueSource(strings = {".table", "INVENTORY"})
   void unreadableOldFileIsFetchedInstead(String nameSuffix) {
+    int errorCount = 0;
+    // An old table file is read only if the source's random compactions have left one of its size.
+    for (int seed = 1; seed <= 10 && errorCount == 0; seed++) {
+      simulation = new Simulation(seed);
+      cluster = createCluster(simulation);
+      operator = new Operator(cluster);
+      errorCount = rejoinWithUnreadableFiles(nameSuffix);
+    }
+    assertThat(errorCount).isPositive();
+  }
+
+  /** Returns the number of reads that have failed. */
+  private int rejoinWithUnreadableFiles(String nameSuffix) {
     var _ = startVoters();
     SimulatedNode replica = addReplicas(1).getFirst();
     stopUntilPurged(List.of(replica));
@@ -382,7 +395,7 @@ final class RejoinSimulationTest {
     replica.startProcess();
 
     waitUntilAllServe();
-    assertThat(errorCount).hasPositiveValue();
+    return errorCount.get();
   }
 
   private List<SimulatedNode> startVoters() {
