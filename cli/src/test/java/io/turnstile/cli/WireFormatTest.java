@@ -119,7 +119,7 @@ final class WireFormatTest {
         .containsExactly("m was removed");
   }
 
-  private sealed interface Result {
+  sealed interface Result {
     record Done() implements Result {}
   }
 

@@ -80,7 +80,8 @@ public final class MessageCodec<T> implements Codec<T> {
 
   private static void writeBody(WireValue.Message message, ByteBuffer target) {
     var output =
-        CodedOutputStream.newInstance(target.array(), target.position(), target.remaining());
+        CodedOutputStream.newInstance(
+            target.array(), target.arrayOffset() + target.position(), target.remaining());
     try {
       message.writeBody(output);
     } catch (IOException e) {
