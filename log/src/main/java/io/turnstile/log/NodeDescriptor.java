@@ -30,6 +30,26 @@ public record NodeDescriptor(
     public static final VoterProfile UNKNOWN = new VoterProfile(true, 0, 0);
   }
 
+  /** Describes a node whose release is yet to be added. */
+  public NodeDescriptor(
+      UUID diskId,
+      Address peerAddress,
+      Address sqlAddress,
+      Address httpAddress,
+      String zone,
+      int moveCount,
+      VoterProfile voterProfile) {
+    this(
+        diskId,
+        peerAddress,
+        sqlAddress,
+        httpAddress,
+        zone,
+        moveCount,
+        voterProfile,
+        Release.UNKNOWN);
+  }
+
   /** Describes a node of unknown size and release that has never moved. */
   public NodeDescriptor(
       UUID diskId, Address peerAddress, Address sqlAddress, Address httpAddress, String zone) {
