@@ -11,6 +11,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Consensus: Ratis, MicroRaft or an own core](raft-core.md)
 - [Review of the consensus core](consensus-review.md)
 - [The recovery gate](recovery-gate.md)
+- [The voter mark: a restart beside a dead voter, and an only voter on another machine](voter-mark.md)
 - [Old voter sets, and what a node may take from its peers](old-voter-sets.md)
 - [A faulty node must not be worse than a dead one](faulty-minority.md)
 - [Detecting the loss of the leader](failure-detection.md)

@@ -11,6 +11,7 @@ import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.backup.ArchiveRegistry.RetainedLog;
 import io.turnstile.server.backup.RemovalGuard;
 import io.turnstile.server.backup.RemovalGuard.MissingLog;
+import io.turnstile.server.http.NodeRoutes.ConfirmedDisks;
 import io.turnstile.server.http.NodeRoutes.CopyRate;
 import io.turnstile.server.http.NodeRoutes.MoveConfirmation;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
@@ -357,6 +358,31 @@ final class NodeCommand {
             .getOut()
             .println(endpoint + " is node " + confirmation.confirmedNodeIds().getLast());
       }
+    }
+  }
+
+  @Command(
+      name = "confirm-disks",
+      description =
+          "Confirm that no running voter's disk has been restored from a copy or damaged. A majority of the voters then continues without the missing ones, and nothing is discarded.",
+      defaultValueProvider = OptionDefaults.class)
+  void confirmDisks(@Mixin EndpointOptions endpoints) {
+    try (NodeClient client = endpoints.createClient()) {
+      List<Integer> nodeIds =
+          client
+              .post(
+                  endpoints.selectEndpoint(client),
+                  "/confirm-disks",
+                  Map.of(),
+                  ConfirmedDisks.class,
+                  CONFIRMATION_TIMEOUT)
+              .confirmedNodeIds();
+      spec.commandLine()
+          .getOut()
+          .println(
+              nodeIds.isEmpty()
+                  ? "The cluster has a sequencer, so no disk needs a confirmation."
+                  : "Confirmed the disks of nodes " + nodeIds + ", which now elect a sequencer.");
     }
   }
 

@@ -207,7 +207,7 @@ final class IdentityTest {
   @Test
   void replicaKeepsTheCommitsThatAConfirmedImageLacks() throws Exception {
     cluster.start(1);
-    cluster.startNode(1);
+    cluster.startNode(1, "--never-vote");
     cluster.checkWrites(1);
     cluster.copyDirectory(0, 7);
     cluster.checkWrites(0, 1);
@@ -224,7 +224,7 @@ final class IdentityTest {
     cluster.waitForReason(0, "may be an old image", cluster.formatSeeds(1));
     assertThat(cluster.runCommand("node confirm-move", 0).exitCode()).isEqualTo(ExitCode.SUCCESS);
     cluster.waitUntilServing(0);
-    cluster.startNode(1);
+    cluster.startNode(1, "--never-vote");
 
     cluster.waitForRefusal(1, ExitCode.FAILURE, "that the sequencer lacks");
   }

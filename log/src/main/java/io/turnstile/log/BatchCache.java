@@ -25,7 +25,9 @@ final class BatchCache {
   private volatile long lastTerm;
   private List<Voter> voters = List.of();
   private Cursor written = LogState.NO_CURSOR;
+  private long writtenTerm;
   private LogPosition syncedPosition = LogPosition.ZERO;
+  private long syncedTerm;
   private long sizeBytes;
   private int resetCount;
 
@@ -52,6 +54,7 @@ final class BatchCache {
         last,
         lastTerm,
         syncedPosition,
+        syncedTerm,
         initial != null && initial.end().equals(last) ? initial.voters() : voters,
         commitPoint.voters(),
         resetCount);
@@ -70,13 +73,14 @@ final class BatchCache {
     last = point.cursor();
     written = last;
     lastTerm = point.term();
+    writtenTerm = lastTerm;
     voters = point.voters();
     sizeBytes = 0;
     unwrittenBytes = 0;
     resetCount++;
     suffix.forEach(this::add);
     markWritten(last);
-    syncedPosition = last.position();
+    markSynced();
   }
 
   synchronized boolean contains(Cursor cursor) {
@@ -124,6 +128,7 @@ final class BatchCache {
     if (contains(cursor)) {
       for (Batch batch : getBatchesAfter(written).headMap(cursor.position().value()).values()) {
         unwrittenBytes -= getCost(batch);
+        writtenTerm = batch.getTerm();
       }
       written = cursor;
       evictBatches();
@@ -133,6 +138,7 @@ final class BatchCache {
   /** Everything that {@link #markWritten} has reported is on disk. */
   synchronized void markSynced() {
     syncedPosition = written.position();
+    syncedTerm = writtenTerm;
   }
 
   /** Returns empty if {@code cursor} is before the cached batches. */
@@ -193,6 +199,8 @@ final class BatchCache {
     written = cursor.position().isBefore(written.position()) ? cursor : written;
     syncedPosition = LogPosition.min(cursor.position(), syncedPosition);
     summarizeSuffix();
+    writtenTerm = Math.min(writtenTerm, lastTerm);
+    syncedTerm = Math.min(syncedTerm, lastTerm);
   }
 
   private void summarizeSuffix() {

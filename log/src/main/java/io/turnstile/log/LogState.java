@@ -10,6 +10,8 @@ import java.util.UUID;
  * @param last the end of the uncommitted suffix, which is {@code committed} if there is none
  * @param lastTerm the term of the batch that ends at {@code last}; 0 if none followed the reset
  * @param syncedPosition the end of the prefix that is on disk, committed or not
+ * @param syncedTerm the term of the batch that ends at {@code syncedPosition}, like {@code
+ *     lastTerm}
  * @param voters those of the last voter change, committed or not; none if the log has not seen one
  * @param resetCount changes whenever the log discards all its batches
  */
@@ -18,6 +20,7 @@ public record LogState(
     Cursor last,
     long lastTerm,
     LogPosition syncedPosition,
+    long syncedTerm,
     List<Voter> voters,
     List<Voter> committedVoters,
     int resetCount) {

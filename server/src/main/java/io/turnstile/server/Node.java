@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
 public final class Node {
 
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
 
@@ -144,7 +145,7 @@ public final class Node {
 
   /**
    * Hands over leadership, drains SQL sessions and flushes the shards. The caller then ends the
-   * process; the node keeps voting and relaying the log until then.
+   * process; the node keeps voting until the shards are flushed.
    */
   public void shutDown() {
     logger.info("Shutting down");
@@ -152,6 +153,7 @@ public final class Node {
     transferLeadership();
     drainClients();
     core.getStore().close();
+    stopVoting();
     core.getChangeLog().close();
     logger.info("Stopped");
   }
@@ -194,6 +196,16 @@ public final class Node {
       logger.warn(
           "Leadership was not transferred, so the other voters will hold an election: {}",
           e.toString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void stopVoting() {
+    try {
+      var _ = core.getConsensus().stopVoting().get(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      logger.warn("Cannot record the clean stop for the recovery gate: {}", e.toString());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -3,6 +3,7 @@ package io.turnstile.server;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.CursorCheck;
 import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.migration.RatisMigration;
 import io.turnstile.join.lifecycle.NodeLifecycle;
@@ -155,7 +156,6 @@ public final class NodeCore {
     origin.setFragmentCounter(tail::getFragmentCount);
     origin.setCongestionListener(lifecycle::pauseUploads);
     consensus.setAddressCheck(lifecycle::recheckAddress);
-    consensus.setRecoveryListener(lifecycle::markRecovered);
     network.register(
         ConsensusProtocol.LIST_SHARDS,
         Runnable::run,
@@ -252,6 +252,11 @@ public final class NodeCore {
     @Override
     public void requirePosition(LogPosition committedPosition) {
       consensus.requirePosition(committedPosition);
+    }
+
+    @Override
+    public void setMarkStore(VoterMarkStore store) {
+      consensus.setMarkStore(store);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.turnstile.server;
 
+import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.MachineId;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.membership.identity.PeerList;
 import io.turnstile.runtime.BinaryReader;
@@ -31,14 +33,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The machine of a real process. Its state directory has one file for each peer address at which a
- * node with peers has run, and the {@link CommitMarkFile}s.
+ * node with peers has run, and the {@link VoterMarkFile}s.
  */
 record SystemMachine(
     SystemDisk disk,
     Path dataDirectory,
     Path stateDirectory,
     Address ownAddress,
-    CommitMarkFile commitMark)
+    MachineId machineId)
     implements Machine {
   private record Entry(String dataDirectory, PeerList peerList) {}
 
@@ -81,7 +83,7 @@ record SystemMachine(
         dataDirectory,
         stateDirectory,
         ownAddress,
-        new CommitMarkFile(stateDirectory, dataDirectory, Path.of("/dev/shm")));
+        new MachineId(readBootId(), HardwareIds.readHardwareIds(Path.of("/sys"))));
   }
 
   /**
@@ -91,10 +93,18 @@ record SystemMachine(
    */
   static Optional<String> readFingerprint(Path file) {
     try {
-      String bootId = Files.readString(BOOT_ID_FILE).strip();
       var attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      return Optional.ofNullable(attributes.fileKey())
-          .map(key -> bootId + " " + key + " " + attributes.creationTime());
+      return readBootId()
+          .filter(_ -> attributes.fileKey() != null)
+          .map(bootId -> bootId + " " + attributes.fileKey() + " " + attributes.creationTime());
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<String> readBootId() {
+    try {
+      return Optional.of(Files.readString(BOOT_ID_FILE).strip());
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -106,18 +116,13 @@ record SystemMachine(
   }
 
   @Override
-  public LogPosition readCommitMark(UUID diskId) {
-    return commitMark.readMark(diskId);
+  public MachineId getMachineId() {
+    return machineId;
   }
 
   @Override
-  public LogPosition readCommitLowerBound(UUID diskId) {
-    return commitMark.readLowerBound(diskId);
-  }
-
-  @Override
-  public void writeCommitMark(UUID diskId, LogPosition position) {
-    commitMark.writeMark(diskId, position);
+  public VoterMarkStore openMarkStore(UUID diskId) {
+    return new VoterMarkFile(diskId, stateDirectory, dataDirectory, Path.of("/dev/shm"));
   }
 
   /** A host name is no proof, because a clone of this machine can resolve it to itself. */

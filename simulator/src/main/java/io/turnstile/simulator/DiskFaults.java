@@ -125,6 +125,7 @@ final class DiskFaults {
       return;
     }
     repairs.stopNode(node);
+    node.markDataLost();
     Path path = simulation.drawElement(files);
     int kind = simulation.getRandom().nextInt(3);
     logger.info("Damaging path={} with kind={}", path, kind);

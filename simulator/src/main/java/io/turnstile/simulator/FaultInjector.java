@@ -28,6 +28,8 @@ final class FaultInjector {
   private enum Fault {
     KILL,
     POWER_LOSS,
+    /** SIGTERM, usually with a reboot, and often with an image of the stopped machine. */
+    CLEAN_STOP,
     CRASH_DURING_WRITE,
     PAUSE,
     PAUSE_BEYOND_RETENTION,
@@ -232,6 +234,7 @@ final class FaultInjector {
     switch (fault) {
       case KILL -> repairs.stopNode(node);
       case POWER_LOSS -> repairs.cutPower(node);
+      case CLEAN_STOP -> stopCleanly(node);
       case CRASH_DURING_WRITE -> crashDuringWrite(node);
       case PAUSE -> {
         process.setPaused(true);
@@ -302,6 +305,19 @@ final class FaultInjector {
       }
       case ISOLATION_AND_RESTART_OF_OTHERS -> isolateNode(node).forEach(this::restartAtOnce);
       case ISOLATION_AND_OLD_DISK_OF_ANOTHER -> restoreMostAdvancedNode(isolateNode(node));
+    }
+  }
+
+  private void stopCleanly(SimulatedNode node) {
+    if (node.stopCleanly()) {
+      simulation.countEvent("witnessedStops");
+      if (simulation.drawChance(0.5)) {
+        node.saveImageUnconditionally();
+      }
+    }
+    repairs.stopNode(node);
+    if (simulation.drawChance(0.8)) {
+      node.getMachine().loseExactMarks();
     }
   }
 
@@ -389,7 +405,7 @@ final class FaultInjector {
 
   private void restartAtOnce(SimulatedNode node) {
     node.killProcess();
-    node.getDisk().losePower();
+    node.losePower();
     node.startProcess();
   }
 

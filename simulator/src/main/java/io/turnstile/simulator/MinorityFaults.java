@@ -18,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a minority of the voters faults that persist, restarts other nodes as far as the recovery
- * gate allows, and requires that every client of every healthy node keeps committing.
+ * Gives a minority of the voters faults that persist, restarts other nodes, and requires that every
+ * client of every healthy node keeps committing. The operator acts only if restarted voters have
+ * lost their marks and too few voters answer a poll, and then only confirms the disks.
  */
 final class MinorityFaults {
   private enum Fault {
@@ -52,6 +53,7 @@ final class MinorityFaults {
     TRANSFER,
     RESTART_OF_LEADER,
     RESTART_OF_ONE,
+    CLEAN_REBOOT_OF_ONE,
     RESTART_OF_TWO,
     RESTART_OF_ALL,
     /** The leader's log then ends with batches that no other has. */
@@ -69,6 +71,11 @@ final class MinorityFaults {
   private final SimulatedCluster cluster;
   private final Operator operator;
   private final Map<SimulatedNode, Fault> faults = new LinkedHashMap<>();
+
+  /** Whether the restarts lose the voter marks, as a power loss does. */
+  private boolean losesMarks;
+
+  private boolean isConfirmationAllowed;
 
   MinorityFaults(SimulatedCluster cluster, Operator operator) {
     simulation = cluster.getSimulation();
@@ -126,16 +133,16 @@ final class MinorityFaults {
     if (voters.size() == 5 && simulation.drawChance(0.2)) {
       drawFault(simulation.drawElement(cluster.getNodes()));
     }
-    // A poll needs answers from four of five voters, or from all of three.
+    // Without evidence, a poll needs answers from four of five voters, or from all of three.
     long silentCount =
         faults.values().stream()
             .filter(fault -> fault != Fault.FULL_DISK && fault != Fault.LOW_DISK_SPACE)
             .count();
-    Disruption disruption =
-        simulation.drawElement(
-            silentCount <= (voters.size() == 5 ? 1 : 0)
-                ? List.of(Disruption.values())
-                : List.of(Disruption.NONE, Disruption.TRANSFER));
+    Disruption disruption = simulation.drawElement(List.of(Disruption.values()));
+    losesMarks = simulation.drawChance(0.5);
+    isConfirmationAllowed =
+        silentCount > (voters.size() == 5 ? 1 : 0)
+            && (losesMarks || disruption == Disruption.CLEAN_REBOOT_OF_ONE);
     if (simulation.drawChance(0.5)) {
       faults.forEach(this::injectFault);
       simulation.runFor(simulation.drawDuration(10, 20_000));
@@ -215,6 +222,7 @@ final class MinorityFaults {
       case TRANSFER -> operator.transferLeadership();
       case RESTART_OF_LEADER -> restartNodes(nodes.stream().filter(leader::equals).toList());
       case RESTART_OF_ONE -> restartNodes(nodes.subList(0, 1));
+      case CLEAN_REBOOT_OF_ONE -> rebootCleanly(nodes.getFirst());
       case RESTART_OF_TWO -> restartNodes(nodes.subList(0, 2));
       case RESTART_OF_ALL -> restartNodes(nodes);
       case RESTART_OF_ALL_WITH_LEADER_LAST -> restartWithLeaderLast(nodes, leader);
@@ -238,8 +246,24 @@ final class MinorityFaults {
     restartNodes(nodes);
   }
 
+  /**
+   * The stop's evidence needs every witness, so it is certain only if the faulty nodes are dead.
+   */
+  private void rebootCleanly(SimulatedNode node) {
+    boolean areFaultyNodesDead = faults.keySet().stream().noneMatch(SimulatedNode::isStarted);
+    if (node.stopCleanly() && areFaultyNodesDead) {
+      simulation.countEvent("rebootsBesideDeadNodes");
+      isConfirmationAllowed = false;
+    }
+    losesMarks = true;
+    restartNodes(List.of(node));
+  }
+
   private void restartNodes(List<SimulatedNode> nodes) {
     nodes.forEach(SimulatedNode::killProcess);
+    if (losesMarks) {
+      nodes.forEach(node -> node.getMachine().loseExactMarks());
+    }
     simulation.runFor(simulation.drawDuration(10, 2000));
     nodes.forEach(SimulatedNode::startProcess);
   }
@@ -257,6 +281,9 @@ final class MinorityFaults {
           return stalledNodes.isEmpty();
         },
         LOCK_CHECK_INTERVAL)) {
+      if (isConfirmationAllowed) {
+        operator.confirmDisks(simulation.drawElement(listHealthyNodes()));
+      }
       long nowNanos = simulation.getNowNanos();
       if (nowNanos - startNanos < SLOW_CLIENT_TIMEOUT.toNanos() && isBlockedBySlowClient()) {
         waitStartNanos = nowNanos;

@@ -61,6 +61,9 @@ final class NodeChecker {
         && (!wasServing || (hasAdvanced && simulation.drawChance(CONTENT_CHECK_PROBABILITY)))) {
       checkContents();
     }
+    if (isServing && node.hasLostData() && core.getConsensus().getWaitReason().isEmpty()) {
+      node.markDataCurrent();
+    }
     if (isServing != wasServing) {
       simulation.countEvent(isServing ? "gateOpenings" : "gateClosings");
       requiredVersion = isServing ? requiredVersion : model.getVersion();

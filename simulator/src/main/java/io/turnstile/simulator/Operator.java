@@ -1,7 +1,6 @@
 package io.turnstile.simulator;
 
 import io.turnstile.consensus.driver.RaftConsensus;
-import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.InvariantViolation;
 import io.turnstile.testing.Simulation;
@@ -14,14 +13,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the documented commands. After the faults it does only what the manual requires: it updates
- * {@code --join} and confirms moves after address changes, and runs {@code recover} if the recovery
- * gate needs a voter that is permanently lost. A cluster that needs anything else violates
- * liveness.
+ * {@code --join} and confirms moves after address changes. If a voter is permanently lost, it
+ * confirms the disks of a majority that has lost its voter marks, and runs {@code recover} only if
+ * no majority has intact disks. A cluster that needs anything else violates liveness.
  */
 final class Operator {
   private static final Logger logger = LoggerFactory.getLogger(Operator.class);
@@ -100,21 +100,58 @@ final class Operator {
         hasIntervened |= node.updateSeedsOrConfirmMove();
       }
       if (!hasIntervened && version.equals(cluster.getModel().getVersion()) && isVoterLost()) {
-        recoverCluster();
+        if (!hasMajority(node -> !node.hasLostData())) {
+          recoverCluster();
+        } else if (!hasMajority(node -> !node.hasLostData() && node.getMachine().hasExactMark())) {
+          confirmDisks(simulation.drawElement(cluster.getNodes()));
+        }
       }
     }
   }
 
-  private boolean isVoterLost() {
-    List<SimulatedNode> nodes = cluster.listRunningNodes();
-    List<Integer> heldNodeIds = nodes.stream().map(SimulatedNode::getHeldNodeId).toList();
-    return nodes.size() == cluster.getNodes().size()
-        && !(hasPollQuorum(cluster.getRaftChecker().getCommittedVoterNodeIds(), heldNodeIds)
-            && hasPollQuorum(cluster.getRaftChecker().getProposedVoterNodeIds(), heldNodeIds)
-            && hasPollQuorum(cluster.getRaftChecker().getListedVoterNodeIds(), heldNodeIds));
+  /** Runs {@code node confirm-disks} at {@code endpoint}, or {@code recover} if it is untrue. */
+  void confirmDisks(SimulatedNode endpoint) {
+    if (cluster.getNodes().stream().anyMatch(this::isVoterWithLostData)) {
+      recoverCluster();
+    } else if (endpoint.getHeldNodeId() != 0) {
+      awaitCommand(endpoint.runCommand(core -> core.getConsensus().confirmDisks()))
+          .filter(nodeIds -> !nodeIds.isEmpty())
+          .ifPresent(_ -> simulation.countEvent("diskConfirmations"));
+    }
   }
 
-  /** The recovery gate opens without one of four or five voters, but needs all of fewer. */
+  private boolean isVoterWithLostData(SimulatedNode node) {
+    return node.hasLostData()
+        && listVoterSets().anyMatch(voterNodeIds -> voterNodeIds.contains(node.getHeldNodeId()));
+  }
+
+  private boolean isVoterLost() {
+    List<Integer> heldNodeIds = listHeldNodeIds(_ -> true);
+    return cluster.listRunningNodes().size() == cluster.getNodes().size()
+        && !listVoterSets().allMatch(voterNodeIds -> hasPollQuorum(voterNodeIds, heldNodeIds));
+  }
+
+  private boolean hasMajority(Predicate<SimulatedNode> condition) {
+    List<Integer> nodeIds = listHeldNodeIds(condition);
+    return listVoterSets()
+        .allMatch(voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
+  }
+
+  private List<Integer> listHeldNodeIds(Predicate<SimulatedNode> condition) {
+    return cluster.getNodes().stream().filter(condition).map(SimulatedNode::getHeldNodeId).toList();
+  }
+
+  private Stream<List<Integer>> listVoterSets() {
+    RaftChecker raft = cluster.getRaftChecker();
+    return Stream.of(
+        raft.getCommittedVoterNodeIds(),
+        raft.getProposedVoterNodeIds(),
+        raft.getListedVoterNodeIds());
+  }
+
+  /**
+   * Without evidence, the gate opens without one of four or five voters, but needs all of fewer.
+   */
   private static boolean hasPollQuorum(List<Integer> voterNodeIds, List<Integer> heldNodeIds) {
     long lostCount = voterNodeIds.stream().filter(nodeId -> !heldNodeIds.contains(nodeId)).count();
     return lostCount <= (voterNodeIds.size() >= 4 ? 1 : 0);
@@ -151,14 +188,13 @@ final class Operator {
         .orElse(LogPosition.ZERO);
   }
 
-  private Optional<RecoveryPlan> awaitCommand(CompletableFuture<RecoveryPlan> result) {
+  private <T> Optional<T> awaitCommand(CompletableFuture<T> result) {
     if (simulation.pollUntil(result::isDone, TIMEOUT) && !result.isCompletedExceptionally()) {
       return Optional.of(result.resultNow());
     }
     simulation.labelLogEntries("operator");
     logger.info(
-        "The recover command failed: {}",
-        result.isDone() ? result.exceptionNow().toString() : "timeout");
+        "The command failed: {}", result.isDone() ? result.exceptionNow().toString() : "timeout");
     return Optional.empty();
   }
 

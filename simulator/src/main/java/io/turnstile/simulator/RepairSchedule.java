@@ -46,6 +46,6 @@ final class RepairSchedule {
 
   void cutPower(SimulatedNode node) {
     stopNode(node);
-    node.getDisk().losePower();
+    node.losePower();
   }
 }

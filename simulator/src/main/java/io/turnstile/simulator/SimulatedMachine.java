@@ -1,26 +1,54 @@
 package io.turnstile.simulator;
 
-import io.turnstile.log.LogPosition;
+import io.turnstile.consensus.core.VoterMark;
+import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.MachineId;
 import io.turnstile.membership.identity.PeerList;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
 /** What a {@link SimulatedNode} has outside its disk. */
 final class SimulatedMachine implements Machine {
+  private static final class MemoryMarkStore implements VoterMarkStore {
+    private Optional<VoterMark> mark = Optional.empty();
+    private boolean isExact;
+
+    @Override
+    public Optional<VoterMark> readExactMark() {
+      return mark.filter(_ -> isExact);
+    }
+
+    @Override
+    public Optional<VoterMark> readLowerBound() {
+      return mark;
+    }
+
+    @Override
+    public void writeMark(VoterMark newMark) {
+      mark = Optional.of(newMark);
+      isExact = true;
+    }
+  }
+
   private final Simulation simulation;
   private final Set<String> hosts = new HashSet<>();
   private String directoryFingerprint = "";
-  private LogPosition commitMark = UNKNOWN_COMMIT_MARK;
-  private LogPosition commitLowerBound = LogPosition.ZERO;
+  private String bootId = "";
+  private List<String> hardwareIds;
+  private final Map<UUID, MemoryMarkStore> markStores = new HashMap<>();
   private Optional<PeerList> peerList = Optional.empty();
 
   SimulatedMachine(Simulation simulation, String host) {
     this.simulation = simulation;
+    hardwareIds = List.of(host);
     addHost(host);
     changeFingerprint();
   }
@@ -29,6 +57,7 @@ final class SimulatedMachine implements Machine {
   SimulatedMachine cloneMemory(String host) {
     var clone = new SimulatedMachine(simulation, host);
     clone.directoryFingerprint = directoryFingerprint;
+    clone.bootId = bootId;
     return clone;
   }
 
@@ -39,14 +68,29 @@ final class SimulatedMachine implements Machine {
   }
 
   void changeFingerprint() {
-    commitLowerBound = LogPosition.ZERO;
+    markStores.clear();
     rebootMachine();
   }
 
-  /** Keeps the state directory, with every write of the commit mark. */
+  /** Keeps the state directory, with every write of the voter mark. */
   void rebootMachine() {
-    commitMark = UNKNOWN_COMMIT_MARK;
+    loseExactMarks();
     changeDirectoryFingerprint();
+    bootId = directoryFingerprint;
+  }
+
+  /** Has the effect of a reboot on the voter marks alone. */
+  void loseExactMarks() {
+    markStores.values().forEach(store -> store.isExact = false);
+  }
+
+  boolean hasExactMark() {
+    return markStores.values().stream().anyMatch(store -> store.isExact);
+  }
+
+  /** Acts as a container, in which nothing identifies the hardware. */
+  void hideHardware() {
+    hardwareIds = List.of();
   }
 
   void changeDirectoryFingerprint() {
@@ -85,18 +129,12 @@ final class SimulatedMachine implements Machine {
   }
 
   @Override
-  public LogPosition readCommitMark(UUID diskId) {
-    return commitMark;
+  public MachineId getMachineId() {
+    return new MachineId(Optional.of(bootId), hardwareIds);
   }
 
   @Override
-  public void writeCommitMark(UUID diskId, LogPosition position) {
-    commitMark = position;
-    commitLowerBound = position.equals(UNKNOWN_COMMIT_MARK) ? LogPosition.ZERO : position;
-  }
-
-  @Override
-  public LogPosition readCommitLowerBound(UUID diskId) {
-    return commitLowerBound;
+  public VoterMarkStore openMarkStore(UUID diskId) {
+    return markStores.computeIfAbsent(diskId, _ -> new MemoryMarkStore());
   }
 }

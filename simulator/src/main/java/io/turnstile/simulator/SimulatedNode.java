@@ -43,6 +43,8 @@ final class SimulatedNode {
 
   static final Path DATA_DIRECTORY = Path.of("/data");
 
+  private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DRAIN_TIME = Duration.ofMillis(200);
   private static final Logger logger = LoggerFactory.getLogger(SimulatedNode.class);
 
   private final SimulatedCluster cluster;
@@ -63,6 +65,9 @@ final class SimulatedNode {
   private boolean hasBeenFaulted;
   private boolean hasAlteredContents;
   private boolean isRefusalExpected;
+
+  /** Whether the disk was restored or damaged, and the node has not served as a voter may since. */
+  private boolean hasLostData;
 
   SimulatedNode(SimulatedCluster cluster, int clientCount, boolean shouldBootstrap) {
     this.cluster = cluster;
@@ -218,10 +223,14 @@ final class SimulatedNode {
 
   void saveImage() {
     if (getHeldNodeId() != 0 && isServing()) {
-      image =
-          new Image(
-              disk.copyDisk(), machine.readPeerList(Optional.empty()), simulation.getNowNanos());
+      saveImageUnconditionally();
     }
+  }
+
+  void saveImageUnconditionally() {
+    image =
+        new Image(
+            disk.copyDisk(), machine.readPeerList(Optional.empty()), simulation.getNowNanos());
   }
 
   long getImageNanos() {
@@ -236,6 +245,7 @@ final class SimulatedNode {
   void restoreImage(boolean isWholeMachine) {
     Image restored = Objects.requireNonNull(image);
     disk = restored.disk().copyDisk();
+    markDataLost();
     if (isWholeMachine) {
       machine.restoreImage(restored.peerList());
     }
@@ -268,7 +278,7 @@ final class SimulatedNode {
     machine.changeFingerprint();
   }
 
-  /** Replaces the directory by its copy, without a reboot, so the commit mark stays valid. */
+  /** Replaces the directory by its copy, without a reboot, so the voter mark stays valid. */
   void replaceDirectoryWithCopy() {
     machine.changeDirectoryFingerprint();
   }
@@ -276,6 +286,49 @@ final class SimulatedNode {
   /** See {@link SimulatedMachine#rebootMachine}. The process must have been killed. */
   void rebootMachine() {
     machine.rebootMachine();
+  }
+
+  /**
+   * Drops the unsynced writes, and usually the voter mark; it stays if only the storage lost power.
+   * The process must have been killed.
+   */
+  void losePower() {
+    disk.losePower();
+    if (simulation.drawChance(0.8)) {
+      machine.loseExactMarks();
+    }
+  }
+
+  SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  void markDataLost() {
+    hasLostData = true;
+  }
+
+  /** Follows a commit without this node, through which it has caught up. */
+  void markDataCurrent() {
+    hasLostData = false;
+  }
+
+  boolean hasLostData() {
+    return hasLostData;
+  }
+
+  /** Ends the process as SIGTERM does. Returns whether the other voters have witnessed the stop. */
+  boolean stopCleanly() {
+    SimulatedProcess process = getProcess();
+    CompletableFuture<Void> transfer = runCommand(core -> core.getConsensus().transferLeadership());
+    var _ = simulation.pollUntil(transfer::isDone, SHUTDOWN_STEP_TIMEOUT);
+    simulation.runFor(DRAIN_TIME);
+    if (!process.isAlive()) {
+      return false;
+    }
+    CompletableFuture<Boolean> stop = runCommand(core -> core.getConsensus().stopVoting());
+    var _ = simulation.pollUntil(stop::isDone, SHUTDOWN_STEP_TIMEOUT);
+    killProcess();
+    return stop.exceptionally(_ -> false).getNow(false);
   }
 
   void moveToHost(String newHost, boolean isRebooted) {
@@ -370,7 +423,7 @@ final class SimulatedNode {
     }
     killProcess();
     if (losesPower) {
-      disk.losePower();
+      losePower();
     } else if (simulation.drawChance(0.3)) {
       disk.evictCleanPages();
     }

@@ -213,6 +213,25 @@ final class DamagedSurvivorTest {
   }
 
   @Test
+  void damagedMajorityWithItsMarksRepairsItselfWithoutARecovery() {
+    List<SimulatedNode> survivors = startNodes(2);
+    long firstOffset = commitBarriers(survivors.getFirst());
+    long lastOffset = commitBarriers(survivors.getLast());
+    nodes.forEach(SimulatedNode::killProcess);
+    corruptLog(survivors.getFirst(), firstOffset);
+    corruptLog(survivors.getLast(), lastOffset);
+    corruptShard(survivors.getFirst(), 0);
+    corruptShard(survivors.getLast(), 1);
+
+    survivors.forEach(SimulatedNode::startProcess);
+
+    for (SimulatedNode node : survivors) {
+      assertThat(simulation.pollUntil(node::isServing, TIMEOUT)).as(node::describeState).isTrue();
+      node.checkContents();
+    }
+  }
+
+  @Test
   void recoversIfASurvivorWithAShorterLogSuppliesAShard() {
     List<SimulatedNode> survivors = startNodes(2);
     survivors.getLast().killProcess();
@@ -539,8 +558,10 @@ final class DamagedSurvivorTest {
             core -> core.getStore().createCheckpoint(shardIndex, LogPosition.ZERO, directory)));
   }
 
+  /** Also loses the voter marks, with which two of three voters would need no recovery. */
   private void stopNodes() {
     nodes.forEach(SimulatedNode::killProcess);
+    nodes.forEach(node -> node.getMachine().loseExactMarks());
   }
 
   private static void corruptLog(SimulatedNode node, long offset) {

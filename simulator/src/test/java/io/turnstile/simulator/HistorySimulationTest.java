@@ -235,6 +235,7 @@ final class HistorySimulationTest {
     current.expectRefusal();
     simulation.await(start);
     nodes.forEach(SimulatedNode::killProcess);
+    nodes.forEach(SimulatedNode::rebootMachine);
     stale.startProcess();
     current.startProcess();
     simulation.runFor(SETTLING_TIME);
@@ -250,7 +251,7 @@ final class HistorySimulationTest {
     original.expectRefusal();
     original.getProcess().setPaused(true);
     simulation.runFor(Duration.ofSeconds(20));
-    waitUntilServing(original.startReplacement());
+    confirmReplacement(original.startReplacement());
     Cursor end = getEnd(original);
     var _ = original.runCommand(core -> core.getSequencerClient().appendBarrier(1, false));
 
@@ -334,7 +335,7 @@ final class HistorySimulationTest {
     assertThat(replacement.describeState()).contains("another process has just called");
     cluster.getRaftChecker().allowFork();
     original.killProcess();
-    waitUntilServing(replacement);
+    confirmReplacement(replacement);
   }
 
   @Test
@@ -381,6 +382,51 @@ final class HistorySimulationTest {
     Cursor acknowledged = commitBarriers(second, 3);
     simulation.runFor(SETTLING_TIME);
     assertThat(hasCommitted(replacement, acknowledged)).isTrue();
+  }
+
+  /**
+   * The original cannot know of its copy, so the copy must wait until an operator has stopped it.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void onlyVoterThatReachesNoMemberHasNoCopyThatCommitsAtItsAddress(int nodeCount) {
+    startNodes(nodeCount);
+    SimulatedNode original = nodes.getFirst();
+    List<SimulatedNode> replicas = List.copyOf(nodes.subList(1, nodeCount));
+    // The original pings no member, and no member keeps a connection to it.
+    original.getProcess().hangThread("liveness");
+    replicas.forEach(SimulatedNode::killProcess);
+    SimulatedNode replacement = original.startReplacement();
+    replicas.forEach(SimulatedNode::startProcess);
+    Cursor end = getEnd(replacement);
+
+    simulation.runFor(TIMEOUT);
+
+    assertThat(replacement.getHeldNodeId()).isZero();
+    assertThat(getEnd(replacement)).isEqualTo(end);
+    assertThat(replacement.describeState()).contains("last ran on another machine", "confirm-move");
+    original.killProcess();
+    confirmReplacement(replacement);
+    replacement.killProcess();
+    replacement.rebootMachine();
+    replacement.startProcess();
+    waitUntilServing(replacement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void onlyVoterOnUnknownHardwareWaitsAfterARebootIfItHasOtherMembers(int nodeCount) {
+    startNodes(nodeCount);
+    SimulatedNode voter = nodes.getFirst();
+    voter.getMachine().hideHardware();
+    restartRepeatedly(voter, 1);
+    voter.killProcess();
+    voter.rebootMachine();
+
+    voter.startProcess();
+
+    assertThat(simulation.pollUntil(voter::isServing, TIMEOUT)).isEqualTo(nodeCount == 1);
+    confirmReplacement(voter);
   }
 
   @Test
@@ -572,6 +618,12 @@ final class HistorySimulationTest {
 
     confirmOldImage(voter);
     return end;
+  }
+
+  private void confirmReplacement(SimulatedNode replacement) {
+    simulation.runFor(SETTLING_TIME);
+    simulation.await(replacement.runCommand(core -> core.getLifecycle().confirmMove(List.of())));
+    waitUntilServing(replacement);
   }
 
   private void confirmOldImage(SimulatedNode voter) {

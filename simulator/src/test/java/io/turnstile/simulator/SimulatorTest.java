@@ -22,6 +22,9 @@ class SimulatorTest {
             "destructiveFaults",
             "restoredImages",
             "forcedRecoveries",
+            "diskConfirmations",
+            "witnessedStops",
+            "rebootsBesideDeadNodes",
             "discardedSuffixes",
             "removedNodes",
             "halts",
@@ -171,6 +174,18 @@ class SimulatorTest {
   @WithDefect(Defect.NO_RECOVERY_GATE)
   void detectsAMissingRecoveryGate() {
     checkThatASeedViolates("leader completeness", "state machine safety");
+  }
+
+  @Test
+  @WithDefect(Defect.GATED_VOTER_IS_CURRENT)
+  void detectsAPollThatTrustsRestartedVoters() {
+    checkThatASeedViolates("leader completeness", "state machine safety");
+  }
+
+  @Test
+  @WithDefect(Defect.UNUSED_VOTER_MARK)
+  void detectsARestartThatNeedsAnOperator() {
+    checkThatASeedViolates("progress", "liveness");
   }
 
   @Test

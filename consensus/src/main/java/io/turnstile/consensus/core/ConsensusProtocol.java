@@ -28,6 +28,21 @@ public final class ConsensusProtocol {
   public static final RpcMethod<FenceRequest, FenceResponse> FENCE =
       RpcMethod.of(
           "consensus.fence", TrafficClass.CONTROL, FenceRequest.class, FenceResponse.class);
+  public static final RpcMethod<MarkRequest, MarkResponse> VERIFY_MARK =
+      RpcMethod.of(
+          "consensus.verifyMark", TrafficClass.CONTROL, MarkRequest.class, MarkResponse.class);
+  public static final RpcMethod<DepositRequest, DepositResponse> DEPOSIT_TOKEN =
+      RpcMethod.of(
+          "consensus.depositToken",
+          TrafficClass.CONTROL,
+          DepositRequest.class,
+          DepositResponse.class);
+  public static final RpcMethod<ConfirmRequest, ConfirmResponse> CONFIRM_DISK =
+      RpcMethod.of(
+          "consensus.confirmDisk",
+          TrafficClass.CONTROL,
+          ConfirmRequest.class,
+          ConfirmResponse.class);
   public static final RpcMethod<RecoverRequest, Empty> RECOVER =
       RpcMethod.of("consensus.recover", TrafficClass.CONTROL, RecoverRequest.class, Empty.class);
 
@@ -190,6 +205,7 @@ public final class ConsensusProtocol {
    *     ticks until it steps down can take minutes
    * @param isLeaderStalled whether it leads, but has long been unable to commit
    * @param canCampaign whether neither the recovery gate nor its disk restricts it
+   * @param isCurrent see {@link RaftNode#isCurrent}
    */
   public record RaftState(
       long term,
@@ -200,7 +216,8 @@ public final class ConsensusProtocol {
       List<Voter> previousVoters,
       boolean isLeader,
       boolean isLeaderStalled,
-      boolean canCampaign) {
+      boolean canCampaign,
+      boolean isCurrent) {
     /** Returns the history of the log's last batch. */
     public long getRecoveryCount() {
       return Terms.getRecoveryCount(lastEntry.term());
@@ -273,6 +290,33 @@ public final class ConsensusProtocol {
   public record FenceRequest(int targetNodeId) implements Request {}
 
   public record FenceResponse(EntryId fence) {}
+
+  /**
+   * Asks whether {@code nodeId} may have run again after its {@link VoterMark}.
+   *
+   * @param claim if empty, the target revokes any stop token of {@code nodeId}
+   */
+  public record MarkRequest(
+      int targetNodeId, int nodeId, EntryId lastKnownEntry, Optional<Claim> claim)
+      implements Request {
+    /** {@code claimantId} is random for each process, which may repeat its claim. */
+    public record Claim(long token, long claimantId) {}
+  }
+
+  public record MarkResponse(boolean isAccepted) {}
+
+  /** Asks a voter with the same term and voters to witness a {@link VoterMark.Stop}. */
+  public record DepositRequest(
+      int targetNodeId, int nodeId, long token, long term, List<Integer> voterNodeIds)
+      implements Request {}
+
+  public record DepositResponse(boolean isAccepted, boolean isLeader) {}
+
+  /** An operator's word that the target's disk has not been restored. */
+  public record ConfirmRequest(int targetNodeId) implements Request {}
+
+  /** {@code refusal} is the evidence against the operator's word. */
+  public record ConfirmResponse(Optional<String> refusal) {}
 
   /** Asks the leader whether a voter that is committed through {@code position} must skip ahead. */
   public record SkipRequest(int targetNodeId, int voterNodeId, LogPosition position)

@@ -9,6 +9,10 @@ public record EntryId(long term, LogPosition position) implements Comparable<Ent
     return new EntryId(state.lastTerm(), state.last().position());
   }
 
+  public static EntryId getSynced(LogState state) {
+    return new EntryId(state.syncedTerm(), state.syncedPosition());
+  }
+
   public boolean isBefore(EntryId other) {
     return compareTo(other) < 0;
   }

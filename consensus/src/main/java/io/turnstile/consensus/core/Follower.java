@@ -75,7 +75,7 @@ final class Follower {
     if (isSynced) {
       respond.accept(new AppendResponse.Appended(end));
     } else if (batches.get().isEmpty()) {
-      LogPosition synced = log.getState().syncedPosition();
+      LogPosition synced = node.markSyncedPosition();
       respond.accept(new AppendResponse.Appended(LogPosition.min(synced, end)));
     } else {
       pendingAppends.add(new PendingAppend(end, respond));
@@ -113,7 +113,7 @@ final class Follower {
   }
 
   private boolean isSynced(LogPosition position) {
-    return !node.getLog().getState().syncedPosition().isBefore(position);
+    return !node.markSyncedPosition().isBefore(position);
   }
 
   private boolean isAvailable() {

@@ -366,8 +366,7 @@ public final class Leader {
   LogPosition getSendLimit(int nodeId) {
     if (isVoter(nodeId)) {
       // A successor counts this node as a holder of any uncommitted change that it has sent.
-      LogPosition end =
-          previousVoters.isEmpty() ? last.position() : node.getLog().getState().syncedPosition();
+      LogPosition end = previousVoters.isEmpty() ? last.position() : node.markSyncedPosition();
       return silencePosition == null ? end : LogPosition.min(end, silencePosition);
     }
     LogPosition committed = node.getLog().getState().committed().position();
@@ -419,7 +418,7 @@ public final class Leader {
 
   void onLogFlushed() {
     diskWaitStartTick = Long.MAX_VALUE;
-    LogPosition synced = node.getLog().getState().syncedPosition();
+    LogPosition synced = node.markSyncedPosition();
     // This ends the term if the log is no longer this leader's.
     advance();
     if (isAccepting() && node.getListener().onSynced(synced)) {
@@ -559,12 +558,15 @@ public final class Leader {
     }
     if (isAccepting() && !newVoters.equals(committedVoters)) {
       committedVoters = newVoters;
+      node.getStopTokens().revokeAllTokens();
       // A node's commit position can be lost in a crash, but this confirmation cannot.
       appendVoterRecord();
       changeListener.run();
       listener.onVotersChanged(Quorums.getNodeIds(newVoters));
     }
     while (!fences.isEmpty() && fences.getFirst().threshold() <= position.value()) {
+      // The fence opens a gate, after which the mark of that voter's clean stop is outdated.
+      node.getStopTokens().revokeAllTokens();
       fences.removeFirst().result().complete(new EntryId(term, position));
     }
     if (!isCommitUpdateDeferred) {

@@ -30,6 +30,11 @@ public final class Quorums {
     return countVoters(voters, isCounted) >= Math.min(voters.size(), (voters.size() + 1) / 2 + 1);
   }
 
+  /** Returns whether every majority has a counted voter: 3 of 5, 2 of 4 or 3, and 1 of 2. */
+  public static boolean intersectsEveryMajority(List<Voter> voters, IntPredicate isCounted) {
+    return !hasMajority(voters, isCounted.negate());
+  }
+
   /** Returns the highest value that a majority has reached. */
   public static long getMajorityValue(List<Voter> voters, IntToLongFunction getValue) {
     long[] values = new long[voters.size()];

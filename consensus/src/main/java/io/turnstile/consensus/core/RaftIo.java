@@ -6,6 +6,7 @@ import io.turnstile.log.Voter;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,21 @@ public interface RaftIo {
       Duration timeout,
       Consumer<ResponseT> onResponse,
       Consumer<Throwable> onFailure);
+
+  /** Like {@link #send}, but completes on the core's thread, and with empty after a failure. */
+  default <RequestT extends ConsensusProtocol.Request, ResponseT>
+      CompletableFuture<Optional<ResponseT>> callOptionally(
+          Voter peer, RpcMethod<RequestT, ResponseT> method, RequestT request, Duration timeout) {
+    var result = new CompletableFuture<Optional<ResponseT>>();
+    send(
+        peer,
+        method,
+        request,
+        timeout,
+        response -> result.complete(Optional.of(response)),
+        _ -> result.complete(Optional.empty()));
+    return result;
+  }
 
   /** Returns the node as the membership view, or else the log's configuration, describes it. */
   Optional<Voter> findPeer(int nodeId);

@@ -46,6 +46,8 @@ public final class RaftNode {
   private final Follower follower = new Follower(this);
   private final Election election = new Election(this);
   private final LeaderMonitor leaderMonitor;
+  private final MarkRecorder markRecorder;
+  private final StopTokens stopTokens = new StopTokens();
   private volatile Vote vote;
   private RecoveryGate gate = new RecoveryGate();
   private volatile @Nullable Leader leader;
@@ -59,22 +61,30 @@ public final class RaftNode {
 
   private long voteWriteCount;
 
+  /** Whether a gate of this process has been open, so that the mark at its start is outdated. */
+  private boolean hasGateOpened;
+
+  /** Whether the mark has a {@link VoterMark.Stop}, after which the node promises nothing. */
+  private boolean isStopped;
+
   /** The last argument of {@link #commitAcknowledged}, until the log has reached it. */
   private @Nullable EntryId acknowledgedEntry;
 
   /** The log's reset count at the last tick with an open gate. Only a reset closes the gate. */
   private volatile int openGateResetCount = -1;
 
-  /** Starts as a follower behind a closed gate, with the {@code vote} that is on disk. */
+  /** Starts as a follower behind a closed gate, with the latest stored {@code vote}. Blocks. */
   public RaftNode(
       int nodeId,
       Vote vote,
+      VoterMarkStore markStore,
       ConsensusLog log,
       RaftIo io,
       ConsensusTuning tuning,
       Consensus.Listener listener) {
     this.nodeId = nodeId;
     this.vote = vote;
+    markRecorder = new MarkRecorder(markStore, markStore.readExactMark());
     this.log = log;
     this.io = io;
     this.tuning = tuning;
@@ -112,6 +122,19 @@ public final class RaftNode {
     return gate;
   }
 
+  public boolean hasGateOpened() {
+    return hasGateOpened || !gate.isClosed();
+  }
+
+  /** Returns whether this node is known to remember every term and entry that it has promised. */
+  public boolean isCurrent() {
+    return gate.isCurrent(EntryId.getLast(checkLog())) && !isStopped;
+  }
+
+  public StopTokens getStopTokens() {
+    return stopTokens;
+  }
+
   public Election getElection() {
     return election;
   }
@@ -139,6 +162,9 @@ public final class RaftNode {
 
   /** Returns why this node takes no entries and does not lead. */
   public Optional<String> findDiskProblem() {
+    if (isStopped) {
+      return Optional.of("shutting down");
+    }
     if (io.getPauseGuard().isSuspended()) {
       return Optional.of("checking after a pause that --advertise still leads to this process");
     }
@@ -249,6 +275,7 @@ public final class RaftNode {
     raiseTerm(minimumTerm);
     LogState state = checkLog();
     EntryId lastEntry = EntryId.getLast(state);
+    boolean isCurrent = gate.isCurrent(lastEntry) && !isStopped;
     return state.hasLog()
         ? Optional.of(
             new RaftState(
@@ -260,7 +287,8 @@ public final class RaftNode {
                 findPreviousVoters(state),
                 leader != null && (leader.isStalled() || !leader.isMajoritySilent()),
                 leader != null && leader.isStalled(),
-                gate.allowsCandidate(lastEntry) && findDiskProblem().isEmpty()))
+                gate.allowsCandidate(lastEntry) && findDiskProblem().isEmpty(),
+                isCurrent))
         : Optional.empty();
   }
 
@@ -301,7 +329,7 @@ public final class RaftNode {
   /** Moves to {@code term} as a follower, if it is later than the current one. */
   public void raiseTerm(long term) {
     if (term > getTerm()) {
-      vote = new Vote(term, 0);
+      setVote(new Vote(term, 0));
       stepDown("term=" + term + " has begun");
       follower.refusePendingAppends(new AppendResponse.StaleTerm(term));
       election.cancelAttempt();
@@ -310,12 +338,14 @@ public final class RaftNode {
 
   /**
    * Returns the state of the log, after accounting for changes from other threads: the tail can
-   * bring batches of a later term, and a reset forgets acknowledged entries.
+   * bring batches of a later term, and a reset forgets acknowledged entries. The mark covers the
+   * result's synced position.
    */
   public LogState checkLog() {
     LogState state = log.getState();
     if (state.resetCount() != logResetCount) {
       logResetCount = state.resetCount();
+      hasGateOpened = hasGateOpened();
       gate = new RecoveryGate();
       stepDown("the change log was reset");
       election.cancelAttempt();
@@ -324,7 +354,31 @@ public final class RaftNode {
       stepDown("the process was paused");
     }
     raiseTerm(state.lastTerm());
+    updateMark(state);
     return state;
+  }
+
+  /**
+   * Ends this node's votes and acknowledgments for good, and returns its final mark. Returns empty,
+   * and changes nothing, behind a closed gate.
+   */
+  public Optional<VoterMark> stopVoting(VoterMark.Stop stop) {
+    EntryId syncedEntry = EntryId.getSynced(checkLog());
+    Optional<VoterMark> finalMark =
+        gate.findFloor().map(floor -> new VoterMark(vote, floor, syncedEntry, Optional.of(stop)));
+    if (finalMark.isPresent()) {
+      isStopped = true;
+      stepDown("the node is shutting down");
+      markRecorder.recordMark(finalMark.get());
+    }
+    return finalMark;
+  }
+
+  /** Returns how far this node may acknowledge its log: what is on disk, and in the mark. */
+  LogPosition markSyncedPosition() {
+    LogState state = log.getState();
+    updateMark(state);
+    return state.syncedPosition();
   }
 
   /** A change to one voter needs none: it is a forced recovery, or both of two voters commit. */
@@ -357,7 +411,7 @@ public final class RaftNode {
   /** Returns whether the vote of this term was still free, or already went to that candidate. */
   boolean tryVoteFor(int candidateNodeId) {
     if (vote.candidateNodeId() == 0) {
-      vote = new Vote(getTerm(), candidateNodeId);
+      setVote(new Vote(getTerm(), candidateNodeId));
     }
     return vote.candidateNodeId() == candidateNodeId;
   }
@@ -381,6 +435,20 @@ public final class RaftNode {
       leaderMonitor.recordOwnStepDown();
       election.recordOwnStepDown();
       previous.close();
+    }
+  }
+
+  private void setVote(Vote next) {
+    vote = next;
+    markRecorder.recordVote(next);
+  }
+
+  /** Behind a closed gate, the log is no evidence of what the node has acknowledged. */
+  private void updateMark(LogState state) {
+    EntryId floor = gate.findFloor().orElse(null);
+    if (floor != null && !isStopped && state.resetCount() == logResetCount) {
+      markRecorder.recordMark(
+          new VoterMark(vote, floor, EntryId.getSynced(state), Optional.empty()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.turnstile.consensus.core;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +10,31 @@ import org.jspecify.annotations.Nullable;
  * acknowledged. From then on it supports only candidates, itself included, whose logs reach the
  * floor.
  *
- * <p>The gate is never persisted, because a restored disk would restore it too. models/ has its
- * model, and journal/recovery-gate.md the counterexample behind each rule.
+ * <p>The gate is not in the data directory, because a restored disk would restore it too; only the
+ * {@link VoterMark} outlasts the process. models/ has its model, and journal/recovery-gate.md the
+ * counterexample behind each rule.
  */
 public final class RecoveryGate {
   private @Nullable EntryId floor;
   private boolean isFloorCommitted;
+  private boolean isDiskConfirmed;
 
   public boolean isClosed() {
     return floor == null;
+  }
+
+  public Optional<EntryId> findFloor() {
+    return Optional.ofNullable(floor);
+  }
+
+  /** Returns whether a log that ends at {@code lastEntry} has all that the voter acknowledged. */
+  public boolean isCurrent(EntryId lastEntry) {
+    return isDiskConfirmed || allowsCandidate(lastEntry);
+  }
+
+  /** Takes an operator's word that the disk has not been restored. A poll still opens the gate. */
+  public void confirmDisk() {
+    isDiskConfirmed = true;
   }
 
   public boolean allowsCandidate(EntryId lastEntry) {

@@ -16,10 +16,16 @@ import io.turnstile.consensus.core.Leader;
 import io.turnstile.consensus.core.PauseGuard;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftNode;
+import io.turnstile.consensus.core.Vote;
+import io.turnstile.consensus.core.VoterMark;
+import io.turnstile.consensus.core.VoterMarkStore;
+import io.turnstile.consensus.recovery.DiskConfirmation;
 import io.turnstile.consensus.recovery.ForcedRecovery;
 import io.turnstile.consensus.recovery.GateOpener;
 import io.turnstile.consensus.recovery.LogVerifier;
+import io.turnstile.consensus.recovery.MarkVerifier;
 import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.consensus.recovery.StopDeposit;
 import io.turnstile.consensus.recovery.SuffixFetcher;
 import io.turnstile.consensus.voters.LatencyProber;
 import io.turnstile.consensus.voters.LeaderSelector;
@@ -41,6 +47,7 @@ import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.RpcMethod.Empty;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +79,7 @@ public final class RaftConsensus implements Consensus {
   private static final Duration MEMBER_DISCOVERY_TIME = Duration.ofSeconds(4);
 
   /** The parts that exist once the node has an ID. */
-  private record Parts(RaftNode node, GateOpener gateOpener) {}
+  private record Parts(RaftNode node, GateOpener gateOpener, Optional<MarkVerifier> markVerifier) {}
 
   private final Environment environment;
   private final Network network;
@@ -83,7 +90,7 @@ public final class RaftConsensus implements Consensus {
   private final ConsensusTuning tuning;
   private volatile long startNanos;
   private volatile Supplier<CompletableFuture<?>> addressCheck = CompletableFuture::allOf;
-  private volatile Supplier<CompletableFuture<?>> recoveryListener = CompletableFuture::allOf;
+  private volatile VoterMarkStore markStore = VoterMarkStore.NONE;
   private volatile boolean isBootstrapped;
   private volatile boolean isCommitOverdue;
   private volatile LogPosition requiredPosition = LogPosition.ZERO;
@@ -138,6 +145,7 @@ public final class RaftConsensus implements Consensus {
    */
   public void discardVoterState() {
     new VoteFile(environment.getDisk(), directory).delete();
+    new StopFile(environment.getDisk(), directory).delete();
   }
 
   /**
@@ -156,9 +164,9 @@ public final class RaftConsensus implements Consensus {
     addressCheck = check;
   }
 
-  /** Sets what must complete between the commit of this node's forced recovery and its reply. */
-  public void setRecoveryListener(Supplier<CompletableFuture<?>> listener) {
-    recoveryListener = listener;
+  /** Sets where this node's {@link VoterMark} is kept. Precedes {@link #start}. */
+  public void setMarkStore(VoterMarkStore store) {
+    markStore = store;
   }
 
   /** Reads the vote, and begins to answer the peers from behind a closed recovery gate. */
@@ -173,14 +181,13 @@ public final class RaftConsensus implements Consensus {
             directory,
             new PauseGuard(environment.getClock(), loop, addressCheck),
             () -> getParts().node().onLogFlushed());
-    var node =
-        new RaftNode(
-            nodeId,
-            new VoteFile(environment.getDisk(), directory).read(),
-            log,
-            io,
-            tuning,
-            listener);
+    Optional<VoterMark> exactMark = markStore.readExactMark();
+    Optional<VoterMark> stopMark = new StopFile(environment.getDisk(), directory).read();
+    Optional<VoterMark> lastMark = exactMark.or(() -> stopMark);
+    Vote storedVote = new VoteFile(environment.getDisk(), directory).read();
+    Vote vote =
+        Collections.max(List.of(storedVote, lastMark.map(VoterMark::vote).orElse(Vote.NONE)));
+    var node = new RaftNode(nodeId, vote, markStore, log, io, tuning, listener);
     if (isBootstrapped) {
       node.getGate().openAtCommittedEntry(EntryId.getLast(log.getState()));
     }
@@ -198,11 +205,17 @@ public final class RaftConsensus implements Consensus {
                     ConsensusTuning.RPC),
             io::getLastFlushNanos,
             window -> handleLatencyWindow(selector, window));
-    var started = new Parts(node, new GateOpener(node, membershipView, requiredPosition));
+    var started =
+        new Parts(
+            node,
+            new GateOpener(node, membershipView, requiredPosition),
+            lastMark.map(
+                mark -> new MarkVerifier(node, membershipView, mark, exactMark.isPresent())));
     publishStatus(started);
     startNanos = environment.getClock().getMonotonicNanos();
     parts = started;
     registerHandlers(node);
+    registerEvidenceHandlers(node, markStore.readLowerBound());
     network.register(
         ConsensusProtocol.PING,
         Runnable::run,
@@ -374,6 +387,48 @@ public final class RaftConsensus implements Consensus {
                 environment.getClock()));
   }
 
+  /**
+   * See {@link DiskConfirmation#confirmDisks}. Completes before the confirmed voters have elected a
+   * leader.
+   */
+  public CompletableFuture<List<Integer>> confirmDisks() {
+    return runWithCurrentView(view -> DiskConfirmation.confirmDisks(getParts().node(), view));
+  }
+
+  /**
+   * Ends this node's work as a voter, and leaves the evidence with which its gate opens after a
+   * reboot. Completes with false if the other voters do not witness that; the node then votes on.
+   */
+  public CompletableFuture<Boolean> stopVoting() {
+    Parts current = parts;
+    if (current == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return CompletableFuture.completedFuture(current.node())
+        .thenComposeAsync(StopDeposit::depositToken, loop)
+        .thenApplyAsync(stop -> stop.flatMap(current.node()::stopVoting), loop)
+        .thenApplyAsync(
+            mark -> {
+              mark.ifPresent(new StopFile(environment.getDisk(), directory)::write);
+              return mark.isPresent();
+            },
+            environment.createWorkerPool("consensus-stop-writer", 1));
+  }
+
+  private void registerEvidenceHandlers(RaftNode node, Optional<VoterMark> lowerBound) {
+    registerHandler(
+        ConsensusProtocol.VERIFY_MARK,
+        request ->
+            CompletableFuture.completedFuture(
+                MarkVerifier.handleRequest(node, membershipView.getMembership(), request)));
+    registerHandler(
+        ConsensusProtocol.DEPOSIT_TOKEN,
+        request -> CompletableFuture.completedFuture(StopDeposit.handleRequest(node, request)));
+    registerHandler(
+        ConsensusProtocol.CONFIRM_DISK,
+        _ -> CompletableFuture.completedFuture(DiskConfirmation.handleRequest(node, lowerBound)));
+  }
+
   private void registerHandlers(RaftNode node) {
     var publisher = new AcknowledgmentPublisher();
     registerHandler(
@@ -492,8 +547,9 @@ public final class RaftConsensus implements Consensus {
   }
 
   /**
-   * A term that is only in memory lasts until a restart, which closes this node's own gate. The
-   * node grants no vote and takes no entry meanwhile. See journal/bug-failing-voter-blocks-gate.md.
+   * A term that is only in memory lasts until a restart, which closes this node's own gate or finds
+   * the term in the mark. The node grants no vote and takes no entry meanwhile. See
+   * journal/bug-failing-voter-blocks-gate.md.
    */
   private <T> CompletableFuture<T> delayUnlessVoteIsUnwritable(T response) {
     return getParts().node().findVoteProblem().isPresent()
@@ -665,7 +721,7 @@ public final class RaftConsensus implements Consensus {
     LogPosition end = ForcedRecovery.becomeOnlyVoter(node, request);
     node.getIo().flushLog();
     completeWhenCommitted(end, result);
-    return result.thenCompose(reply -> recoveryListener.get().thenApply(_ -> reply));
+    return result;
   }
 
   /** Until its first commit, a restart of the new only voter looks like that of an old image. */
@@ -687,6 +743,7 @@ public final class RaftConsensus implements Consensus {
             || node.getLeaderMonitor().hasContactWithin(ACTIVITY_TIMEOUT)
             || !node.getElection().getRecentCandidateIds().isEmpty();
     if (isActive) {
+      current.markVerifier().ifPresent(MarkVerifier::onTick);
       current.gateOpener().onTick();
       findVoterManager()
           .ifPresent(manager -> membershipView.getCommittedMembership().ifPresent(manager::onTick));
@@ -753,7 +810,9 @@ public final class RaftConsensus implements Consensus {
                     .formatted(voterNodeIds));
       } else if (!node.getLeaderMonitor().hasContactWithin(tuning.election())) {
         waitReason =
-            Optional.of("no leader: an election needs a majority of voters=" + voterNodeIds);
+            Optional.of(
+                "no leader: an election needs a majority of voters=%s; if this lasts, start or reconnect the missing voters, or follow the waitReason of a restarted one, or run `turnstile recover` if a majority is lost"
+                    .formatted(voterNodeIds));
       }
     }
     isCommitOverdue =
@@ -766,8 +825,8 @@ public final class RaftConsensus implements Consensus {
     return membershipView.getMembership().flatMap(membership -> membership.findMember(nodeId));
   }
 
-  private CompletableFuture<RecoveryPlan> runWithCurrentView(
-      Function<Membership, CompletableFuture<RecoveryPlan>> operation) {
+  private <T> CompletableFuture<T> runWithCurrentView(
+      Function<Membership, CompletableFuture<T>> operation) {
     var listened = new CompletableFuture<Boolean>();
     long remainingNanos =
         startNanos + MEMBER_DISCOVERY_TIME.toNanos() - environment.getClock().getMonotonicNanos();

@@ -8,7 +8,6 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,8 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class VoteFile {
   private static final Logger logger = LoggerFactory.getLogger(VoteFile.class);
-  private static final Comparator<Vote> VOTE_ORDER =
-      Comparator.comparingLong(Vote::term).thenComparingInt(Vote::candidateNodeId);
 
   private final Disk disk;
   private final Path directory;
@@ -43,7 +40,7 @@ public final class VoteFile {
 
   /** A damaged file counts as none, which the recovery gate treats like any other old disk. */
   public Vote read() {
-    return Collections.max(readVotes(), VOTE_ORDER);
+    return Collections.max(readVotes());
   }
 
   public void write(Vote vote) {
@@ -79,7 +76,7 @@ public final class VoteFile {
     }
     disk.syncDirectory(directory);
     List<Vote> votes = readVotes();
-    int index = votes.indexOf(Collections.max(votes, VOTE_ORDER));
+    int index = votes.indexOf(Collections.max(votes));
     try (DiskFile file = disk.openForWriting(files.get(index).path())) {
       file.sync();
     }

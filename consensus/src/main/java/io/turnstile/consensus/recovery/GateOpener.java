@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>With a leader, the floor is a fence: an entry that the leader commits on request, without this
  * voter. Without one, a first poll learns the highest term. A second poll makes the responders
  * durably raise their terms above any in which the forgotten disk can have voted or acknowledged,
- * and its most advanced answer is the floor.
+ * and its most advanced answer is the floor. {@link MarkVerifier} is the third way.
  */
 public final class GateOpener {
   private static final Logger logger = LoggerFactory.getLogger(GateOpener.class);
@@ -208,7 +208,9 @@ public final class GateOpener {
       lastIncompleteTick = node.getTick();
       waitReason =
           deficiency.get()
-              + "; restart the missing voters, or run `turnstile recover` if they are lost";
+              + (result.findDeficiencyAfterConfirmation(_ -> true).isEmpty()
+                  ? "; restart the missing voters, or run `turnstile node confirm-disks` if no running voter's disk has been restored or damaged, or else `turnstile recover`"
+                  : "; restart the missing voters, or run `turnstile recover` if they are lost");
       return false;
     }
     if (result.getMostAdvancedEntry().position().isBefore(requiredPosition)) {
@@ -219,7 +221,9 @@ public final class GateOpener {
     }
     Duration gracePeriod = node.getTuning().pollGracePeriod();
     List<Integer> missingNodeIds = result.getMissingNodeIds();
-    if (!missingNodeIds.isEmpty() && !node.hasElapsed(lastIncompleteTick, gracePeriod)) {
+    if (!missingNodeIds.isEmpty()
+        && !result.hasCurrentQuorum()
+        && !node.hasElapsed(lastIncompleteTick, gracePeriod)) {
       waitReason =
           "waiting up to %d s for nodeIds=%s".formatted(gracePeriod.toSeconds(), missingNodeIds);
       return false;

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -153,10 +154,21 @@ record PollResult(
             });
   }
 
+  /** Returns whether every majority has a responder that has forgotten nothing. */
+  boolean hasCurrentQuorum() {
+    return Quorums.intersectsEveryMajority(voters, this::isCurrent)
+        && Quorums.intersectsEveryMajority(previousVoters, this::isCurrent);
+  }
+
   /** Returns why these responses do not prove that the most advanced log has every commit. */
   Optional<String> findDeficiency() {
-    if (!Quorums.hasPollQuorum(voters, states::containsKey)
-        || !Quorums.hasPollQuorum(previousVoters, states::containsKey)) {
+    return findDeficiencyAfterConfirmation(_ -> false);
+  }
+
+  /** Like {@link #findDeficiency}, if the responders with {@code isConfirmed} were current. */
+  Optional<String> findDeficiencyAfterConfirmation(IntPredicate isConfirmed) {
+    IntPredicate isCurrent = isConfirmed.and(states::containsKey).or(this::isCurrent);
+    if (!hasQuorum(voters, isCurrent) || !hasQuorum(previousVoters, isCurrent)) {
       return Optional.of(
           "no answer with a log from nodeIds=%s of voters=%s"
               .formatted(getMissingNodeIds(), Quorums.getNodeIds(listPossibleVoters())));
@@ -168,5 +180,17 @@ record PollResult(
               .formatted(endPosition, committedPosition));
     }
     return Optional.empty();
+  }
+
+  /** Every majority must have two responders, of which one may be old, or one that is current. */
+  private boolean hasQuorum(List<Voter> configuration, IntPredicate isCurrent) {
+    return Quorums.hasPollQuorum(configuration, states::containsKey)
+        || (Quorums.hasMajority(configuration, states::containsKey)
+            && Quorums.intersectsEveryMajority(configuration, isCurrent));
+  }
+
+  private boolean isCurrent(int nodeId) {
+    RaftState state = states.get(nodeId);
+    return state != null && state.isCurrent();
   }
 }

@@ -26,6 +26,20 @@ final class PollResultTest {
     assertThat(Quorums.hasPollQuorum(voters, nodeId -> nodeId < quorumSize)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2, 1", "3, 2, 2", "4, 3, 0", "5, 3, 3", "5, 4, 0"})
+  void acceptsAMajorityWithACurrentVoterInEveryMajority(
+      int voterCount, int responderCount, int currentCount) {
+    assertThat(findDeficiency(createResponses(voterCount, responderCount, currentCount))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 1", "3, 2, 1", "4, 2, 2", "5, 3, 2"})
+  void rejectsFewerRespondersOrCurrentVoters(int voterCount, int responderCount, int currentCount) {
+    assertThat(findDeficiency(createResponses(voterCount, responderCount, currentCount)))
+        .isPresent();
+  }
+
   @Test
   void takesTheVoterListFromTheMostAdvancedLog() {
     assertThat(
@@ -61,6 +75,13 @@ final class PollResultTest {
     return PollResult.summarize(List.of(responses)).orElseThrow().findDeficiency();
   }
 
+  private static PollResponse[] createResponses(
+      int voterCount, int responderCount, int currentCount) {
+    return IntStream.rangeClosed(1, responderCount)
+        .mapToObj(nodeId -> createResponse(nodeId, 10, voterCount, nodeId <= currentCount))
+        .toArray(PollResponse[]::new);
+  }
+
   private static PollResponse createResponse(int nodeId, long endPosition, int voterCount) {
     return createResponse(nodeId, endPosition, voterCount, false);
   }
@@ -78,6 +99,7 @@ final class PollResultTest {
             List.of(),
             false,
             false,
+            canCampaign,
             canCampaign);
     return new PollResponse(nodeId, 2, LogPosition.ZERO, Optional.of(state));
   }
@@ -100,6 +122,7 @@ final class PollResultTest {
             end,
             createVoters(1),
             List.of(),
+            false,
             false,
             false,
             false);

@@ -237,11 +237,6 @@ public final class NodeLifecycle {
         .thenComposeAsync(peerShards::findPeerPosition, loop);
   }
 
-  /** See {@link IdentityResolver#markRecovered}. Callable on any thread. */
-  public CompletableFuture<Void> markRecovered() {
-    return CompletableFuture.runAsync(resolver::markRecovered, loop);
-  }
-
   /** See {@link IdentityResolver#confirmMove}. Callable on any thread. */
   public CompletableFuture<Integer> confirmMove(List<Integer> excludedNodeIds) {
     return CompletableFuture.completedFuture(excludedNodeIds)

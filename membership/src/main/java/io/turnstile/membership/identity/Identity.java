@@ -28,7 +28,10 @@ public record Identity(
    * @param directoryFingerprint see {@link Machine#getDirectoryFingerprint}
    */
   public record Location(
-      Address peerAddress, int moveCount, Optional<String> directoryFingerprint) {}
+      Address peerAddress,
+      int moveCount,
+      Optional<String> directoryFingerprint,
+      MachineId machineId) {}
 
   /** What the directory records about its node's removal from the cluster. */
   public enum Removal {

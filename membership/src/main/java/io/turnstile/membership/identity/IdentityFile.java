@@ -4,6 +4,7 @@ import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
+import io.turnstile.transport.Address;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +37,26 @@ final class IdentityFile {
     }
   }
 
+  private record Version2Location(
+      Address peerAddress, int moveCount, Optional<String> directoryFingerprint) {
+    /** A fingerprint of that version starts with the boot ID. */
+    Identity.Location upgrade() {
+      Optional<String> bootId = directoryFingerprint.map(text -> text.split(" ", 2)[0]);
+      return new Identity.Location(
+          peerAddress, moveCount, directoryFingerprint, new MachineId(bootId, List.of()));
+    }
+  }
+
+  private record Version2(
+      Version1 common, Optional<Version2Location> location, Identity.Removal removal) {
+    Identity upgrade() {
+      Identity identity = common.upgrade().withRemoval(removal);
+      return location.map(last -> identity.withLocation(last.upgrade())).orElse(identity);
+    }
+  }
+
   private static final Logger logger = LoggerFactory.getLogger(IdentityFile.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private final Disk disk;
   private final List<Path> paths;
@@ -79,7 +98,11 @@ final class IdentityFile {
     return getFile(path)
         .readAnyVersion(
             Function.identity(),
-            Map.of(1, reader -> Codec.derive(Version1.class).read(reader).upgrade()));
+            Map.of(
+                1,
+                reader -> Codec.derive(Version1.class).read(reader).upgrade(),
+                2,
+                reader -> Codec.derive(Version2.class).read(reader).upgrade()));
   }
 
   private StateFile<Identity> getFile(Path path) {

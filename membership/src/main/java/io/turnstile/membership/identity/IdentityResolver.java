@@ -1,5 +1,7 @@
 package io.turnstile.membership.identity;
 
+import io.turnstile.consensus.core.EntryId;
+import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
@@ -50,6 +52,9 @@ public final class IdentityResolver {
 
     /** Keeps this voter from electing a log that ends before {@code committedPosition}. */
     void requirePosition(LogPosition committedPosition);
+
+    /** Precedes {@link Observer#onResolved}, when the disk ID is final. */
+    void setMarkStore(VoterMarkStore store);
   }
 
   /** How a resolution ends, and why it has not. Called on the event loop. */
@@ -73,7 +78,6 @@ public final class IdentityResolver {
   private final EventLoop loop;
   private final Executor worker;
   private final IdentityStore store;
-  private final CommitMarkWriter commitMark;
   private final RefusalFile otherRecoveryFile;
   private final PeerDiscovery discovery;
   private final LivenessMonitor liveness;
@@ -96,6 +100,13 @@ public final class IdentityResolver {
   private boolean hasReportedCommitLoss;
   private Optional<LogPosition> incarnation = Optional.empty();
   private volatile boolean hasMetOtherRecovery;
+
+  /** See {@link StartPolicy.LocalLog#isCurrent}. */
+  private volatile boolean isDirectoryCurrent;
+
+  /** See {@link StartPolicy.LocalLog#unreachedMark}. */
+  private volatile Optional<LogPosition> unreachedMark = Optional.empty();
+
   private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
   private CompletableFuture<?> addressRecheck = CompletableFuture.allOf();
   private @Nullable CompletableFuture<Integer> moveConfirmation;
@@ -118,7 +129,6 @@ public final class IdentityResolver {
     this.observer = observer;
     var file = new IdentityFile(node.environment().getDisk(), configuration.dataDirectory());
     store = new IdentityStore(file, worker);
-    commitMark = new CommitMarkWriter(configuration.machine(), node.changeLog());
     otherRecoveryFile =
         new RefusalFile(
             node.environment().getDisk(), configuration.dataDirectory().resolve("other-recovery"));
@@ -134,7 +144,7 @@ public final class IdentityResolver {
             .load(loop)
             .thenRunAsync(
                 () -> {
-                  store.find().map(Identity::diskId).ifPresent(commitMark::loadMark);
+                  compareLogWithMark();
                   hasMetOtherRecovery = otherRecoveryFile.exists();
                 },
                 worker)
@@ -172,12 +182,23 @@ public final class IdentityResolver {
 
   /** Follows the commit of this process's start record, which only current voters can have made. */
   public void markDirectoryCurrent() {
-    commitMark.markDirectoryCurrent(store.get().diskId());
+    isDirectoryCurrent = true;
   }
 
-  /** See {@link CommitMarkWriter#markRecovered}. */
-  public void markRecovered() {
-    commitMark.markRecovered(store.get().diskId());
+  /** Blocks. */
+  private void compareLogWithMark() {
+    Optional<VoterMarkStore> marks =
+        store.find().map(Identity::diskId).map(configuration.machine()::openMarkStore);
+    LogState log = node.changeLog().getState();
+    isDirectoryCurrent =
+        marks
+            .flatMap(VoterMarkStore::readExactMark)
+            .filter(mark -> !EntryId.getLast(log).isBefore(mark.getLastKnownEntry()))
+            .isPresent();
+    unreachedMark =
+        marks
+            .flatMap(VoterMarkStore::readLowerBound)
+            .flatMap(mark -> mark.findMissingPosition(log));
   }
 
   /** From now on, a later incarnation of this node ID ends this process. */
@@ -285,7 +306,7 @@ public final class IdentityResolver {
                     new NodeIdAssignment(
                         stored.nodeId(),
                         view.orElseThrow(),
-                        commitMark.isDirectoryCurrent(),
+                        isDirectoryCurrent,
                         log.last().position()));
     return new Description(
         discovery.processId(),
@@ -311,8 +332,8 @@ public final class IdentityResolver {
         knownView,
         new StartPolicy.LocalLog(
             node.changeLog().getState(),
-            commitMark.isDirectoryCurrent(),
-            commitMark.getUnreachedMark(),
+            isDirectoryCurrent,
+            unreachedMark,
             node.membershipView()::isContradictedByLog,
             node.changeLog()
                 .getLatestMembership()
@@ -338,7 +359,15 @@ public final class IdentityResolver {
     Duration delay = MIN_ROUND_DELAY.multipliedBy(roundNumber / 8 + 1);
     var _ =
         loop.schedule(
-            delay.compareTo(MAX_ROUND_DELAY) < 0 ? delay : MAX_ROUND_DELAY, this::startRound);
+            delay.compareTo(MAX_ROUND_DELAY) < 0 ? delay : MAX_ROUND_DELAY, this::repeatRound);
+  }
+
+  /** The original of a waiting copy can run on this machine, and advance the mark meanwhile. */
+  private void repeatRound() {
+    loop.onCompletion(
+        CompletableFuture.runAsync(this::compareLogWithMark, worker),
+        _ -> startRound(),
+        _ -> scheduleRound());
   }
 
   private void handleSurvey(Survey survey) {
@@ -448,8 +477,8 @@ public final class IdentityResolver {
 
   /**
    * A log whose manifests were both damaged can have lost its voters. The view supplies them only
-   * if this node led the log's last term as the only voter. Should the view be stale, the commit
-   * mark still proves that at most two voters exist and that this log has all of their commits.
+   * if this node led the log's last term as the only voter. Should the view be stale, the voter
+   * mark still proves that this log has every later change of voters that the node has proposed.
    * Blocks.
    */
   private void adoptView(Membership view, int nodeId) {
@@ -458,7 +487,7 @@ public final class IdentityResolver {
     List<Voter> voters = view.members().stream().filter(Member::isVoter).map(Voter::of).toList();
     if (log.hasLog()
         && log.voters().isEmpty()
-        && commitMark.isDirectoryCurrent()
+        && isDirectoryCurrent
         && view.term() == log.lastTerm()
         && !view.position().isAfter(log.last().position())
         && view.sequencerNodeId() == nodeId
@@ -507,7 +536,7 @@ public final class IdentityResolver {
         action,
         _ -> {
           isResolved = true;
-          commitMark.start(store.get().diskId());
+          listener.setMarkStore(configuration.machine().openMarkStore(store.get().diskId()));
           if (moveConfirmation != null) {
             moveConfirmation.complete(store.get().nodeId());
           }
@@ -588,7 +617,10 @@ public final class IdentityResolver {
   private Identity locate(Identity identity, int moveCount) {
     return identity.withLocation(
         new Location(
-            getOwnAddress(), moveCount, configuration.machine().getDirectoryFingerprint()));
+            getOwnAddress(),
+            moveCount,
+            configuration.machine().getDirectoryFingerprint(),
+            configuration.machine().getMachineId()));
   }
 
   private boolean isAtStoredAddress(Identity identity) {

@@ -21,9 +21,9 @@ import java.util.stream.Stream;
  * Only nodes that are named outside the directory can show that. See journal/old-voter-sets.md.
  *
  * @param view the newest known view
- * @param isDirectoryCurrent whether the machine's commit mark shows that {@code log} has not been
+ * @param isDirectoryCurrent whether the machine's voter mark shows that {@code log} has not been
  *     rolled back
- * @param unreachedMark a commit mark beyond the end of {@code log}
+ * @param unreachedMark the position of a voter mark beyond the end of {@code log}
  */
 record RollbackCheck(
     int nodeId,
@@ -33,7 +33,7 @@ record RollbackCheck(
     boolean isDirectoryCurrent,
     Optional<LogPosition> unreachedMark) {
   /** Returns whether that many voters can all be in a minority of later ones. */
-  static boolean hasFewVoters(int voterCount) {
+  private static boolean hasFewVoters(int voterCount) {
     return voterCount == 1 || voterCount == 2;
   }
 
@@ -43,6 +43,10 @@ record RollbackCheck(
   Stream<Address> listAddressesToCall() {
     return Stream.concat(
         listPeersOfNewerList(), isUnprovenVoter() ? listMembersWithData() : Stream.empty());
+  }
+
+  boolean isOnlyVoter() {
+    return listVoterNodeIds().equals(List.of(nodeId));
   }
 
   Optional<String> findWaitReason(Survey survey) {
@@ -109,7 +113,7 @@ record RollbackCheck(
    * only once it holds its ID, so pings with this ID are from another process.
    */
   private Optional<String> findRunningOriginal(Survey survey) {
-    if (!listVoterNodeIds().equals(List.of(nodeId))) {
+    if (!isOnlyVoter()) {
       return Optional.empty();
     }
     for (Survey.Peer peer : survey.listPeers()) {
@@ -128,15 +132,15 @@ record RollbackCheck(
   }
 
   /**
-   * An only voter syncs each batch before it commits, so no crash leaves its mark beyond its log.
-   * One of two voters can commit a batch before it writes it, but the other voter then has it.
+   * No crash leaves a mark beyond its log, and an only voter commits all that it has synced. Of two
+   * voters, the other has every commit unless it is old too.
    */
   private Optional<String> findMissingCommits(Survey survey) {
     boolean hasSameVotersAsLog =
         Set.copyOf(listVoterNodeIds())
             .equals(log.voters().stream().map(Voter::nodeId).collect(Collectors.toSet()));
     return unreachedMark
-        .filter(_ -> isUnprovenVoter() && hasSameVotersAsLog)
+        .filter(_ -> isUnprovenVoter() && hasSameVotersAsLog && !hasCurrentVoter(survey))
         .filter(mark -> findRequiredPosition(survey).isBefore(mark))
         .filter(mark -> listOtherVoters(survey).allMatch(voter -> voter.logEnd().isBefore(mark)))
         .map(

@@ -47,8 +47,8 @@ record StartPolicy(
   /**
    * The directory's change log.
    *
-   * @param isCurrent see {@link CommitMarkWriter#isDirectoryCurrent}
-   * @param unreachedMark see {@link CommitMarkWriter#getUnreachedMark}
+   * @param isCurrent whether it is known to have everything that the node has acknowledged
+   * @param unreachedMark the position of the machine's voter mark, if it is beyond the log's end
    * @param contradictsView whether a peer's view is from another history
    */
   record LocalLog(
@@ -320,9 +320,38 @@ record StartPolicy(
     RollbackCheck check = createRollbackCheck(view);
     return check
         .findWaitReason(survey)
+        .or(() -> check.isOnlyVoter() ? findPossibleOriginal(view) : Optional.empty())
         .filter(_ -> !isMoveConfirmed)
         .<Decision>map(Decision.Wait::new)
         .orElseGet(() -> new Decision.Resume(view, moveCount, check.findRequiredPosition(survey)));
+  }
+
+  /**
+   * An only voter commits without asking anyone, so its copy must not resume beside an original
+   * that is merely cut off. Where nothing identifies the hardware, each reboot looks like a copy;
+   * only a node without other members is spared that wait.
+   */
+  private Optional<String> findPossibleOriginal(Membership view) {
+    MachineId.Comparison comparison = compareMachine();
+    if (comparison == MachineId.Comparison.SAME
+        || (comparison == MachineId.Comparison.UNKNOWN && view.members().size() == 1)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "nodeId=%d is the only voter, and %s, where it may still be committing. Once no other copy of this data directory runs, and if this is the latest one, run 'turnstile node confirm-move --endpoints HOST:HTTP_PORT'"
+            .formatted(
+                identity.orElseThrow().nodeId(),
+                comparison == MachineId.Comparison.DIFFERENT
+                    ? "last ran on another machine"
+                    : "may have last run on another machine"));
+  }
+
+  /** Compares this machine with the one on which the directory last ran. */
+  private MachineId.Comparison compareMachine() {
+    return identity
+        .flatMap(Identity::location)
+        .map(last -> last.machineId().compareWith(machine.getMachineId()))
+        .orElse(MachineId.Comparison.UNKNOWN);
   }
 
   /**
@@ -332,9 +361,10 @@ record StartPolicy(
   Optional<String> describeCommitLoss(Survey survey) {
     boolean hasMoved =
         identity
-            .flatMap(Identity::location)
-            .filter(last -> !last.peerAddress().equals(ownAddress))
-            .isPresent();
+                .flatMap(Identity::location)
+                .filter(last -> !last.peerAddress().equals(ownAddress))
+                .isPresent()
+            || compareMachine() == MachineId.Comparison.DIFFERENT;
     return identity
         .filter(stored -> stored.nodeId() != 0 && (hasMoved || log.unreachedMark().isPresent()))
         .flatMap(_ -> findNewestView(survey))
@@ -448,7 +478,11 @@ record StartPolicy(
         .filter(descriptor -> descriptor.moveCount() >= stored.getMoveCount())
         .map(
             descriptor ->
-                new Location(descriptor.peerAddress(), descriptor.moveCount(), Optional.empty()))
+                new Location(
+                    descriptor.peerAddress(),
+                    descriptor.moveCount(),
+                    Optional.empty(),
+                    MachineId.UNKNOWN))
         .or(stored::location);
   }
 

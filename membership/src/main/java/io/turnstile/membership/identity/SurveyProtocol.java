@@ -47,7 +47,7 @@ final class SurveyProtocol {
   record Candidacy(Address peerAddress, List<Long> seedProcessIds) {}
 
   /**
-   * The process holds {@code nodeId}. See {@link CommitMarkWriter#isDirectoryCurrent}.
+   * The process holds {@code nodeId}. See {@link StartPolicy.LocalLog#isCurrent}.
    *
    * @param logEnd includes the uncommitted suffix
    */

@@ -2,6 +2,7 @@ package io.turnstile.membership.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
@@ -52,12 +53,14 @@ class StartPolicyTest {
     }
 
     @Override
-    public LogPosition readCommitMark(UUID diskId) {
-      return UNKNOWN_COMMIT_MARK;
+    public VoterMarkStore openMarkStore(UUID diskId) {
+      return VoterMarkStore.NONE;
     }
 
     @Override
-    public void writeCommitMark(UUID diskId, LogPosition position) {}
+    public MachineId getMachineId() {
+      return MACHINE_ID;
+    }
 
     @Override
     public String describePeerListFile() {
@@ -65,12 +68,13 @@ class StartPolicyTest {
     }
   }
 
+  static final MachineId MACHINE_ID = new MachineId(Optional.empty(), List.of("hardware"));
   static final UUID CLUSTER_ID = new UUID(7, 7);
   static final Membership THREE_VOTERS = createView(1, 2, 3);
   static final Identity NODE_1 =
       Identity.createForReplica(new UUID(0, 1), CLUSTER_ID, false)
           .withNodeId(1)
-          .withLocation(new Location(getAddress(1), 0, Optional.of("original")));
+          .withLocation(new Location(getAddress(1), 0, Optional.of("original"), MACHINE_ID));
   static final Result NO_ANSWER = new Result.Failed("refused");
 
   @Test
@@ -303,7 +307,7 @@ class StartPolicyTest {
   private static StartPolicy.LocalLog createLog(boolean isCurrent) {
     Cursor cursor = Cursor.createInitial(CLUSTER_ID);
     return new StartPolicy.LocalLog(
-        new LogState(cursor, cursor, 0, LogPosition.ZERO, List.of(), List.of(), 0),
+        new LogState(cursor, cursor, 0, LogPosition.ZERO, 0, List.of(), List.of(), 0),
         isCurrent,
         Optional.empty(),
         _ -> false,

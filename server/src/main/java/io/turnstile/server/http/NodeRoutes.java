@@ -58,6 +58,9 @@ public record NodeRoutes(
    */
   public record MoveConfirmation(List<Integer> confirmedNodeIds) {}
 
+  /** The response of {@code POST /confirm-disks}. It has no IDs if the cluster had a sequencer. */
+  public record ConfirmedDisks(List<Integer> confirmedNodeIds) {}
+
   /** The body of {@code POST /recover}. Without a position, the node only returns the plan. */
   public record RecoverRequest(@Nullable Long acceptedPosition, @Nullable Boolean skipTableCheck) {}
 
@@ -93,6 +96,14 @@ public record NodeRoutes(
     routes.put("/copy-rate", createAdminRoute(CopyRate.class, this::setCopyRate));
     routes.put("/remove", createAdminRoute(RemoveRequest.class, this::removeNode));
     routes.put("/confirm-move", createAdminRoute(MoveConfirmation.class, this::confirmMove));
+    routes.put(
+        "/confirm-disks",
+        new Route(
+            Access.ADMIN,
+            _ ->
+                core.getConsensus()
+                    .confirmDisks()
+                    .thenApply(nodeIds -> Response.createJson(new ConfirmedDisks(nodeIds)))));
     routes.put("/recover", createAdminRoute(RecoverRequest.class, this::recoverCluster));
     return routes;
   }

@@ -1,11 +1,12 @@
 package io.turnstile.server.warmup;
 
 import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.log.ChangeLogConfiguration;
-import io.turnstile.log.LogPosition;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.identity.Machine;
+import io.turnstile.membership.identity.MachineId;
 import io.turnstile.membership.identity.PeerList;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
@@ -68,12 +69,14 @@ final class ScratchNode implements AutoCloseable {
     public void writePeerList(PeerList peerList) {}
 
     @Override
-    public LogPosition readCommitMark(UUID diskId) {
-      return UNKNOWN_COMMIT_MARK;
+    public VoterMarkStore openMarkStore(UUID diskId) {
+      return VoterMarkStore.NONE;
     }
 
     @Override
-    public void writeCommitMark(UUID diskId, LogPosition position) {}
+    public MachineId getMachineId() {
+      return MachineId.UNKNOWN;
+    }
 
     @Override
     public String describePeerListFile() {

@@ -73,6 +73,20 @@ public enum Defect {
   NO_FSYNC,
   /** A restarted voter votes immediately. */
   NO_RECOVERY_GATE,
+  /** A restarted voter opens its gate although its log does not reach its mark. */
+  MARK_WITHOUT_ENTRY,
+  /** A restarted voter takes its vote from its disk alone. */
+  MARK_WITHOUT_VOTE,
+  /** A witness accepts every claim of a clean stop's token. */
+  REUSABLE_STOP_TOKEN,
+  /** A poll counts every responder as current, so that any majority opens a gate. */
+  GATED_VOTER_IS_CURRENT,
+  /** No gate opens by a voter mark. */
+  UNUSED_VOTER_MARK,
+  /** A clean stop leaves no mark in the data directory. */
+  NO_STOP_FILE,
+  /** A voter ignores the operator's confirmation of its disk. */
+  IGNORED_DISK_CONFIRMATION,
   /** A voter keeps its term and vote only in memory. */
   NO_VOTE_PERSISTENCE,
   /** A leader commits an earlier term's entry as soon as a majority has it. */
@@ -166,6 +180,18 @@ public enum Defect {
           List.of(replace("QuorumCommits", "&& entry.term() == term", ""));
       case READ_INDEX_WITHOUT_EARLY_REPLIES ->
           List.of(replace("QuorumReads", "report.earlyPosition() > report.position()", "false"));
+      case MARK_WITHOUT_ENTRY -> List.of(replace("MarkVerifier", "|| !mark.isReachedBy(log)", ""));
+      case MARK_WITHOUT_VOTE ->
+          List.of(
+              replace(
+                  "RaftConsensus", "lastMark.map(VoterMark::vote).orElse(Vote.NONE)", "Vote.NONE"));
+      case REUSABLE_STOP_TOKEN ->
+          List.of(replace("StopTokens", "claimed.equals(depositsByNodeId.get(nodeId))", "true"));
+      case GATED_VOTER_IS_CURRENT -> List.of(replace("PollResult", "&& state.isCurrent()", ""));
+      case UNUSED_VOTER_MARK -> List.of(replace("MarkVerifier", "node.hasGateOpened()", "true"));
+      case NO_STOP_FILE -> List.of(replace("StopFile", "file.write(mark);", ""));
+      case IGNORED_DISK_CONFIRMATION ->
+          List.of(replace("RecoveryGate", "isDiskConfirmed = true;", ""));
       case NO_VOTE_PERSISTENCE ->
           List.of(replace("VoteFile", "files.get(index).overwrite(vote);", ""));
       case EARLIER_TERM_COMMIT ->

@@ -1,7 +1,8 @@
 package io.turnstile.server;
 
-import io.turnstile.log.LogPosition;
-import io.turnstile.membership.identity.Machine;
+import io.turnstile.consensus.core.VoterMark;
+import io.turnstile.consensus.core.VoterMarkStore;
+import io.turnstile.runtime.Codec;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -15,10 +16,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Machine}'s commit mark, in files that are never synced. The page cache keeps every write
+ * One disk ID's {@link VoterMark}, in files that are never synced. The page cache keeps every write
  * until the next reboot, so a file is exact only under the fingerprint that it had when it was
  * written. Under any other it is a lower bound.
  *
@@ -26,64 +28,70 @@ import org.jspecify.annotations.Nullable;
  * a container, and is in the state directory unless that shares the data directory's device. Both
  * are named after the disk ID, which a copy of the data directory has at any path.
  */
-final class CommitMarkFile {
+final class VoterMarkFile implements VoterMarkStore {
   /** A file that is open for writing. */
   private record Output(Path path, RandomAccessFile file, int fingerprint) {}
 
-  private static final int FORMAT_VERSION = 1;
-  private static final int SIZE_BYTES = 16;
+  /** {@code sequenceNumber} orders the writes of all processes to both files. */
+  private record Contents(int fingerprint, long sequenceNumber, VoterMark mark) {}
 
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+  private static final Codec<Contents> CODEC = Codec.derive(Contents.class);
+
+  private final String fileName;
   private final Path stateDirectory;
   private final Path dataDirectory;
   private final Path memoryDirectory;
 
-  /** Null until the first write of a known position. */
+  /** Null until the first write. */
   private @Nullable List<Output> outputs;
 
+  private long sequenceNumber;
+
   /** {@code memoryFileSystem} is a directory in which every user can create files. */
-  CommitMarkFile(Path stateDirectory, Path dataDirectory, Path memoryFileSystem) {
+  VoterMarkFile(UUID diskId, Path stateDirectory, Path dataDirectory, Path memoryFileSystem) {
+    fileName = diskId + ".mark";
     this.stateDirectory = stateDirectory;
     this.dataDirectory = dataDirectory;
     memoryDirectory = memoryFileSystem.resolve("turnstile-" + System.getProperty("user.name"));
   }
 
-  /** Returns the highest valid mark. One that this process could not advance is not valid. */
-  LogPosition readMark(UUID diskId) {
-    return listPaths(diskId).stream()
-        .flatMap(path -> readFile(path, /* isExactMarkRequired= */ true).stream())
-        .max(Comparator.naturalOrder())
-        .orElse(Machine.UNKNOWN_COMMIT_MARK);
+  @Override
+  public Optional<VoterMark> readExactMark() {
+    return readLatestContents(/* isExactMarkRequired= */ true).map(Contents::mark);
   }
 
-  /** See {@link Machine#readCommitLowerBound}. */
-  LogPosition readLowerBound(UUID diskId) {
-    return listPaths(diskId).stream()
-        .flatMap(path -> readFile(path, /* isExactMarkRequired= */ false).stream())
-        .max(Comparator.naturalOrder())
-        .orElse(LogPosition.ZERO);
+  @Override
+  public Optional<VoterMark> readLowerBound() {
+    return readLatestContents(/* isExactMarkRequired= */ false).map(Contents::mark);
   }
 
-  /** Deletes each file that cannot take the mark, so that no earlier position stays valid. */
-  synchronized void writeMark(UUID diskId, LogPosition position) {
-    if (position.equals(Machine.UNKNOWN_COMMIT_MARK)) {
-      if (outputs != null) {
-        outputs.forEach(CommitMarkFile::discardOutput);
-        outputs = null;
-      }
-      listPaths(diskId).forEach(CommitMarkFile::deleteFile);
-      return;
-    }
+  /** Deletes each file that cannot take the mark, so that no earlier one stays exact. */
+  @Override
+  public synchronized void writeMark(VoterMark mark) {
     if (outputs == null) {
-      outputs = openFiles(diskId);
+      sequenceNumber =
+          readLatestContents(/* isExactMarkRequired= */ false)
+              .map(Contents::sequenceNumber)
+              .orElse(0L);
+      outputs = openFiles();
     }
-    outputs.removeIf(output -> !tryWrite(output, position));
+    sequenceNumber++;
+    outputs.removeIf(output -> !tryWrite(output, mark));
   }
 
-  private List<Output> openFiles(UUID diskId) {
+  private Optional<Contents> readLatestContents(boolean isExactMarkRequired) {
+    return listPaths().stream()
+        .flatMap(path -> readFile(path, isExactMarkRequired).stream())
+        .max(Comparator.comparingLong(Contents::sequenceNumber));
+  }
+
+  private List<Output> openFiles() {
     // A file from before the data directory moved to this device would not advance.
-    deleteFile(getPath(stateDirectory, diskId));
+    deleteFile(stateDirectory.resolve(fileName));
     List<Output> opened = new ArrayList<>();
-    for (Path path : listPaths(diskId)) {
+    for (Path path : listPaths()) {
       try {
         var file = new RandomAccessFile(path.toFile(), "rw");
         opened.add(new Output(path, file, hashFingerprint(path).orElse(0)));
@@ -94,13 +102,13 @@ final class CommitMarkFile {
     return opened;
   }
 
-  private List<Path> listPaths(UUID diskId) {
+  private List<Path> listPaths() {
     List<Path> paths = new ArrayList<>();
     if (prepareMemoryDirectory()) {
-      paths.add(getPath(memoryDirectory, diskId));
+      paths.add(memoryDirectory.resolve(fileName));
     }
     if (prepareStateDirectory()) {
-      paths.add(getPath(stateDirectory, diskId));
+      paths.add(stateDirectory.resolve(fileName));
     }
     return paths;
   }
@@ -134,33 +142,52 @@ final class CommitMarkFile {
     }
   }
 
-  private static Optional<LogPosition> readFile(Path path, boolean isExactMarkRequired) {
+  /** Ignores a file that this process could not advance. */
+  private static Optional<Contents> readFile(Path path, boolean isExactMarkRequired) {
     try {
       var stored = ByteBuffer.wrap(Files.readAllBytes(path));
       path.getFileSystem().provider().checkAccess(path, AccessMode.WRITE);
-      if (stored.remaining() != SIZE_BYTES || stored.getInt() != FORMAT_VERSION) {
+      if (stored.remaining() < HEADER_BYTES || stored.getInt() != FORMAT_VERSION) {
         return Optional.empty();
       }
-      boolean isExact = hashFingerprint(path).equals(Optional.of(stored.getInt()));
-      return isExact || !isExactMarkRequired
-          ? Optional.of(stored.getLong()).filter(value -> value >= 0).map(LogPosition::new)
-          : Optional.empty();
+      int checksum = stored.getInt();
+      int sizeBytes = stored.getInt();
+      if (sizeBytes <= 0 || sizeBytes > stored.remaining()) {
+        return Optional.empty();
+      }
+      byte[] encoded = new byte[sizeBytes];
+      stored.get(encoded);
+      return Optional.of(encoded)
+          .filter(bytes -> computeChecksum(bytes) == checksum)
+          .map(CODEC::decode)
+          .filter(
+              contents ->
+                  !isExactMarkRequired
+                      || hashFingerprint(path).equals(Optional.of(contents.fingerprint())));
     } catch (IOException absentFile) {
       return Optional.empty();
     }
   }
 
+  private static int computeChecksum(byte[] bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+
   /** Unlike a store into a memory mapping, a write survives the truncation of the file. */
-  private static boolean tryWrite(Output output, LogPosition position) {
+  private boolean tryWrite(Output output, VoterMark mark) {
+    byte[] encoded = CODEC.encode(new Contents(output.fingerprint(), sequenceNumber, mark));
     try {
       output.file().seek(0);
       output
           .file()
           .write(
-              ByteBuffer.allocate(SIZE_BYTES)
+              ByteBuffer.allocate(HEADER_BYTES + encoded.length)
                   .putInt(FORMAT_VERSION)
-                  .putInt(output.fingerprint())
-                  .putLong(position.value())
+                  .putInt(computeChecksum(encoded))
+                  .putInt(encoded.length)
+                  .put(encoded)
                   .array());
       return true;
     } catch (IOException e) {
@@ -182,15 +209,11 @@ final class CommitMarkFile {
     try {
       Files.deleteIfExists(path);
     } catch (IOException _) {
-      // The other file has the higher mark.
+      // The other file has the later mark.
     }
   }
 
   private static Optional<Integer> hashFingerprint(Path path) {
     return SystemMachine.readFingerprint(path).map(String::hashCode);
-  }
-
-  private static Path getPath(Path directory, UUID diskId) {
-    return directory.resolve(diskId + ".commit");
   }
 }
