@@ -56,6 +56,11 @@ groups:
         for: 1m
         annotations:
           summary: "A voter is down and has no replacement, so fewer further failures stop all writes"
+      - alert: TurnstileZoneMajority
+        expr: max(turnstile_cluster_zone_majority) == 1
+        for: 1m
+        annotations:
+          summary: "The loss of one zone would stop all writes. 'turnstile node list' names it. Run nodes that may vote in three zones."
       - alert: TurnstileMemberDown
         expr: max(turnstile_cluster_members_down) > 0
         for: 1m

@@ -136,3 +136,15 @@ In simulated time (`LeaderStabilityTest`), five successive leaders each hand ove
 With three processes on different loopback addresses and 400 inserts a second, a preloaded library raised the leader's fsync from 1 to 12 ms, five times.
 It handed over after 3.1, 3.1, 3.4, 3.3 and 3.5 s, and at no other time. 0.2.0, run beside it on the same busy machine, stayed for the 15 to 19 s observed
 each time. The rule has not run on separate machines, so its rate of needless transfers there is unknown. `LeaderSelector` logs each window at `DEBUG`, for tuning.
+
+## A leader that lowers the load
+
+The prober took under 32 commits a second as idle. A leader with 400 ms of delay held nine closed-loop writers at 19 a second, and so stayed for the 45 s observed; at 80 ms it handed over in 3.9 s.
+
+| Signal of load | Verdict |
+|---|---|
+| A lower rate limit | Any limit has a delay that falls below it. |
+| The time for which the log has uncommitted batches | Misses clients that wait for a lock or a read index from the same slow node. Not built. |
+| **Any commit in the last 2 s** | Chosen. Below 32 commits a second, 20 ms are added to both latencies, as during a join, so the sleep states of quiet machines move nothing. |
+
+Two seconds are four windows, and a transfer needs six, so a single write causes none. A lightly loaded voter now sends 40 pings a second. `LeaderStabilityTest` has both cases.

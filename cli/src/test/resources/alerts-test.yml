@@ -62,6 +62,7 @@ tests:
       - {series: 'turnstile_verify_mismatch{instance="db1"}', values: 1x100}
       - {series: 'turnstile_cluster_voters{instance="db1"}', values: 3x100}
       - {series: 'turnstile_cluster_voters_live{instance="db1"}', values: 2x100}
+      - {series: 'turnstile_cluster_zone_majority{instance="db1"}', values: 1x100}
       - {series: 'turnstile_certificate_expiry_timestamp_seconds{instance="db1"}', values: 86400x100}
       - {series: 'turnstile_secrets_reload_failed{instance="db1"}', values: 1x100}
       - {series: 'turnstile_login_failures_total{instance="db1"}', values: 0+1x100}
@@ -87,6 +88,7 @@ tests:
           - {labels: '{alertname="TurnstileDiskSpaceLow", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileDamagedFile", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileVoterDown"}', value: 1}
+          - {labels: '{alertname="TurnstileZoneMajority"}', value: 1}
           - {labels: '{alertname="TurnstileCertificateExpiring", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileSecretsNotReloaded", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileFailedLogins"}', value: 1}

@@ -136,7 +136,11 @@ final class LoadBalancerTest {
 
   @Test
   void stoppingABusyNodeBehindPgBouncerFailsNoPurchase() throws Exception {
-    startCluster(2);
+    startCluster(1);
+    // As a second voter, the replica would take the majority with it.
+    cluster.waitUntilServing(
+        cluster.addNodes(1, new NodeOptions(List.of("--never-vote"), List.of())), TIMEOUT);
+    dns.addLabel("db2");
     purchaseInterval = Duration.ZERO;
     try (HikariDataSource pool = startSale(startPgBouncer())) {
       LocalNode replica = cluster.getNode(1);

@@ -75,6 +75,29 @@ final class LeaderStabilityTest {
   }
 
   @Test
+  void movesOffALeaderWhoseDelayLimitsTheCommitRate() {
+    cluster.startLoad(Duration.ofMillis(800), 1, () -> true);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    for (int delayMillis = 20; delayMillis <= 400; delayMillis += 20) {
+      cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(delayMillis));
+      cluster.simulation.runFor(Duration.ofMillis(60));
+    }
+    assertThat(cluster.getLedTermCount()).isOne();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.waitForLeader()).isNotSameAs(firstLeader);
+  }
+
+  @Test
+  void staysOnASlightlySlowerNodeAtALowCommitRate() {
+    cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(6));
+    cluster.startLoad(Duration.ofMillis(200), 1, () -> true);
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getLedTermCount()).isOne();
+  }
+
+  @Test
   void backsOffWhenTheLoadSlowsEveryLeader() {
     startLoad();
     List<Integer> transferSeconds = new ArrayList<>();

@@ -63,7 +63,9 @@ final class VoterChangeTest {
     cluster.stopNode(followerIds.getFirst());
     int spareId = cluster.addNode("a");
     cluster.simulation.runUntil(() -> cluster.voterNodeIds.contains(spareId), TIMEOUT);
-    // The sequencer's view with the new voter is a record, which precedes this one.
+    // The sequencer's view with the new voter is a record, which precedes this one and follows
+    // the records that consensus has already handed over.
+    cluster.simulation.runFor(Duration.ofMillis(1));
     Cursor viewEnd = cluster.commitValue(100);
     cluster.simulation.runUntil(
         () -> cluster.hasCommitted(cluster.getNode(spareId), viewEnd), TIMEOUT);

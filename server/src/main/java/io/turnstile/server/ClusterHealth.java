@@ -43,6 +43,12 @@ final class ClusterHealth {
     if (voterCount == 1 && nodes.size() > 1) {
       problems.add("One voter: a commit is on one disk when it is acknowledged.");
     }
+    ZoneMajority.find(nodes.stream().map(Entry::member).toList())
+        .ifPresent(
+            majority ->
+                problems.add(
+                    "Zone %s has %d of the %d voters, so its loss would stop all writes."
+                        .formatted(majority.zone(), majority.voterCount(), voterCount)));
     addProblem(
         problems,
         "Replicas %s do not answer.",

@@ -85,6 +85,39 @@ final class ClusterHealthTest {
         .isFalse();
   }
 
+  /** Each letter is a member in that zone: a voter, a candidate, or one that never votes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "bbbcc | a  | '' | Zone b has 3 of the 5 voters, so its loss would stop all writes.",
+        "aaa   | b  | '' | Zone a has 3 of the 3 voters, so its loss would stop all writes.",
+        "abbc  | '' | '' | Zone b has 2 of the 4 voters, so its loss would stop all writes.",
+        "abbcc | a  | '' | ''",
+        "aaa   | a  | b  | ''",
+        "ab    | '' | '' | ''",
+      })
+  void namesAZoneThatTheMajorityNeeds(
+      String voterZones, String candidateZones, String restrictedZones, String expectedProblem) {
+    List<ClusterStatus.Entry> nodes = new ArrayList<>();
+    nodes.addAll(parseZoneEntries(voterZones, "'voter': true, 'sequencer': true"));
+    nodes.addAll(parseZoneEntries(candidateZones, "'voter': false"));
+    nodes.addAll(parseZoneEntries(restrictedZones, "'voteRestriction': '--never-vote'"));
+
+    assertThat(String.join("", ClusterHealth.listProblems(nodes))).isEqualTo(expectedProblem);
+  }
+
+  private static List<ClusterStatus.Entry> parseZoneEntries(String zones, String memberFields) {
+    return zones
+        .chars()
+        .mapToObj(
+            zone ->
+                parseEntry(
+                    "'member': {'zone': '%c', %s}, 'status': {'state': 'SERVING', 'copyLimit': 'NONE'}"
+                        .formatted(zone, memberFields)))
+        .toList();
+  }
+
   private static NodeStatus.MemberStatus parseJoiner() {
     return parseEntry("'member': {'nodeId': 4, 'joining': true, 'liveness': 'LIVE'}").member();
   }

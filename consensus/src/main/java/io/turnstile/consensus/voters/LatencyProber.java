@@ -17,13 +17,21 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * Measures this node's {@link QuorumLatency} while the cluster is under load, by pinging the voters
- * in turn. Only voters do, and an idle cluster sends no pings.
+ * Measures this node's {@link QuorumLatency} while the cluster commits at any rate, by pinging the
+ * voters in turn. Only voters do, and an idle cluster sends no pings.
  */
 public final class LatencyProber {
   static final Duration WINDOW = Duration.ofMillis(500);
   private static final Duration PING_INTERVAL = Duration.ofMillis(25);
-  private static final int MIN_WINDOW_RECORD_COUNT = 16;
+
+  /** Fewer than {@link LeaderSelector} needs for a transfer, so that one write causes none. */
+  private static final int IDLE_WINDOW_COUNT = 4;
+
+  /** Below this, the load is light, or a slow leader holds the clients back. */
+  private static final int MIN_BUSY_WINDOW_RECORD_COUNT = 16;
+
+  /** Added to all latencies at a low commit rate, where wake-ups from sleep states dominate. */
+  private static final long LOW_RATE_BASE_MICROS = 20_000;
 
   private record Sample(PingResponse response, long roundTripMicros) {}
 
@@ -40,9 +48,10 @@ public final class LatencyProber {
   private long windowStartPosition;
   private int pingCount;
 
-  /**
-   * {@code onWindow} receives this node's and its peers' latencies after each window under load.
-   */
+  /** The windows since the last one with a commit, up to {@link #IDLE_WINDOW_COUNT}. */
+  private int emptyWindowCount = IDLE_WINDOW_COUNT;
+
+  /** {@code onWindow} receives this node's and its peers' latencies unless the cluster is idle. */
   public LatencyProber(
       RaftNode node,
       Clock clock,
@@ -70,7 +79,8 @@ public final class LatencyProber {
 
   private void startWindow() {
     long position = getCommittedPosition();
-    boolean isUnderLoad = position - windowStartPosition >= MIN_WINDOW_RECORD_COUNT;
+    long recordCount = position - windowStartPosition;
+    emptyWindowCount = recordCount > 0 ? 0 : Math.min(emptyWindowCount + 1, IDLE_WINDOW_COUNT);
     windowStartPosition = position;
     windowStartNanos = clock.getMonotonicNanos();
     ownReport = new PingResponse(latency.getMicros(node.getLog().getState().voters().size()));
@@ -78,7 +88,10 @@ public final class LatencyProber {
     recordReport(node.getNodeId(), ownReport);
     var window = new TreeMap<>(microsByNodeId);
     microsByNodeId.clear();
-    if (isUnderLoad && node.isVoter()) {
+    if (emptyWindowCount < IDLE_WINDOW_COUNT && node.isVoter()) {
+      if (recordCount < MIN_BUSY_WINDOW_RECORD_COUNT) {
+        window.replaceAll((_, micros) -> micros + LOW_RATE_BASE_MICROS);
+      }
       onWindow.accept(window);
       runTick();
     } else {

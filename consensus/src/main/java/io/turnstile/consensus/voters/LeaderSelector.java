@@ -55,7 +55,7 @@ public final class LeaderSelector {
     this.nodeId = nodeId;
   }
 
-  /** Called on every voter for each window under load. */
+  /** Called on every voter for each window, unless the cluster is idle. */
   public void startWindow(long currentTerm) {
     windowIndex++;
     termWindowCount++;

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Chooses the next change of voters. Each change adds or removes one voter, so that the majorities
@@ -43,8 +44,8 @@ final class VoterPlanner {
   /**
    * The members that are not voters.
    *
-   * @param establishedNodeIds the candidates that have served long enough to take a healthy voter's
-   *     place. Replicas that are added for one sale must not.
+   * @param establishedNodeIds the candidates that may replace a healthy voter to balance the zones.
+   *     Replicas that are added for one sale must not.
    * @param joiningZones the zones of the members that will be candidates once they serve
    * @param timedOutNodeIds the nodes that have timed out as learners, ordered by their last
    *     timeout. They are selected in that order, after all other candidates.
@@ -124,12 +125,11 @@ final class VoterPlanner {
                       !(isSurplus || isRemovalRequested)
                           || !pool.timedOutNodeIds().contains(node.nodeId()))
               .min(candidateOrder);
-    } else if (removal.isPresent() && voters.size() == MAX_VOTER_COUNT) {
-      long removedZoneCount = countInZone(staying, removal.get().zone());
+    } else if (removal.isPresent()) {
       addition =
           candidates.stream()
               .filter(node -> pool.establishedNodeIds().contains(node.nodeId()))
-              .filter(node -> removedZoneCount > countInZone(staying, node.zone()) + 1)
+              .filter(node -> improvesBalance(voters, removal.get(), node))
               .min(candidateOrder);
     }
     if (addition.isPresent()) {
@@ -141,7 +141,8 @@ final class VoterPlanner {
                 voter.condition() == Condition.LEAVING
                     || (voter.condition() == Condition.DEMOTED
                         && voters.size() > MIN_REDUNDANT_VOTER_COUNT)
-                    || isSurplus)
+                    || isSurplus
+                    || leavesThreeZones(voters, voter))
         .map(voter -> new Change.Remove(voter.nodeId()));
   }
 
@@ -151,6 +152,28 @@ final class VoterPlanner {
    */
   private static int getPreferredCount(int availableCount) {
     return availableCount == 4 ? 3 : Math.min(availableCount, MAX_VOTER_COUNT);
+  }
+
+  /**
+   * Returns whether {@code candidate} should replace {@code removed}. The removal follows from the
+   * voters after the addition: they are more than five, or {@link #leavesThreeZones} holds.
+   */
+  private static boolean improvesBalance(List<Node> voters, Node removed, Node candidate) {
+    return countInZone(voters, removed.zone()) > countInZone(voters, candidate.zone()) + 1
+        && (voters.size() == MAX_VOTER_COUNT
+            || leavesThreeZones(
+                Stream.concat(voters.stream(), Stream.of(candidate)).toList(), removed));
+  }
+
+  /**
+   * Four voters in three zones lose their majority with the zone that has two. The three without
+   * {@code removed} tolerate the loss of any zone, and as many single failures.
+   */
+  private static boolean leavesThreeZones(List<Node> voters, Node removed) {
+    return voters.size() == 4
+        && voters.stream().allMatch(voter -> voter.condition() == Condition.HEALTHY)
+        && voters.stream().map(Node::zone).distinct().count() == 3
+        && countInZone(voters, removed.zone()) == 2;
   }
 
   private static boolean hasBetterJoiner(List<Node> voters, Node candidate, Pool pool) {

@@ -47,6 +47,34 @@ final class VoterPlannerTest {
         .contains(new Change.Add(8));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "aab, c, abc",
+    "abb, c, abc",
+    "aabc, '', abc",
+    "aab, b, aab",
+    "aaa, b, aaa",
+    "aabb, '', aabb",
+    "abcd, '', abcd",
+    "aabc, c, aabcc",
+    "bbbcc, aab, abbcc",
+    "aaaaa, bbcc, aabbc"
+  })
+  void balancesTheZones(String voterZones, String candidateZones, String expectedZones) {
+    List<Node> candidates =
+        candidateZones.isEmpty() ? List.of() : createNodes(10, candidateZones.split(""));
+
+    List<Node> voters = applyAllChanges(createNodes(1, voterZones.split("")), candidates);
+
+    assertThat(voters).extracting(Node::zone).containsExactlyInAnyOrder(expectedZones.split(""));
+  }
+
+  @Test
+  void newCandidateDisplacesNoneOfThreeVoters() {
+    var pool = new Pool(createNodes(4, "c"), Set.of(), Set.of(), List.of());
+    assertThat(VoterPlanner.planChange(1, createNodes(1, "a", "a", "b"), pool)).isEmpty();
+  }
+
   @Test
   void growthWaitsForAJoinerInAnEmptierZoneButAReplacementDoesNot() {
     List<Node> voters = new ArrayList<>(createNodes(1, "a", "a", "b"));

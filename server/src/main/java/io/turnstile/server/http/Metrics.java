@@ -19,6 +19,7 @@ import io.turnstile.sequencer.SequencerStatistics;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.NodeStatus.MemberStatus;
+import io.turnstile.server.ZoneMajority;
 import io.turnstile.server.security.NodeSecrets;
 import io.turnstile.transaction.OriginStatistics;
 import java.io.ByteArrayOutputStream;
@@ -94,6 +95,10 @@ final class Metrics {
         "cluster_voters_live",
         "Voters that answer the sequencer.",
         countMembers(status, member -> member.voter() && member.liveness() == Liveness.LIVE));
+    addGauge(
+        "cluster_zone_majority",
+        "1 if the nodes span several zones, and the loss of one would leave no majority of voters.",
+        ZoneMajority.find(status.members()).isPresent() ? 1 : 0);
     addGauge(
         "cluster_term",
         "The sequencer's term, counted from the last forced recovery.",
