@@ -96,6 +96,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The dashboard's health line and stale figures](dashboard.md)
 - [Advisory locks](advisory-locks.md)
 - [A lost explicit lock fails the commit](lock-epochs.md)
+- [Time zone rules are cluster data](time-zone-rules.md)
 - [Fencing a sequence that an open block has repositioned](sequence-fence.md)
 - [Seeing and ending sessions](session-activity.md)
 - [Stored expressions](stored-expressions.md)

@@ -8,7 +8,7 @@ for the entry that remained. Case mappings differ in the same way: JDK 17 has 1,
 
 **Fix.** Only the characters of Unicode 16 have a case or a class, whatever the JDK knows. No JDK after 25 was available to run this on.
 
-**Open.** Time zones. PostgreSQL has the same limit, and needs `REINDEX`. These designs were rejected without being built:
+**Time zones** stayed open until [the cluster stored their rules](time-zone-rules.md). PostgreSQL has the same limit, and needs `REINDEX`. These designs were rejected without being built:
 
 | Design | Why not |
 |---|---|
@@ -21,5 +21,5 @@ Shipped rules need indexes that record theirs, and a rebuild when those change.
 
 **Cost.** None.
 
-**Test.** `JdkDataTest.caseMappingsAreThoseOfUnicode16`, which can fail only on a later JDK, and the expected failure
+**Test.** `JdkDataTest.caseMappingsAreThoseOfUnicode16`, which can fail only on a later JDK, and
 `indexOnLocalTimeSurvivesAChangeOfZoneRules`.

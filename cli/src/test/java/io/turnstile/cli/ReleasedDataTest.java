@@ -316,6 +316,24 @@ final class ReleasedDataTest {
             Queries.queryLong(
                 connection, insert + "(1, '2030-06-02 06:00+00') RETURNING booking_id"))
         .isGreaterThan(701);
+
+    String plan =
+        "EXPLAIN SELECT * FROM bookings WHERE room = 1 AND starts_at AT TIME ZONE 'Europe/Berlin' = '2030-12-01 22:30'";
+    assertThat(explainQuery(connection, plan)).doesNotContain("bookings_local_time");
+    Queries.execute(connection, "ALTER SYSTEM REFRESH TIME ZONE RULES");
+    assertThat(explainQuery(connection, plan)).contains("bookings_local_time");
+    assertRefused(connection, insert + "(1, '2030-12-01 22:30+01')", "23505");
+  }
+
+  private static String explainQuery(Connection connection, String sql) throws SQLException {
+    var lines = new StringBuilder();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        lines.append(result.getString(1));
+      }
+    }
+    return lines.toString();
   }
 
   private static Connection connect(LocalCluster cluster, LocalNode node) throws Exception {

@@ -2,8 +2,8 @@ package io.turnstile.pgwire;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.type.BinaryFormat;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class ParameterTypes {
   }
 
   static @Nullable Object readValue(
-      MessageReader reader, SqlType type, boolean isBinary, ZoneId timeZone) {
+      MessageReader reader, SqlType type, boolean isBinary, SqlTimeZone timeZone) {
     int length = reader.readInt();
     if (length == -1) {
       return null;

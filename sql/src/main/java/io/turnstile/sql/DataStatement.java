@@ -13,9 +13,8 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.Transaction;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +41,7 @@ final class DataStatement implements SqlStatement {
   private final EngineServices services;
 
   /** Null for the session's zone at each execution. */
-  private final @Nullable ZoneId literalZone;
+  private final @Nullable SqlTimeZone literalZone;
 
   DataStatement(
       String text, List<Token> tokens, StatementCache.Entry entry, EngineServices services) {
@@ -59,7 +58,7 @@ final class DataStatement implements SqlStatement {
     }
   }
 
-  private DataStatement(DataStatement original, ZoneId literalZone) {
+  private DataStatement(DataStatement original, SqlTimeZone literalZone) {
     text = original.text;
     tokenCount = original.tokenCount;
     literals.addAll(original.literals);
@@ -70,7 +69,7 @@ final class DataStatement implements SqlStatement {
   }
 
   @Override
-  public SqlStatement withLiteralZone(ZoneId zone) {
+  public SqlStatement withLiteralZone(SqlTimeZone zone) {
     return literalZone != null ? this : new DataStatement(this, zone);
   }
 
@@ -128,7 +127,7 @@ final class DataStatement implements SqlStatement {
 
   @Override
   public StatementDescription describe(Transaction transaction) {
-    ZoneId zone = literalZone != null ? literalZone : ZoneOffset.UTC;
+    SqlTimeZone zone = literalZone != null ? literalZone : SqlTimeZone.UTC;
     return entry.getPlan(text, literals, zone, transaction, services.memoryPool()).description();
   }
 
@@ -327,7 +326,7 @@ final class DataStatement implements SqlStatement {
     }
   }
 
-  private ZoneId getLiteralZone(ExecutionContext context) {
+  private SqlTimeZone getLiteralZone(ExecutionContext context) {
     return literalZone != null ? literalZone : context.getTimeZone();
   }
 

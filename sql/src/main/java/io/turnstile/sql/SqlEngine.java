@@ -2,6 +2,7 @@ package io.turnstile.sql;
 
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.executor.ForeignKeyEnforcer;
 import io.turnstile.sql.expression.DeferredActions;
@@ -31,8 +32,13 @@ public final class SqlEngine {
         new EngineServices(
             transactionManager,
             new CounterAllocator(transactionManager),
+            new ClusterTimeZones(transactionManager),
             new MemoryPool(memoryBudget),
             this::runNested);
+  }
+
+  public ClusterTimeZones getTimeZones() {
+    return services.timeZones();
   }
 
   public MemoryPool getMemoryPool() {

@@ -1,7 +1,7 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.Transaction;
-import java.time.ZoneId;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public interface SqlStatement {
    * Returns the statement with its date and time literals read in {@code zone} at every execution.
    * A statement that already has such a zone keeps it.
    */
-  default SqlStatement withLiteralZone(ZoneId zone) {
+  default SqlStatement withLiteralZone(SqlTimeZone zone) {
     return this;
   }
 

@@ -6,9 +6,9 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,7 @@ final class StatementCache {
     StatementPlan getPlan(
         String text,
         List<Token> literals,
-        ZoneId literalZone,
+        SqlTimeZone literalZone,
         Transaction transaction,
         MemoryPool memoryPool) {
       List<StatementPlan> candidates = plans;

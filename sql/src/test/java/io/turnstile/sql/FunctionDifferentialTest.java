@@ -3,10 +3,10 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.sql.type.BinaryFormat;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -271,7 +271,7 @@ final class FunctionDifferentialTest {
                     .rows()
                     .getFirst()
                     .getFirst();
-            Object value = type.parseText(sample, ZoneOffset.UTC);
+            Object value = type.parseText(sample, SqlTimeZone.UTC);
             assertThat(HexFormat.of().formatHex(BinaryFormat.encode(type, value)))
                 .as(literal)
                 .isEqualTo(hex);

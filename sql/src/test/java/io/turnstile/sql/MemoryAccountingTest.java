@@ -9,9 +9,9 @@ import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.Transaction;
 import java.lang.management.ManagementFactory;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -146,7 +146,7 @@ final class MemoryAccountingTest {
     List<Token> literals =
         Lexer.tokenize(text, _ -> {}).stream().filter(token -> token.literalIndex() >= 0).toList();
     try (Transaction transaction = database.begin()) {
-      return entry.getPlan(text, literals, ZoneOffset.UTC, transaction, database.getMemoryPool());
+      return entry.getPlan(text, literals, SqlTimeZone.UTC, transaction, database.getMemoryPool());
     }
   }
 

@@ -188,7 +188,8 @@ class StatementLimitsTest {
   @Test
   void limitsTheWritesOfAStatementExceptCopyAndSchemaChanges() {
     var services =
-        new EngineServices(database.getTransactionManager(), null, database.getMemoryPool(), null);
+        new EngineServices(
+            database.getTransactionManager(), null, null, database.getMemoryPool(), null);
     byte[] value = new byte[1 << 20];
     Consumer<Frame> writeNineGibibytes =
         frame ->

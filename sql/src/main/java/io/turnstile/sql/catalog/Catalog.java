@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ public final class Catalog {
   /** The heap of a decoded entry, and of the codecs that a plan derives from it. */
   private static final long DECODED_BYTES_PER_STORED_BYTE = 8;
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** Takes the place of a counter ID in the keys of {@link #listPossibleReferrers}. */
   private static final long REFERENCES_COMPONENT = -1;
@@ -366,6 +367,12 @@ public final class Catalog {
     if (version == 3) {
       return upgradeChecks(markChangedExpressions(decodePadded(value, 2)));
     }
+    if (version == 4) {
+      CatalogEntry entry = ENTRY_CODEC.read(input);
+      return entry instanceof TableDefinition table
+          ? markDifferences(table, ChangedExpressions::dependedOnJdk)
+          : entry;
+    }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);
@@ -373,10 +380,7 @@ public final class Catalog {
     return ENTRY_CODEC.read(input);
   }
 
-  /**
-   * Marks an index as stale, and a check as not validated, if an earlier release can have computed
-   * other values for its expressions.
-   */
+  /** Converts an entry from before version 4. */
   private static CatalogEntry markChangedExpressions(CatalogEntry entry) {
     if (entry instanceof ViewDefinition view) {
       return view.withQueryText(ChangedExpressions.castNestedArraysInQuery(view.queryText()));
@@ -390,25 +394,37 @@ public final class Catalog {
         .forEach(column -> typesByColumnName.put(column.name(), column.getType()));
     var changes = new ChangedExpressions(typesByColumnName);
     return TableBuilder.modify(
+            markDifferences(
+                table, text -> changes.canDiffer(text) || ChangedExpressions.dependedOnJdk(text)),
+            builder -> builder.replaceExpressions(changes::castNestedArrays))
+        .withPendingIndexes(
+            table.pendingIndexes().stream()
+                .map(index -> index.withPredicate(index.predicate().map(changes::castNestedArrays)))
+                .toList());
+  }
+
+  /**
+   * Marks an index as stale, and a check as not validated, if an earlier release can have computed
+   * other values for its expressions.
+   */
+  private static TableDefinition markDifferences(
+      TableDefinition table, Predicate<String> canDiffer) {
+    return TableBuilder.modify(
             table,
             builder -> {
               Stream.concat(table.indexes().stream(), table.pendingIndexes().stream())
-                  .filter(index -> table.listExpressions(index).anyMatch(changes::canDiffer))
+                  .filter(index -> table.listExpressions(index).anyMatch(canDiffer))
                   .forEach(index -> builder.staleIndexIds().add(index.relationId()));
               for (int i = 0; i < table.checks().size(); i++) {
                 TableDefinition.Check check = table.checks().get(i);
-                if (table.isValidated(check.name()) && changes.canDiffer(check.expression())) {
+                if (table.isValidated(check.name()) && canDiffer.test(check.expression())) {
                   builder
                       .unvalidatedConstraints()
                       .add(TableDefinition.UnvalidatedConstraint.createUpgraded(check.name(), i));
                 }
               }
-              builder.replaceExpressions(changes::castNestedArrays);
             })
-        .withPendingIndexes(
-            table.pendingIndexes().stream()
-                .map(index -> index.withPredicate(index.predicate().map(changes::castNestedArrays)))
-                .toList());
+        .withPendingIndexes(table.pendingIndexes());
   }
 
   /**

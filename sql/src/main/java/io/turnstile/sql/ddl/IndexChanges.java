@@ -24,6 +24,7 @@ import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -240,6 +241,19 @@ final class IndexChanges {
             writer.putIndexEntry(frame, writer.getIndexes().get(position), row));
     requireNoDuplicates(table, index);
     publishIndex(tableName, index);
+  }
+
+  /** Computes the entries of a secondary index again. An unfinished one is dropped instead. */
+  void rebuildIndex(String tableName, IndexDefinition index) {
+    if (!index.isPublished()) {
+      dropIndex(tableName, index, false);
+      return;
+    }
+    IndexDefinition rebuilt = index.withRelationId(editor.allocateId()).toUnpublished();
+    editor.modifyTable(
+        tableName, builder -> Collections.replaceAll(builder.indexes(), index, rebuilt));
+    buildIndex(tableName, rebuilt);
+    catalog.deleteIndexEntries(index);
   }
 
   /** Scans a complete index, in which the duplicates of a unique key are adjacent. */

@@ -48,6 +48,7 @@ public final class SchemaChanges {
       case CommentOnObject comment -> new CommentChanges(editor).commentOnObject(comment);
       case CommentOnPart comment -> new CommentChanges(editor).commentOnPart(comment);
       case Drop drop -> dropObjects(drop, editor);
+      case SchemaStatement.RefreshTimeZoneRules _ -> TimeZoneRefresh.refreshRules(editor);
     }
     return getCommandTag(statement);
   }
@@ -68,6 +69,7 @@ public final class SchemaChanges {
       case ChangeOwner change -> "ALTER " + change.objectType();
       case CommentOnObject _, CommentOnPart _ -> "COMMENT";
       case Drop drop -> "DROP " + drop.objectType();
+      case SchemaStatement.RefreshTimeZoneRules _ -> "ALTER SYSTEM";
     };
   }
 

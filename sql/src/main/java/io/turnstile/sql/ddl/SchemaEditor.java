@@ -24,6 +24,7 @@ import io.turnstile.sql.parser.SchemaStatement.ObjectType;
 import io.turnstile.sql.planner.ExpressionResolver;
 import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.TablePlanner;
+import io.turnstile.sql.type.TimeZoneDatabase;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.util.Arrays;
@@ -75,6 +76,10 @@ public final class SchemaEditor {
 
   void fenceSequence(SequenceDefinition sequence, SequenceDefinition changed) {
     new SequenceAccess(transaction, services.counters(), context).fenceChange(sequence, changed);
+  }
+
+  TimeZoneDatabase readTimeZones() {
+    return services.timeZones().read(transaction);
   }
 
   void recordSuccessor(long counterId, long successorId) {

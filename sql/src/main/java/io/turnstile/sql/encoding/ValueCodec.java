@@ -1,5 +1,8 @@
 package io.turnstile.sql.encoding;
 
+import static io.turnstile.sql.type.ZigzagVarints.readSigned;
+import static io.turnstile.sql.type.ZigzagVarints.writeSigned;
+
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.SqlException;
@@ -100,14 +103,5 @@ public final class ValueCodec {
       elements[i] = input.readUnsignedByte() == 0 ? null : readValue(input, elementType);
     }
     return Arrays.asList(elements);
-  }
-
-  private static void writeSigned(BinaryWriter output, long value) {
-    output.writeVarLong((value << 1) ^ (value >> 63));
-  }
-
-  private static long readSigned(BinaryReader input) {
-    long zigzag = input.readVarLong();
-    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 }

@@ -9,7 +9,7 @@ import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.type.OutputStyle;
-import java.time.ZoneOffset;
+import io.turnstile.sql.type.SqlTimeZone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ public final class TableWriter {
 
   private static final byte[] EMPTY_VALUE = new byte[0];
   private static final List<OutputStyle> INTERVAL_STYLES =
-      List.of(OutputStyle.CANONICAL, new OutputStyle(ZoneOffset.UTC, true));
+      List.of(OutputStyle.CANONICAL, new OutputStyle(SqlTimeZone.UTC, true));
 
   /** A {@code CHECK} constraint over the constraint slots. */
   public record BoundCheck(String name, Expression condition) {}

@@ -1,5 +1,6 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.TransactionManager;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record EngineServices(
     TransactionManager transactionManager,
     CounterAllocator counters,
+    ClusterTimeZones timeZones,
     MemoryPool memoryPool,
     NestedStatementRunner nestedStatements) {
   /** Runs the statements that enforce foreign keys. */

@@ -6,7 +6,10 @@ import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.executor.UnicodeKeyFilter;
 import io.turnstile.sql.function.FunctionContext;
+import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.type.OutputStyle;
+import io.turnstile.sql.type.SqlTimeZone;
+import io.turnstile.sql.type.TimeZoneDatabase;
 import io.turnstile.transaction.Transaction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -46,6 +49,8 @@ public final class Frame implements AutoCloseable {
   private final PoolAccount memory;
   private final DeferredActions deferredActions;
   private FunctionContext functionContext;
+  private @Nullable FunctionContext zoneRulesContext;
+  private @Nullable TimeZoneDatabase timeZones;
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
@@ -96,6 +101,25 @@ public final class Frame implements AutoCloseable {
   /** Returns the context of functions and casts, which {@link #setOutputStyle} affects. */
   public FunctionContext getFunctionContext() {
     return functionContext;
+  }
+
+  FunctionContext getContextFor(ScalarFunction function) {
+    if (!(function.body() instanceof ScalarFunction.ZoneRulesBody)) {
+      return functionContext;
+    }
+    if (zoneRulesContext == null) {
+      zoneRulesContext =
+          new FixedStyleContext(
+              context, new OutputStyle(SqlTimeZone.UTC.withDatabase(this::getTimeZones), false));
+    }
+    return zoneRulesContext;
+  }
+
+  private TimeZoneDatabase getTimeZones() {
+    if (timeZones == null) {
+      timeZones = services.timeZones().read(transaction);
+    }
+    return timeZones;
   }
 
   /** Replaces the session's style until {@link #resetOutputStyle}. */

@@ -30,7 +30,8 @@ public final class Operations {
       if (function.volatility() == Volatility.VOLATILE) {
         frame.recordVolatileCall(function.name().equals("random"));
       }
-      return frame.reserveForResult(this, function.invoke(frame.getFunctionContext(), arguments));
+      return frame.reserveForResult(
+          this, function.invoke(frame.getContextFor(function), arguments));
     }
 
     @Override

@@ -7,12 +7,12 @@ import static io.turnstile.sql.type.SqlType.TEXT;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.Limits;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.Strings;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -108,7 +108,7 @@ final class ByteFunctions {
 
   private static Object decodeBytes(String text, String encoding) {
     return switch (Strings.toLowerCase(encoding)) {
-      case "hex" -> BYTEA.parseText("\\x" + text, ZoneOffset.UTC);
+      case "hex" -> BYTEA.parseText("\\x" + text, SqlTimeZone.UTC);
       case "base64" -> decodeBase64(WHITESPACE.matcher(text).replaceAll(""));
       case "escape" -> throw SqlException.createUnsupported("decode with the format escape");
       default -> throw createUnrecognizedEncoding(encoding);

@@ -1,7 +1,7 @@
 package io.turnstile.sql.function;
 
 import io.turnstile.sql.type.Collation;
-import io.turnstile.sql.type.UnicodeRepertoire;
+import io.turnstile.sql.type.UnicodeData;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,10 +28,8 @@ final class CharacterClasses {
     var members = new BitSet();
     // PostgreSQL's control characters do not depend on the collation.
     int maxCodePoint = key.name.equals("cntrl") ? 0xFF : key.collation.getMaxCodePoint();
-    IntStream.rangeClosed(0, maxCodePoint)
-        .filter(UnicodeRepertoire::containsCodePoint)
-        .filter(getPredicate(key.name))
-        .forEach(members::set);
+    IntStream.rangeClosed(0, maxCodePoint).filter(getPredicate(key.name)).forEach(members::set);
+
     return members;
   }
 
@@ -40,29 +38,12 @@ final class CharacterClasses {
       case "ascii" -> codePoint -> codePoint <= 0x7F;
       case "digit" -> codePoint -> codePoint >= '0' && codePoint <= '9';
       case "xdigit" -> getPredicate("ascii").and(codePoint -> Character.digit(codePoint, 16) >= 0);
-      case "alnum" -> Collation.DEFAULT::isAlphanumeric;
+      case "alnum", "upper", "lower", "space", "print" ->
+          codePoint -> UnicodeData.isInClass(name, codePoint);
       case "alpha" -> getPredicate("alnum").and(getPredicate("digit").negate());
       case "word" -> getPredicate("alnum").or(codePoint -> codePoint == '_');
-      case "upper" ->
-          codePoint ->
-              Character.isUpperCase(codePoint) || Character.toLowerCase(codePoint) != codePoint;
-      case "lower" ->
-          codePoint ->
-              Character.isLowerCase(codePoint) || Character.toUpperCase(codePoint) != codePoint;
       case "blank" -> codePoint -> codePoint == ' ' || codePoint == '\t';
       case "cntrl" -> Character::isISOControl;
-      case "space" ->
-          codePoint -> Character.isWhitespace(codePoint) && (codePoint < 0x1C || codePoint > 0x1F);
-      case "print" ->
-          codePoint ->
-              switch (Character.getType(codePoint)) {
-                case Character.UNASSIGNED,
-                    Character.CONTROL,
-                    Character.LINE_SEPARATOR,
-                    Character.PARAGRAPH_SEPARATOR ->
-                    false;
-                default -> true;
-              };
       case "graph" -> getPredicate("print").and(getPredicate("space").negate());
       case "punct" -> getPredicate("graph").and(getPredicate("alnum").negate());
       default -> throw RegexTranslator.createSyntaxError("invalid character class");

@@ -1,5 +1,6 @@
 package io.turnstile.sql.function;
 
+import static io.turnstile.sql.function.FunctionRegistry.getArgument;
 import static io.turnstile.sql.type.SqlType.DATE;
 import static io.turnstile.sql.type.SqlType.FLOAT8;
 import static io.turnstile.sql.type.SqlType.INTERVAL;
@@ -13,6 +14,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.Interval;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
 import io.turnstile.sql.type.TimeField;
@@ -20,8 +22,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Set;
@@ -70,31 +70,32 @@ final class DateTimeFields {
         DATE,
         FLOAT8,
         (String field, Long date) ->
-            extractField(TIMESTAMP, field, DateTimes.convertDateToTimestamp(date), ZoneOffset.UTC)
+            extractField(TIMESTAMP, field, DateTimes.convertDateToTimestamp(date), SqlTimeZone.UTC)
                 .doubleValue());
     registry.add(
         "date_trunc",
         TEXT,
         TIMESTAMP,
         TIMESTAMP,
-        (String field, Long value) -> truncateTimestamp(field, value, ZoneOffset.UTC));
+        (String field, Long value) -> truncateTimestamp(field, value, SqlTimeZone.UTC));
     registry.addZoned(
         "date_trunc", TEXT, TIMESTAMPTZ, TIMESTAMPTZ, DateTimeFields::truncateTimestamp);
     registry.addUnsupported("date_trunc", TEXT, INTERVAL);
-    registry.add(
+    registry.addWithZoneName(
         "date_trunc",
-        TEXT,
+        List.of(TEXT, TIMESTAMPTZ, TEXT),
         TIMESTAMPTZ,
-        TEXT,
-        TIMESTAMPTZ,
-        (String field, Long value, String zone) ->
-            DateTimes.isInfinite(value)
-                ? value
-                : truncateTimestamp(field, value, DateTimeOperators.getZone(zone)));
+        (context, arguments) ->
+            DateTimes.isInfinite(getArgument(arguments, 1))
+                ? arguments[1]
+                : truncateTimestamp(
+                    getArgument(arguments, 0),
+                    getArgument(arguments, 1),
+                    DateTimeOperators.getZone(getArgument(arguments, 2), context)));
   }
 
   private static BigDecimal extractField(
-      SqlType type, String fieldName, Object value, ZoneId sessionZone) {
+      SqlType type, String fieldName, Object value, SqlTimeZone sessionZone) {
     String name = Strings.toLowerCase(fieldName);
     if (value instanceof Interval interval) {
       return extractIntervalField(name, interval);
@@ -186,7 +187,7 @@ final class DateTimeFields {
     };
   }
 
-  private static long truncateTimestamp(String fieldName, Long timestamp, ZoneId zone) {
+  private static long truncateTimestamp(String fieldName, Long timestamp, SqlTimeZone zone) {
     if (DateTimes.isInfinite(timestamp)) {
       return timestamp;
     }

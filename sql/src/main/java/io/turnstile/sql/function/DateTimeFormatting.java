@@ -7,10 +7,9 @@ import static io.turnstile.sql.type.SqlType.TIMESTAMPTZ;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.Limits;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.Strings;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
@@ -40,12 +39,12 @@ final class DateTimeFormatting {
         TIMESTAMP,
         TEXT,
         TEXT,
-        (Long value, String template, ZoneId _) ->
-            formatTimestamp(value, template, ZoneOffset.UTC));
+        (Long value, String template, SqlTimeZone _) ->
+            formatTimestamp(value, template, SqlTimeZone.UTC));
     registry.addZoned("to_char", TIMESTAMPTZ, TEXT, TEXT, DateTimeFormatting::formatTimestamp);
   }
 
-  private static @Nullable String formatTimestamp(Long value, String template, ZoneId zone) {
+  private static @Nullable String formatTimestamp(Long value, String template, SqlTimeZone zone) {
     long timestamp = DateTimes.convertToLocal(value, zone);
     if (DateTimes.isInfinite(timestamp) || template.isEmpty()) {
       return null;

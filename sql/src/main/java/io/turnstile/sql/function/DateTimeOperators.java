@@ -1,5 +1,6 @@
 package io.turnstile.sql.function;
 
+import static io.turnstile.sql.function.FunctionRegistry.getArgument;
 import static io.turnstile.sql.type.SqlType.BOOL;
 import static io.turnstile.sql.type.SqlType.DATE;
 import static io.turnstile.sql.type.SqlType.FLOAT8;
@@ -14,11 +15,11 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.Interval;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TimeZones;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 
@@ -37,7 +38,7 @@ final class DateTimeOperators {
               addInterval(
                   type == DATE ? DateTimes.convertDateToTimestamp(value) : value,
                   interval,
-                  ZoneOffset.UTC);
+                  SqlTimeZone.UTC);
       registry.add("+", type, INTERVAL, TIMESTAMP, addition);
       registry.add(
           "+",
@@ -58,13 +59,13 @@ final class DateTimeOperators {
         INTERVAL,
         TIMESTAMPTZ,
         TIMESTAMPTZ,
-        (Interval interval, Long value, ZoneId zone) -> addInterval(value, interval, zone));
+        (Interval interval, Long value, SqlTimeZone zone) -> addInterval(value, interval, zone));
     registry.addZoned(
         "-",
         TIMESTAMPTZ,
         INTERVAL,
         TIMESTAMPTZ,
-        (Long value, Interval interval, ZoneId zone) ->
+        (Long value, Interval interval, SqlTimeZone zone) ->
             addInterval(value, interval.negate(), zone));
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry.add("-", type, type, INTERVAL, DateTimeOperators::subtractTimestamps);
@@ -90,18 +91,20 @@ final class DateTimeOperators {
         INTERVAL,
         (Double factor, Interval interval) -> interval.multiply(factor));
     registry.add("/", INTERVAL, FLOAT8, INTERVAL, DateTimeOperators::divideInterval);
-    registry.add(
+    registry.addWithZoneName(
         "timezone",
-        TEXT,
-        TIMESTAMPTZ,
+        List.of(TEXT, TIMESTAMPTZ),
         TIMESTAMP,
-        (String zone, Long value) -> DateTimes.convertToLocal(value, getZone(zone)));
-    registry.add(
+        (context, arguments) ->
+            DateTimes.convertToLocal(
+                getArgument(arguments, 1), getZone(getArgument(arguments, 0), context)));
+    registry.addWithZoneName(
         "timezone",
-        TEXT,
-        TIMESTAMP,
+        List.of(TEXT, TIMESTAMP),
         TIMESTAMPTZ,
-        (String zone, Long value) -> DateTimes.convertToUtc(value, getZone(zone)));
+        (context, arguments) ->
+            DateTimes.convertToUtc(
+                getArgument(arguments, 1), getZone(getArgument(arguments, 0), context)));
     registry.add(
         "timezone",
         INTERVAL,
@@ -148,7 +151,7 @@ final class DateTimeOperators {
     registry.addUnsupported("timezone", TEXT, TIME);
   }
 
-  private static ZoneOffset getOffset(Interval zone) {
+  private static SqlTimeZone getOffset(Interval zone) {
     if (zone.months() != 0 || zone.days() != 0) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -158,12 +161,12 @@ final class DateTimeOperators {
     if (Math.abs(seconds) > ZoneOffset.MAX.getTotalSeconds()) {
       throw SqlException.createUnsupported("a time zone offset above 18 hours");
     }
-    return ZoneOffset.ofTotalSeconds((int) seconds);
+    return SqlTimeZone.UTC.withOffset(ZoneOffset.ofTotalSeconds((int) seconds));
   }
 
   private static long combineDateAndTime(Long date, Long time) {
     return addInterval(
-        DateTimes.convertDateToTimestamp(date), new Interval(0, 0, time), ZoneOffset.UTC);
+        DateTimes.convertDateToTimestamp(date), new Interval(0, 0, time), SqlTimeZone.UTC);
   }
 
   private static long addDays(long date, long days) {
@@ -171,7 +174,7 @@ final class DateTimeOperators {
   }
 
   /** Adds months and then days on the local calendar, and then the elapsed time. */
-  private static long addInterval(Long timestamp, Interval interval, ZoneId zone) {
+  private static long addInterval(Long timestamp, Interval interval, SqlTimeZone zone) {
     if (DateTimes.isInfinite(timestamp)) {
       return timestamp;
     }
@@ -190,7 +193,7 @@ final class DateTimeOperators {
   }
 
   private static long shiftDate(
-      long timestamp, ZoneId zone, java.util.function.UnaryOperator<LocalDate> shift) {
+      long timestamp, SqlTimeZone zone, java.util.function.UnaryOperator<LocalDate> shift) {
     long local = DateTimes.convertToLocal(timestamp, zone);
     LocalDate date = shift.apply(DateTimes.toLocalDate(DateTimes.convertTimestampToDate(local)));
     long midnight = DateTimes.convertDateToTimestamp(DateTimes.fromLocalDate(date));
@@ -243,8 +246,8 @@ final class DateTimeOperators {
     }
   }
 
-  static ZoneId getZone(String name) {
-    return TimeZones.findByAbbreviationOrName(name)
+  static SqlTimeZone getZone(String name, FunctionContext context) {
+    return TimeZones.findByAbbreviationOrName(name, context.getTimeZone())
         .orElseThrow(() -> TimeZones.createUnrecognized(name));
   }
 }

@@ -6,9 +6,9 @@ import static io.turnstile.sql.type.SqlType.TIMESTAMPTZ;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.type.DateTimes;
+import io.turnstile.sql.type.SqlTimeZone;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
@@ -32,14 +32,14 @@ final class DateTimeTemplates {
         TEXT,
         TEXT,
         DATE,
-        (String text, String template, ZoneId _) ->
+        (String text, String template, SqlTimeZone _) ->
             DateTimes.convertTimestampToDate(parseTimestamp(text, template)));
     registry.addZoned(
         "to_timestamp",
         TEXT,
         TEXT,
         TIMESTAMPTZ,
-        (String text, String template, ZoneId zone) ->
+        (String text, String template, SqlTimeZone zone) ->
             DateTimes.convertToUtc(parseTimestamp(text, template), zone));
   }
 

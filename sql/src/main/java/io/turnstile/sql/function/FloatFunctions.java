@@ -10,6 +10,7 @@ import io.turnstile.sql.type.Numbers;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
+import org.hipparchus.util.FastMath;
 
 /** Arithmetic on {@code real} and {@code float8}, where overflow and underflow are errors. */
 final class FloatFunctions {
@@ -53,10 +54,14 @@ final class FloatFunctions {
     registry.add(
         "sign", FLOAT8, FLOAT8, (Double value) -> value > 0 ? 1.0 : value < 0 ? -1.0 : 0.0);
     registry.add("sqrt", FLOAT8, FLOAT8, FloatFunctions::computeSquareRoot);
-    registry.add("exp", FLOAT8, FLOAT8, (Double value) -> checkRange(Math.exp(value), value, 1));
-    registry.add("ln", FLOAT8, FLOAT8, (Double value) -> Math.log(checkLogarithmArgument(value)));
+    // The results of java.lang.Math differ between JDKs and processors, and these can be index
+    // keys.
     registry.add(
-        "log", FLOAT8, FLOAT8, (Double value) -> Math.log10(checkLogarithmArgument(value)));
+        "exp", FLOAT8, FLOAT8, (Double value) -> checkRange(FastMath.exp(value), value, 1));
+    registry.add(
+        "ln", FLOAT8, FLOAT8, (Double value) -> FastMath.log(checkLogarithmArgument(value)));
+    registry.add(
+        "log", FLOAT8, FLOAT8, (Double value) -> FastMath.log10(checkLogarithmArgument(value)));
     registry.addAlias("log10", "log");
     registry.add("pi", List.of(), FLOAT8, IMMUTABLE, (_, _) -> Math.PI);
   }
@@ -82,7 +87,7 @@ final class FloatFunctions {
     if (base == 1 || (base == -1 && exponent.isInfinite())) {
       return 1;
     }
-    return checkRange(Math.pow(base, exponent), base, exponent);
+    return checkRange(FastMath.pow(base, exponent), base, exponent);
   }
 
   private static double computeSquareRoot(Double value) {

@@ -3,7 +3,7 @@ package io.turnstile.sql.function;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.type.OutputStyle;
-import java.time.ZoneId;
+import io.turnstile.sql.type.SqlTimeZone;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public interface FunctionContext {
   OutputStyle getOutputStyle();
 
-  default ZoneId getTimeZone() {
+  default SqlTimeZone getTimeZone() {
     return getOutputStyle().timeZone();
   }
 

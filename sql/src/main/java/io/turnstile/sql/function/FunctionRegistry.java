@@ -5,8 +5,8 @@ import static io.turnstile.sql.function.Volatility.STABLE;
 import static io.turnstile.sql.type.SqlType.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -105,7 +105,7 @@ final class FunctionRegistry {
 
   /** Registers a stable function whose third Java parameter is the session's time zone. */
   <A, B> void addZoned(
-      String name, SqlType first, SqlType second, SqlType result, Ternary<A, B, ZoneId> body) {
+      String name, SqlType first, SqlType second, SqlType result, Ternary<A, B, SqlTimeZone> body) {
     add(
         name,
         List.of(first, second),
@@ -114,6 +114,12 @@ final class FunctionRegistry {
         (context, arguments) ->
             body.apply(
                 getArgument(arguments, 0), getArgument(arguments, 1), context.getTimeZone()));
+  }
+
+  /** Registers an immutable function that has the name of a zone as an argument. */
+  void addWithZoneName(
+      String name, List<SqlType> parameters, SqlType result, ScalarFunction.ZoneRulesBody body) {
+    add(name, parameters, result, IMMUTABLE, body);
   }
 
   /** Registers an overload that PostgreSQL would choose, so that no other one is chosen instead. */

@@ -9,10 +9,9 @@ import static io.turnstile.sql.type.SqlType.TIMESTAMPTZ;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.Interval;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import java.time.LocalDate;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class IntervalFunctions {
         TIMESTAMP,
         TIMESTAMP,
         INTERVAL,
-        (Long end, Long start) -> computeAge(end, start, ZoneOffset.UTC));
+        (Long end, Long start) -> computeAge(end, start, SqlTimeZone.UTC));
     registry.addZoned("age", TIMESTAMPTZ, TIMESTAMPTZ, INTERVAL, IntervalFunctions::computeAge);
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry.add(
@@ -61,12 +60,12 @@ final class IntervalFunctions {
     long localNow =
         DateTimes.convertToLocal(context.getTransactionTimestamp(), context.getTimeZone());
     long midnight = DateTimes.convertDateToTimestamp(DateTimes.convertTimestampToDate(localNow));
-    ZoneId zone = type == TIMESTAMPTZ ? context.getTimeZone() : ZoneOffset.UTC;
+    SqlTimeZone zone = type == TIMESTAMPTZ ? context.getTimeZone() : SqlTimeZone.UTC;
     return computeAge(DateTimes.convertToUtc(midnight, zone), start, zone);
   }
 
   /** Subtracts field by field, and borrows days from the month of the earlier timestamp. */
-  private static Interval computeAge(Long end, Long start, ZoneId zone) {
+  private static Interval computeAge(Long end, Long start, SqlTimeZone zone) {
     if (DateTimes.isInfinite(end) || DateTimes.isInfinite(start)) {
       throw SqlException.createUnsupported("the age of an infinite value");
     }

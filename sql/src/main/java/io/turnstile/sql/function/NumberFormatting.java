@@ -4,9 +4,9 @@ import static io.turnstile.sql.type.SqlType.NUMERIC;
 import static io.turnstile.sql.type.SqlType.TEXT;
 
 import io.turnstile.sql.SqlException;
+import io.turnstile.sql.type.SqlTimeZone;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.ZoneId;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,7 +30,7 @@ final class NumberFormatting {
         NUMERIC,
         TEXT,
         TEXT,
-        (BigDecimal value, String template, ZoneId _) -> formatNumber(value, template));
+        (BigDecimal value, String template, SqlTimeZone _) -> formatNumber(value, template));
   }
 
   private static String formatNumber(BigDecimal value, String template) {

@@ -23,6 +23,10 @@ public record ScalarFunction(
     @Nullable Object apply(FunctionContext context, @Nullable Object[] arguments);
   }
 
+  /** Its result can be a stored key, so its context has the transaction's time zone rules. */
+  @FunctionalInterface
+  public interface ZoneRulesBody extends Body {}
+
   public @Nullable Object invoke(FunctionContext context, @Nullable Object[] arguments) {
     if (isStrict) {
       for (Object argument : arguments) {

@@ -80,6 +80,11 @@ public final class SystemFunctions {
     addStable(
         registry, TEXT, _ -> "PostgreSQL " + SERVER_VERSION + " compatible (Turnstile)", "version");
     addStable(registry, BOOL, _ -> false, "pg_is_in_recovery");
+    addStable(
+        registry,
+        TEXT,
+        context -> context.getTimeZone().database().get().getVersion(),
+        "time_zone_rules_version");
     registry.add(
         "clock_timestamp",
         List.of(),

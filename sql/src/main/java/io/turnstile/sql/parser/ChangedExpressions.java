@@ -13,6 +13,7 @@ import io.turnstile.sql.parser.ExpressionSyntax.Quantified;
 import io.turnstile.sql.parser.ExpressionSyntax.Row;
 import io.turnstile.sql.parser.ExpressionSyntax.TypeCast;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.sql.type.TimeZones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -25,12 +26,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the expressions of one table that can have had other values before catalog version 4.
- * It reads only the syntax and the column types, and reports a change if those leave it open.
+ * Recognizes the expressions of one table that can have had other values in an earlier catalog
+ * version. It reads only the syntax and the column types, and reports a change if those leave it
+ * open.
  */
 public final class ChangedExpressions {
   /** Avoids parsing most expressions each time that their table is decoded. */
   private static final Pattern CANDIDATE = Pattern.compile("(?i)~|regexp_replace|in\\b");
+
+  private static final Pattern JDK_CANDIDATE =
+      Pattern.compile("(?i)zone|date_trunc|exp|ln|log|pow|\\^");
+  private static final Set<String> APPROXIMATIONS =
+      Set.of("exp", "ln", "log", "log10", "pow", "power", "^");
 
   private static final Pattern ARRAY_KEYWORD = Pattern.compile("(?i)array\\b");
   private static final Pattern ARRAY_FUNCTION =
@@ -57,7 +64,7 @@ public final class ChangedExpressions {
     this.typesByColumnName = typesByColumnName;
   }
 
-  /** Returns whether an earlier release can have computed another value for {@code expression}. */
+  /** Returns whether {@code expression} can have had another value before catalog version 4. */
   public boolean canDiffer(String expression) {
     if (!CANDIDATE.matcher(expression).find()) {
       return false;
@@ -70,6 +77,49 @@ public final class ChangedExpressions {
                     ? canListDiffer(list)
                     : listNodes(findPattern(node))
                         .anyMatch(part -> canPatternDiffer(part, hasAsciiClasses)));
+  }
+
+  /** Returns whether the value of {@code expression} can depend on the rules of a region. */
+  public static boolean usesZoneRules(String expression) {
+    return listJdkCandidates(expression).anyMatch(ChangedExpressions::namesRegion);
+  }
+
+  /** Returns whether, before catalog version 5, the value could depend on the writer's JDK. */
+  public static boolean dependedOnJdk(String expression) {
+    return listJdkCandidates(expression)
+        .anyMatch(node -> namesRegion(node) || approximatesColumn(node));
+  }
+
+  private static Stream<ExpressionSyntax> listJdkCandidates(String expression) {
+    return listNodes(
+        JDK_CANDIDATE.matcher(expression).find()
+            ? parseIfValid(new TextRewriter(expression))
+            : null);
+  }
+
+  private static boolean namesRegion(ExpressionSyntax node) {
+    return node instanceof FunctionCall call
+        && switch (call.name() + "/" + call.arguments().size()) {
+          case "timezone/2" -> canBeRegion(call.arguments().getFirst());
+          case "date_trunc/3" -> canBeRegion(call.arguments().getLast());
+          default -> false;
+        };
+  }
+
+  private static boolean canBeRegion(ExpressionSyntax zone) {
+    return switch (zone) {
+      case TypeCast cast when cast.type().builtInType() == SqlType.INTERVAL -> false;
+      case TypeCast cast when cast.type().builtInType() == SqlType.TEXT ->
+          canBeRegion(cast.operand());
+      case Literal literal -> !TimeZones.isFixedOffset(literal.text());
+      default -> true;
+    };
+  }
+
+  private static boolean approximatesColumn(ExpressionSyntax node) {
+    return ((node instanceof FunctionCall call && APPROXIMATIONS.contains(call.name()))
+            || (node instanceof Operator operator && APPROXIMATIONS.contains(operator.name())))
+        && listNodes(node).anyMatch(ColumnReference.class::isInstance);
   }
 
   /**

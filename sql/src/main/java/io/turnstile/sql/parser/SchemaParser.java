@@ -34,7 +34,10 @@ final class SchemaParser {
   SchemaStatement parseSchemaStatement() {
     return switch (tokens.next().text()) {
       case "create" -> parseCreate();
-      case "alter" -> parseAlter(parseObjectType("ALTER"));
+      case "alter" ->
+          tokens.accept("system", "refresh", "time", "zone", "rules")
+              ? new SchemaStatement.RefreshTimeZoneRules()
+              : parseAlter(parseObjectType("ALTER"));
       case "drop" -> parseDrop(parseObjectType("DROP"));
       case "comment" -> parseComment();
       default -> parseTruncate();

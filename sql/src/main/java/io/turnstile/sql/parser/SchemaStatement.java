@@ -15,6 +15,8 @@ public sealed interface SchemaStatement extends Statement {
   record AlterTable(String name, boolean isIfExists, List<TableAction> actions)
       implements SchemaStatement {}
 
+  record RefreshTimeZoneRules() implements SchemaStatement {}
+
   record CreateIndex(
       @Nullable String name,
       String tableName,

@@ -3,8 +3,8 @@ package io.turnstile.sql.parser;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.Token.Kind;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -194,7 +194,7 @@ public final class TokenStream {
     if (peek().kind() != Kind.INT4 && peek().kind() != Kind.INT8 && peek().kind() != Kind.NUMERIC) {
       throw createSyntaxError();
     }
-    return (Long) SqlType.INT8.parseText(sign + next().text(), ZoneOffset.UTC);
+    return (Long) SqlType.INT8.parseText(sign + next().text(), SqlTimeZone.UTC);
   }
 
   public <T> List<T> parseList(Supplier<T> elementParser) {

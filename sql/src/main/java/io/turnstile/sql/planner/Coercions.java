@@ -13,9 +13,9 @@ import io.turnstile.sql.systemcatalog.CatalogFunctions;
 import io.turnstile.sql.type.Cast;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.Casts;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +91,7 @@ final class Coercions {
             case Leaves.Constant constant ->
                 new Leaves.Constant(
                     constant.value() instanceof String text
-                        ? state.countValue(type.parseText(text, ZoneOffset.UTC))
+                        ? state.countValue(type.parseText(text, SqlTimeZone.UTC))
                         : null,
                     type);
             default -> null;

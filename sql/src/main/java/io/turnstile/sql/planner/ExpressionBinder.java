@@ -42,8 +42,8 @@ import io.turnstile.sql.parser.ExpressionSyntax.TypeCast;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.Collation;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -224,7 +224,7 @@ record ExpressionBinder(
           default -> SqlType.UNKNOWN;
         };
     return isStored || literal.literalIndex() < 0
-        ? new Constant(state.countValue(type.parseText(literal.text(), ZoneOffset.UTC)), type)
+        ? new Constant(state.countValue(type.parseText(literal.text(), SqlTimeZone.UTC)), type)
         : state.bindLiteral(literal.literalIndex(), literal.text(), type);
   }
 

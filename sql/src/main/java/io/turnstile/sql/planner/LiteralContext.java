@@ -3,10 +3,9 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.type.EnumType;
 import io.turnstile.sql.type.OutputStyle;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Optional;
 
 /**
@@ -15,16 +14,16 @@ import java.util.Optional;
  * @param timeZone the zone of a {@code timestamptz} without an offset
  * @param relabeledEnum an enum whose labels replace those of the same rank in the catalog's version
  */
-public record LiteralContext(ZoneId timeZone, Optional<EnumType> relabeledEnum) {
+public record LiteralContext(SqlTimeZone timeZone, Optional<EnumType> relabeledEnum) {
   /** For text that the catalog already holds. */
-  public static final LiteralContext STORED = ofTimeZone(ZoneOffset.UTC);
+  public static final LiteralContext STORED = ofTimeZone(SqlTimeZone.UTC);
 
-  public static LiteralContext ofTimeZone(ZoneId timeZone) {
+  public static LiteralContext ofTimeZone(SqlTimeZone timeZone) {
     return new LiteralContext(timeZone, Optional.empty());
   }
 
   public static LiteralContext ofRelabeledEnum(EnumType type) {
-    return new LiteralContext(ZoneOffset.UTC, Optional.of(type));
+    return new LiteralContext(SqlTimeZone.UTC, Optional.of(type));
   }
 
   /** Returns the spelling of {@code text} that has the same value in every session. */

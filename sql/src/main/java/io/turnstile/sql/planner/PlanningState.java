@@ -23,9 +23,8 @@ import io.turnstile.sql.parser.SyntaxComparison;
 import io.turnstile.sql.systemcatalog.SystemCatalog;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.CastContext;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -109,7 +108,7 @@ final class PlanningState {
   private @Nullable ViewAnalyzer viewAnalyzer;
   private @Nullable TypeAnnotator typeAnnotator;
   private boolean hasTypedLists;
-  private ZoneId literalZone = ZoneOffset.UTC;
+  private SqlTimeZone literalZone = SqlTimeZone.UTC;
   private boolean isLiteralZonePinned;
   private int viewDepth;
   private int systemCatalogSlot = -1;
@@ -504,7 +503,7 @@ final class PlanningState {
   }
 
   /** Sets the zone of the {@code timestamptz} literals without an offset. */
-  void setLiteralZone(ZoneId zone) {
+  void setLiteralZone(SqlTimeZone zone) {
     literalZone = zone;
   }
 
@@ -516,7 +515,7 @@ final class PlanningState {
   }
 
   /** Returns null if the plan is valid in every time zone. */
-  @Nullable ZoneId findPinnedZone() {
+  @Nullable SqlTimeZone findPinnedZone() {
     return isLiteralZonePinned ? literalZone : null;
   }
 
@@ -623,7 +622,7 @@ final class PlanningState {
     if (expression instanceof Leaves.BoundLiteral literal
         && !Coercions.dependsOnTimeZone(literal.type())) {
       pinLiteral(literal.literalIndex());
-      return literal.type().parseText(literal.text(), ZoneOffset.UTC);
+      return literal.type().parseText(literal.text(), SqlTimeZone.UTC);
     }
     return expression instanceof Leaves.Constant constant ? constant.value() : null;
   }
@@ -640,7 +639,7 @@ final class PlanningState {
     return Coercions.dependsOnTimeZone(literal.type())
         ? "in the session's time zone: " + literal.text()
         : new Leaves.Constant(
-                literal.type().parseText(literal.text(), ZoneOffset.UTC), literal.type())
+                literal.type().parseText(literal.text(), SqlTimeZone.UTC), literal.type())
             .getLabel();
   }
 

@@ -15,11 +15,10 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.transaction.Transaction;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -43,7 +42,7 @@ public record StatementPlan(
     StatementDescription description,
     List<PlannedLiteral> literals,
     List<Token> pinnedLiterals,
-    @Nullable ZoneId pinnedZone,
+    @Nullable SqlTimeZone pinnedZone,
     List<Catalog.Dependency> dependencies,
     int slotCount,
     boolean shouldDeferWrites,
@@ -59,7 +58,7 @@ public record StatementPlan(
           literal,
           Coercions.dependsOnTimeZone(literal.type())
               ? null
-              : literal.type().parseText(literal.text(), ZoneOffset.UTC));
+              : literal.type().parseText(literal.text(), SqlTimeZone.UTC));
     }
   }
 
@@ -71,7 +70,7 @@ public record StatementPlan(
       String text,
       List<Token> tokens,
       List<SqlType> parameterTypes,
-      ZoneId literalZone,
+      SqlTimeZone literalZone,
       Transaction transaction,
       LongConsumer memoryAccount) {
     Statement statement = Parser.parseStatement(text, tokens).statement();
@@ -134,7 +133,7 @@ public record StatementPlan(
   }
 
   /** Returns whether the plan can serve a statement with these literals. */
-  public boolean acceptsLiterals(List<Token> literalTokens, ZoneId literalZone) {
+  public boolean acceptsLiterals(List<Token> literalTokens, SqlTimeZone literalZone) {
     for (Token pinned : pinnedLiterals) {
       if (!pinned.text().equals(literalTokens.get(pinned.literalIndex()).text())) {
         return false;
@@ -144,7 +143,7 @@ public record StatementPlan(
   }
 
   /** Stores the values of {@code literalTokens} in their slots, parsing only those that changed. */
-  public void bindLiterals(List<Token> literalTokens, ZoneId timeZone, Frame frame) {
+  public void bindLiterals(List<Token> literalTokens, SqlTimeZone timeZone, Frame frame) {
     @Nullable Object[] slots = frame.getSlots();
     for (PlannedLiteral planned : literals) {
       Leaves.BoundLiteral literal = planned.literal;

@@ -8,9 +8,9 @@ import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.TextRewriter;
 import io.turnstile.sql.type.CastContext;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -113,7 +113,7 @@ final class TypeAnnotator {
     if (level == Level.LITERAL_VALUES || coercion.isWritten) {
       return Identifiers.quoteLiteral(text);
     } else if (coercion.target == SqlType.BOOL) {
-      return SqlType.BOOL.parseText(text, ZoneOffset.UTC).toString();
+      return SqlType.BOOL.parseText(text, SqlTimeZone.UTC).toString();
     }
     return coercion.target == SqlType.INT4 && !text.startsWith("-")
         ? text

@@ -6,9 +6,9 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
 import io.turnstile.sql.type.Interval;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -251,7 +251,7 @@ final class CommandParser {
   }
 
   private String parseIntervalOffset() {
-    var offset = (Interval) SqlType.INTERVAL.parseText(stream.parseString(), ZoneOffset.UTC);
+    var offset = (Interval) SqlType.INTERVAL.parseText(stream.parseString(), SqlTimeZone.UTC);
     stream.accept("hour", "to", "minute");
     if (offset.months() != 0 || offset.days() != 0) {
       throw new SqlException(

@@ -13,11 +13,11 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.OutputStyle;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -356,7 +356,7 @@ public final class Session implements AutoCloseable {
     return context.getSettings().getOutputStyle();
   }
 
-  public ZoneId getTimeZone() {
+  public SqlTimeZone getTimeZone() {
     return context.getTimeZone();
   }
 

@@ -6,6 +6,7 @@ import io.turnstile.sql.activity.SingleNode;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.expression.AllocationAccount;
 import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.Map;
@@ -21,6 +22,9 @@ public final class SessionFactory {
   private final SessionRegistry registry;
   private final Optional<Duration> minLoggedDuration;
   private final LeaseMonitor leaseMonitor;
+
+  /** Shared, so that the zones of all sessions can be equal, and share plans. */
+  private final SqlTimeZone defaultZone;
 
   /** Creates the factory of an engine that belongs to no cluster. */
   public SessionFactory(SqlEngine engine, TransactionManager transactionManager) {
@@ -48,6 +52,7 @@ public final class SessionFactory {
     this.minLoggedDuration = minLoggedDuration;
     this.leaseMonitor = leaseMonitor;
     this.engine = engine;
+    defaultZone = SqlTimeZone.UTC.withDatabase(engine.getTimeZones()::getRecent);
     this.transactionManager = transactionManager;
     largeValuePool = AllocationAccount.createShare(engine.getMemoryPool());
     conflictDescriber = new ConflictDescriber(transactionManager);
@@ -77,7 +82,13 @@ public final class SessionFactory {
   public Session openSession(
       String userName, Role role, Map<String, String> startupSettings, ClientConnection client) {
     var settings =
-        new Settings(userName, role, minLoggedDuration, startupSettings, engine.getMemoryPool());
+        new Settings(
+            userName,
+            role,
+            minLoggedDuration,
+            startupSettings,
+            engine.getMemoryPool(),
+            defaultZone);
     var context =
         new StatementContext(
             userName,

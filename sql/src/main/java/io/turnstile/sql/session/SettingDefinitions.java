@@ -3,11 +3,10 @@ package io.turnstile.sql.session;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.SystemFunctions;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
 import io.turnstile.sql.type.TimeZones;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -177,8 +176,9 @@ final class SettingDefinitions {
     return Math.round(millis);
   }
 
-  static ZoneId parseTimeZone(String value) {
-    return TimeZones.findByName(value).orElseThrow(() -> createInvalidValue("TimeZone", value));
+  static SqlTimeZone parseTimeZone(String value, SqlTimeZone base) {
+    return TimeZones.findByName(value, base)
+        .orElseThrow(() -> createInvalidValue("TimeZone", value));
   }
 
   static String formatPosixZone(long minutesEast) {
@@ -191,15 +191,9 @@ final class SettingDefinitions {
   /** A plain number counts hours east of UTC, unlike the POSIX form that replaces it. */
   private static String normalizeTimeZone(String value) {
     if (HOUR_OFFSET.matcher(value).matches()) {
-      String posixZone = formatPosixZone((long) (Double.parseDouble(value) * 60));
-      return TimeZones.findByName(posixZone)
-          .map(_ -> posixZone)
-          .orElseThrow(() -> createInvalidValue("TimeZone", value));
+      return formatPosixZone((long) (Double.parseDouble(value) * 60));
     }
-    ZoneId zone = parseTimeZone(value);
-    return zone.getId().equalsIgnoreCase(value)
-        ? zone.getId()
-        : value.equalsIgnoreCase("utc") ? "UTC" : value;
+    return value.equalsIgnoreCase("utc") ? "UTC" : value;
   }
 
   private static void addDuration(String name) {
@@ -227,7 +221,7 @@ final class SettingDefinitions {
         isReported,
         value -> {
           try {
-            return (Boolean) SqlType.BOOL.parseText(value, ZoneOffset.UTC) ? "on" : "off";
+            return (Boolean) SqlType.BOOL.parseText(value, SqlTimeZone.UTC) ? "on" : "off";
           } catch (SqlException exception) {
             throw createInvalidValue(name, value).withHint("Use on or off.");
           }

@@ -6,6 +6,7 @@ import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
 import io.turnstile.sql.function.SettingErrors;
 import io.turnstile.sql.type.OutputStyle;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.Strings;
 import java.time.Duration;
 import java.util.HashMap;
@@ -74,7 +75,7 @@ final class Settings {
   private volatile State state;
 
   private long minLoggedDurationMillis = -1;
-  private OutputStyle outputStyle = OutputStyle.CANONICAL;
+  private OutputStyle outputStyle;
   private long statementTimeoutMillis;
   private long maxStalenessMillis;
   private Optional<Duration> lockTimeout = Optional.empty();
@@ -88,7 +89,9 @@ final class Settings {
       Role role,
       Optional<Duration> minLoggedDuration,
       Map<String, String> startupSettings,
-      MemoryPool pool) {
+      MemoryPool pool,
+      SqlTimeZone defaultZone) {
+    outputStyle = new OutputStyle(defaultZone, false);
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
     Map<String, String> identity =
         Map.of(
@@ -223,8 +226,7 @@ final class Settings {
     hasUnreportedChange = true;
     outputStyle =
         new OutputStyle(
-            SettingDefinitions.parseTimeZone(getValue("timezone")),
-            getValue("intervalstyle").equals("iso_8601"));
+            parseTimeZone(getValue("timezone")), getValue("intervalstyle").equals("iso_8601"));
     statementTimeoutMillis = getMillis("statement_timeout");
     maxStalenessMillis = getMillis("turnstile.max_staleness");
     minLoggedDurationMillis =
@@ -235,6 +237,18 @@ final class Settings {
     idleInTransactionTimeout = findTimeout("idle_in_transaction_session_timeout");
     idleLockTimeout = findTimeout("turnstile.idle_lock_timeout");
     isReadOnly = getValue("transaction_read_only").equals("on");
+  }
+
+  /** Follows an update of the cluster's rules. */
+  void refreshTimeZone() {
+    Optional<String> regionName = outputStyle.timeZone().regionName();
+    if (regionName.isPresent()) {
+      outputStyle = new OutputStyle(parseTimeZone(regionName.get()), outputStyle.hasIsoIntervals());
+    }
+  }
+
+  private SqlTimeZone parseTimeZone(String name) {
+    return SettingDefinitions.parseTimeZone(name, outputStyle.timeZone());
   }
 
   /** Ends a {@code SET TRANSACTION READ ONLY} that followed {@code earlierState}. */
@@ -335,6 +349,9 @@ final class Settings {
               "Custom parameter names must be two or more simple identifiers separated by dots.");
     }
     String normalized = definition.map(known -> known.normalizer().apply(value)).orElse(value);
+    if (key.equals("timezone")) {
+      normalized = parseTimeZone(normalized).regionName().orElse(normalized);
+    }
     restoreState(
         new State(
             isLocal || TRANSACTION_MODES.contains(key)

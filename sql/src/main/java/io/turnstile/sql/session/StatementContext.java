@@ -89,6 +89,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
 
   void startStatement() {
     statementTimestamp = DateTimes.fromInstant(Instant.now());
+    settings.refreshTimeZone();
     checkCount = 0;
     resumeCancellationChecks();
     timeSlices.startFirstSlice();

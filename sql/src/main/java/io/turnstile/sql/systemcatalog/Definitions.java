@@ -15,9 +15,9 @@ import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.ExpressionResolver;
 import io.turnstile.sql.planner.LiteralContext;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -97,7 +97,7 @@ final class Definitions {
     SqlType type = SqlType.TIMESTAMPTZ;
     return Identifiers.quoteLiteral(
             type.formatText(
-                type.parseText(text, ZoneOffset.UTC), catalog.getContext().getOutputStyle()))
+                type.parseText(text, SqlTimeZone.UTC), catalog.getContext().getOutputStyle()))
         + "::"
         + formatType(type, modifier);
   }

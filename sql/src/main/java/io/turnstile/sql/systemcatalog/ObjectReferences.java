@@ -7,9 +7,9 @@ import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.ObjectReference;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -44,7 +44,7 @@ final class ObjectReferences {
                 text.equals("-")
                     ? 0
                     : text.matches("[0-9]+")
-                        ? (Long) SqlType.OID.parseText(text, ZoneOffset.UTC)
+                        ? (Long) SqlType.OID.parseText(text, SqlTimeZone.UTC)
                         : findOid(text).orElseThrow(() -> createUndefined(text))));
   }
 

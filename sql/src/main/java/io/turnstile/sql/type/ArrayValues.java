@@ -2,8 +2,6 @@ package io.turnstile.sql.type;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -40,7 +38,7 @@ public final class ArrayValues {
         WHITESPACE
             .splitAsStream(text)
             .filter(element -> !element.isEmpty())
-            .map(element -> counter.countElement(elementType.parseText(element, ZoneOffset.UTC)))
+            .map(element -> counter.countElement(elementType.parseText(element, SqlTimeZone.UTC)))
             .toList());
   }
 
@@ -63,7 +61,7 @@ public final class ArrayValues {
     return result.toString();
   }
 
-  static List<@Nullable Object> parse(SqlType elementType, String text, ZoneId timeZone) {
+  static List<@Nullable Object> parse(SqlType elementType, String text, SqlTimeZone timeZone) {
     String literal = Strings.stripWhitespace(text);
     if (literal.startsWith("[")) {
       throw SqlException.createUnsupported("an array with explicit bounds");

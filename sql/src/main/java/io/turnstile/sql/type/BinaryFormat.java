@@ -9,7 +9,6 @@ import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,9 +81,9 @@ public final class BinaryFormat {
       case FLOAT8 -> input.getDouble();
       case NUMERIC -> decodeNumeric(input);
       case TEXT, VARCHAR, CHAR, NAME, JSON, UNKNOWN, VOID, ENUM, ENUM_LABEL ->
-          type.parseText(decodeText(input), ZoneOffset.UTC);
+          type.parseText(decodeText(input), SqlTimeZone.UTC);
       case CHAR_CODE ->
-          type.parseText(Character.toString(input.get() & 0xFF).replace("\0", ""), ZoneOffset.UTC);
+          type.parseText(Character.toString(input.get() & 0xFF).replace("\0", ""), SqlTimeZone.UTC);
       case OID -> Integer.toUnsignedLong(input.getInt());
       case FLOAT4 -> (double) input.getFloat();
       case TIME -> {

@@ -14,6 +14,9 @@ public enum Collation {
   /** ASCII only. */
   C(0x7F);
 
+  /** ASCII is the same in every JDK, and needs no {@link UnicodeData}. */
+  private static final int MAX_ASCII = 0x7F;
+
   private final int maxCodePoint;
 
   Collation(int maxCodePoint) {
@@ -38,7 +41,10 @@ public enum Collation {
   }
 
   public int toLowerCase(int codePoint) {
-    return restrictMapping(codePoint, Character.toLowerCase(codePoint));
+    if (codePoint <= MAX_ASCII) {
+      return Character.toLowerCase(codePoint);
+    }
+    return this == C ? codePoint : UnicodeData.toLowerCase(codePoint);
   }
 
   public String toLowerCase(String text) {
@@ -46,7 +52,10 @@ public enum Collation {
   }
 
   public int toUpperCase(int codePoint) {
-    return restrictMapping(codePoint, Character.toUpperCase(codePoint));
+    if (codePoint <= MAX_ASCII) {
+      return Character.toUpperCase(codePoint);
+    }
+    return this == C ? codePoint : UnicodeData.toUpperCase(codePoint);
   }
 
   public String toUpperCase(String text) {
@@ -54,17 +63,7 @@ public enum Collation {
   }
 
   public boolean isAlphanumeric(int codePoint) {
-    return containsCodePoint(codePoint)
-        && (Character.isAlphabetic(codePoint) || Character.isDigit(codePoint));
-  }
-
-  private boolean containsCodePoint(int codePoint) {
-    return codePoint <= 0x7F
-        || (codePoint <= maxCodePoint && UnicodeRepertoire.containsCodePoint(codePoint));
-  }
-
-  private int restrictMapping(int codePoint, int result) {
-    return containsCodePoint(codePoint) && containsCodePoint(result) ? result : codePoint;
+    return codePoint <= maxCodePoint && UnicodeData.isInClass("alnum", codePoint);
   }
 
   private static String mapCodePoints(String text, IntUnaryOperator mapping) {

@@ -6,7 +6,6 @@ import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.Month;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,16 +52,16 @@ final class DateTimeParser {
     this.text = Strings.stripWhitespace(input);
   }
 
-  static long parse(SqlType type, String input, ZoneId timeZone) {
+  static long parse(SqlType type, String input, SqlTimeZone timeZone) {
     return new DateTimeParser(type, input).parseValue(timeZone);
   }
 
-  private long parseValue(ZoneId sessionTimeZone) {
+  private long parseValue(SqlTimeZone sessionTimeZone) {
     if (text.length() > MAX_LENGTH) {
       throw createInvalidSyntax();
     }
     if (type == SqlType.TIME) {
-      return parseTimeOfDay();
+      return parseTimeOfDay(sessionTimeZone);
     }
     if (!isDigit()) {
       Long specialValue = findSpecialValue();
@@ -79,7 +78,7 @@ final class DateTimeParser {
       parseYear();
     }
     isBeforeChrist |= acceptEra();
-    ZoneId timeZone = index < text.length() ? parseZone() : sessionTimeZone;
+    SqlTimeZone timeZone = index < text.length() ? parseZone(sessionTimeZone) : sessionTimeZone;
     isBeforeChrist |= acceptEra();
     if (index < text.length()) {
       throw createInvalidSyntax();
@@ -93,7 +92,7 @@ final class DateTimeParser {
   }
 
   /** Reads a time, and ignores a date before it and a zone after it. */
-  private long parseTimeOfDay() {
+  private long parseTimeOfDay(SqlTimeZone sessionTimeZone) {
     if (LEADING_DATE.matcher(text).lookingAt()) {
       parseDate();
       computeDate(false);
@@ -103,7 +102,7 @@ final class DateTimeParser {
     }
     parseTime();
     if (index < text.length()) {
-      parseZone();
+      parseZone(sessionTimeZone);
     }
     acceptEra();
     if (index < text.length()) {
@@ -237,7 +236,7 @@ final class DateTimeParser {
         : (long) Math.rint(Double.parseDouble(text.substring(start - 1, index)) * 1e6);
   }
 
-  private ZoneId parseZone() {
+  private SqlTimeZone parseZone(SqlTimeZone sessionTimeZone) {
     boolean isNegative = accept('-');
     if (!isNegative && !accept('+')) {
       int start = index;
@@ -248,7 +247,7 @@ final class DateTimeParser {
       if (name.isEmpty() || !Character.isLetter(name.charAt(0))) {
         throw createInvalidSyntax();
       }
-      return TimeZones.findByAbbreviationOrName(name)
+      return TimeZones.findByAbbreviationOrName(name, sessionTimeZone)
           .orElseThrow(
               () ->
                   name.contains("/") ? TimeZones.createUnrecognized(name) : createInvalidSyntax());
@@ -269,7 +268,8 @@ final class DateTimeParser {
           "time zone displacement out of range: \"" + input + "\"");
     }
     int totalSeconds = hours * 3600 + minutes * 60 + seconds;
-    return ZoneOffset.ofTotalSeconds(isNegative ? -totalSeconds : totalSeconds);
+    return sessionTimeZone.withOffset(
+        ZoneOffset.ofTotalSeconds(isNegative ? -totalSeconds : totalSeconds));
   }
 
   private int parseMonthName() {

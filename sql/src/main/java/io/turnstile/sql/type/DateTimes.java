@@ -5,8 +5,8 @@ import io.turnstile.sql.SqlState;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 
 /** Conversions and text output of {@code date}, {@code timestamp} and {@code timestamptz}. */
 public final class DateTimes {
@@ -76,37 +76,34 @@ public final class DateTimes {
   }
 
   /** Converts a time in UTC to the local time in {@code timeZone}. */
-  public static long convertToLocal(long timestamp, ZoneId timeZone) {
+  public static long convertToLocal(long timestamp, SqlTimeZone timeZone) {
     return isInfinite(timestamp)
         ? timestamp
         : timestamp + getOffsetSeconds(timestamp, timeZone) * MICROS_PER_SECOND;
   }
 
   /** Converts a local time to UTC. An ambiguous time takes the offset after the transition. */
-  public static long convertToUtc(long timestamp, ZoneId timeZone) {
+  public static long convertToUtc(long timestamp, SqlTimeZone timeZone) {
     if (isInfinite(timestamp)) {
       return timestamp;
     }
-    long localSecond = Math.floorDiv(timestamp, MICROS_PER_SECOND) + EPOCH_SECOND;
-    long utcSecond =
-        timeZone instanceof ZoneOffset offset
-            ? localSecond - offset.getTotalSeconds()
-            : LocalDateTime.ofEpochSecond(localSecond, 0, ZoneOffset.UTC)
-                .atZone(timeZone)
-                .withLaterOffsetAtOverlap()
-                .toEpochSecond();
-    return checkTimestamp(timestamp + (utcSecond - localSecond) * MICROS_PER_SECOND);
-  }
-
-  public static int getOffsetSeconds(long timestamp, ZoneId timeZone) {
-    if (timeZone instanceof ZoneOffset offset) {
-      return offset.getTotalSeconds();
+    if (timeZone.rules().isFixedOffset()) {
+      return checkTimestamp(timestamp - getOffsetSeconds(0, timeZone) * MICROS_PER_SECOND);
     }
-    long epochSecond = Math.floorDiv(timestamp, MICROS_PER_SECOND) + EPOCH_SECOND;
-    return timeZone.getRules().getOffset(Instant.ofEpochSecond(epochSecond)).getTotalSeconds();
+    long localSecond = Math.floorDiv(timestamp, MICROS_PER_SECOND) + EPOCH_SECOND;
+    var local = LocalDateTime.ofEpochSecond(localSecond, 0, ZoneOffset.UTC);
+    List<ZoneOffset> offsets = timeZone.rules().getValidOffsets(local);
+    // A time in a gap has no valid offset, and takes the one before the transition.
+    ZoneOffset offset = offsets.isEmpty() ? timeZone.rules().getOffset(local) : offsets.getLast();
+    return checkTimestamp(timestamp - offset.getTotalSeconds() * MICROS_PER_SECOND);
   }
 
-  static String format(SqlType type, long value, ZoneId timeZone) {
+  public static int getOffsetSeconds(long timestamp, SqlTimeZone timeZone) {
+    long epochSecond = Math.floorDiv(timestamp, MICROS_PER_SECOND) + EPOCH_SECOND;
+    return timeZone.rules().getOffset(Instant.ofEpochSecond(epochSecond)).getTotalSeconds();
+  }
+
+  static String format(SqlType type, long value, SqlTimeZone timeZone) {
     if (type == SqlType.TIME) {
       var text = new StringBuilder();
       appendTime(text, value);

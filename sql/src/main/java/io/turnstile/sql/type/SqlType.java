@@ -2,7 +2,6 @@ package io.turnstile.sql.type;
 
 import io.turnstile.sql.SqlException;
 import java.lang.ref.WeakReference;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -418,7 +417,7 @@ public final class SqlType {
     return ValueOrder.normalize(this, value);
   }
 
-  public Object parseText(String text, ZoneId timeZone) {
+  public Object parseText(String text, SqlTimeZone timeZone) {
     return TextFormat.parse(this, text, timeZone);
   }
 

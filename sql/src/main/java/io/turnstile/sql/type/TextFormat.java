@@ -5,7 +5,6 @@ import io.turnstile.sql.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,7 +19,7 @@ final class TextFormat {
 
   private TextFormat() {}
 
-  static Object parse(SqlType type, String text, ZoneId timeZone) {
+  static Object parse(SqlType type, String text, SqlTimeZone timeZone) {
     return switch (type.getKind()) {
       case TEXT, VARCHAR, CHAR, UNKNOWN, ENUM_LABEL -> text;
       case INT2, INT4, INT8 -> Numbers.parseInteger(type, text);

@@ -2,7 +2,6 @@ package io.turnstile.sql.type;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -73,26 +72,45 @@ public final class TimeZones {
                       .skip(1)
                       .map(word -> Map.entry(word, ZoneOffset.of(words.getFirst()))))
           .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-  private static final Map<String, String> REGION_IDS =
-      ZoneId.getAvailableZoneIds().stream()
-          .collect(Collectors.toMap(Strings::toLowerCase, id -> id));
+
+  /** Regions that need no rules. The JDK omits the last three. */
+  private static final Map<String, ZoneOffset> FIXED_REGIONS =
+      Map.of(
+          "utc",
+          ZoneOffset.UTC,
+          "etc/utc",
+          ZoneOffset.UTC,
+          "gmt",
+          ZoneOffset.UTC,
+          "est",
+          ZoneOffset.ofHours(-5),
+          "mst",
+          ZoneOffset.ofHours(-7),
+          "hst",
+          ZoneOffset.ofHours(-10));
 
   private TimeZones() {}
 
-  /** Finds a region, or a POSIX offset such as {@code GMT-2}, whose positive direction is west. */
-  public static Optional<ZoneId> findByName(String name) {
+  /**
+   * Finds a region in the database of {@code base}, or a POSIX offset such as {@code GMT-2}, whose
+   * positive direction is west.
+   */
+  public static Optional<SqlTimeZone> findByName(String name, SqlTimeZone base) {
     String key = Strings.toLowerCase(name);
-    String regionId = REGION_IDS.get(key);
-    if (regionId != null) {
-      return Optional.of(ZoneId.of(regionId).normalized());
-    }
-    // The time zone database has these zones, which the JDK omits.
-    if (List.of("est", "mst", "hst").contains(key)) {
-      return Optional.ofNullable(OFFSETS_BY_ABBREVIATION.get(key));
-    }
-    Matcher matcher = POSIX_OFFSET.matcher(key);
-    if (!matcher.matches()) {
-      return Optional.empty();
+    return findOffset(key).map(base::withOffset).or(() -> base.findRegion(key));
+  }
+
+  /** Returns whether {@link #findByAbbreviationOrName} needs no rules for {@code name}. */
+  public static boolean isFixedOffset(String name) {
+    String key = Strings.toLowerCase(name);
+    return OFFSETS_BY_ABBREVIATION.containsKey(key) || findOffset(key).isPresent();
+  }
+
+  private static Optional<ZoneOffset> findOffset(String key) {
+    // Most names are regions, which the pattern would reject slowly.
+    Matcher matcher = key.indexOf('/') < 0 ? POSIX_OFFSET.matcher(key) : null;
+    if (matcher == null || !matcher.matches()) {
+      return Optional.ofNullable(FIXED_REGIONS.get(key));
     }
     int minutes = matcher.group(3) == null ? 0 : Integer.parseInt(matcher.group(3));
     int seconds = Integer.parseInt(matcher.group(2)) * 3600 + minutes * 60;
@@ -102,14 +120,14 @@ public final class TimeZones {
   }
 
   /** Finds the zone of a literal or {@code AT TIME ZONE}, where abbreviations take precedence. */
-  public static Optional<ZoneId> findByAbbreviationOrName(String name) {
+  public static Optional<SqlTimeZone> findByAbbreviationOrName(String name, SqlTimeZone base) {
     String key = Strings.toLowerCase(name);
     if (UNSUPPORTED_ABBREVIATIONS.contains(key)) {
       throw SqlException.createUnsupported("the time zone abbreviation \"" + name + "\"")
           .withHint("Use a region or a UTC offset.");
     }
     ZoneOffset offset = OFFSETS_BY_ABBREVIATION.get(key);
-    return offset == null ? findByName(name) : Optional.of(offset);
+    return offset == null ? findByName(name, base) : Optional.of(base.withOffset(offset));
   }
 
   public static SqlException createUnrecognized(String name) {

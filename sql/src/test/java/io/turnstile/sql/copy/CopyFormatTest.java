@@ -7,12 +7,12 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.OutputStyle;
+import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -44,7 +44,7 @@ final class CopyFormatTest {
       CopyOptions options = ALL_OPTIONS.get(iteration % ALL_OPTIONS.size());
       var columns =
           Collections.nCopies(random.nextInt(1, 4), new ResultColumn("c", SqlType.TEXT, -1));
-      var formatter = new CopyFormatter(columns, options, new OutputStyle(ZoneOffset.UTC, false));
+      var formatter = new CopyFormatter(columns, options, new OutputStyle(SqlTimeZone.UTC, false));
       var output = new ByteArrayOutputStream();
       List<List<String>> rows = new ArrayList<>();
       for (int count = random.nextInt(5); count > 0; count--) {

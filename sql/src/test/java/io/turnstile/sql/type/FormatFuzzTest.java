@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.sql.SqlException;
 import java.nio.ByteBuffer;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
@@ -15,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** Mutated input must give a value that formats and reads back equal, or a SQL error. */
 final class FormatFuzzTest {
-  private static final ZoneId TIME_ZONE = ZoneId.of("Australia/Lord_Howe");
+  private static final SqlTimeZone TIME_ZONE =
+      TimeZones.findByName("Australia/Lord_Howe", SqlTimeZone.UTC).orElseThrow();
   private static final String ALPHABET = "0123456789999-+.:/ ,eETPMx\\\"{}[]é";
   private static final Map<SqlType, String> VALID_INPUTS =
       sortByOid(
