@@ -201,7 +201,10 @@ final class LockService {
 
   void confirmLocks(OriginSession session, long requestId, Operation.ConfirmLocks confirm) {
     var outcome = new Outcome.Locked(0, session.getLockEpoch(confirm.transactionId()));
-    lockTable.endYield(session.getOrCreateTransaction(confirm.transactionId()).lockOwner);
+    TransactionState state = session.getTransactions().get(confirm.transactionId());
+    if (state != null) {
+      lockTable.endYield(state.lockOwner);
+    }
     if (confirm.shouldRelease()) {
       releaseTransaction(session, confirm.transactionId());
     }

@@ -123,9 +123,11 @@ final class OriginSession {
         transactionId, _ -> new TransactionState(id.nodeId(), transactionId));
   }
 
+  /** A transaction without state has an epoch in which nothing was granted. */
   LockEpoch getLockEpoch(long transactionId) {
+    TransactionState state = transactions.get(transactionId);
     return new LockEpoch(
-        id.term(), id.epoch(), getOrCreateTransaction(transactionId).lockOwner.getLossCount());
+        id.term(), id.epoch(), state == null ? -1 : state.lockOwner.getLossCount());
   }
 
   Credits.Account getCreditAccount() {
