@@ -2,12 +2,14 @@
 """Overloads three local nodes with TLS, and compares their goodput with that of the closed-loop peak.
 
 The phases are: the peak; open-loop load at three times the peak on three times the connections; the peak again; and the peak
-beside a storm of simultaneous logins. Exits with 1 if a phase keeps under 90% of the peak, a login fails, there is an election,
-or the history's check fails. Needs psycopg2. BASE_PORT (default 15432) is the first of 1,000 ports.
+beside a storm of simultaneous logins. The storm's clients need more CPU than the nodes do, so they have an eighth of the processors
+to themselves in all phases. Exits with 1 if a phase keeps under 90% of the peak, a login fails, there is an election, or the history's check fails.
+Needs psycopg2. BASE_PORT (default 15432) is the first of 1,000 ports.
 """
 
 import argparse
 import json
+import os
 import re
 import statistics
 import subprocess
@@ -26,6 +28,8 @@ OVERLOAD_FACTOR = 3
 MIN_GOODPUT_FRACTION = 0.9
 PEAK_SECONDS = 20
 STORM_START_SECOND = 5
+PROCESSORS = sorted(os.sched_getaffinity(0))
+STORM_PROCESSORS = set(PROCESSORS[-max(1, len(PROCESSORS) // 8) :])
 PROGRESS_LINE = re.compile(r"\s*(-?\d+) s ([\d,]+) writes/s")
 
 
@@ -54,6 +58,7 @@ def run_sale(cluster, name, options, on_second=lambda second: None):
 
 def run_login_storm(cluster, login_count):
     """Logs in `login_count` clients at once, each with one query. Returns the duration in seconds and the errors."""
+    os.sched_setaffinity(0, STORM_PROCESSORS)  # Applies to this thread and to those that it starts.
     barrier = threading.Barrier(login_count + 1)
 
     def log_in(index):
@@ -81,6 +86,7 @@ def main():
     parser.add_argument("--overload-seconds", type=int, default=60)
     parser.add_argument("--logins", type=int, default=2000)
     arguments = parser.parse_args()
+    os.sched_setaffinity(0, set(PROCESSORS) - STORM_PROCESSORS)
     closed_loop = ["--closed-loop", f"--clients-per-node={CLIENTS_PER_NODE}", f"--duration={PEAK_SECONDS}s"]
     with start_local_cluster(arguments.launcher, NODE_COUNT, arguments.memory) as cluster, ThreadPoolExecutor(1) as executor:
         subprocess.run(cluster.get_workload_command("init", "--data-size=128MiB"), check=True, stdout=subprocess.DEVNULL)
