@@ -43,7 +43,7 @@ groups:
       - alert: TurnstileVerifyMismatch
         expr: turnstile_verify_mismatch == 1
         annotations:
-          summary: "{{ $labels.instance }} differed from the other nodes in the last 'turnstile verify'"
+          summary: "{{ $labels.instance }} refuses reads of disputed data; run 'turnstile verify' to see and decide it"
       - alert: TurnstileNodeNotReady
         expr: |
           turnstile_node_ready == 0

@@ -67,6 +67,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Rejoining by the log or by the files](rejoin-choice.md)
 - [Distributing chunks: claims, chains or trees](chunk-distribution.md)
 - [Mechanisms of the join: verdicts](join-deletions.md)
+- [Deciding which copy is right](verify-disputes.md)
 - [What a node does when `verify` finds it wrong](verify-repair.md)
 
 ## Storage

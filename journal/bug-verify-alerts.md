@@ -1,5 +1,7 @@
 # After `verify`, wrong nodes served without an alert
 
+The vote that this entry describes has been [replaced by the log](verify-disputes.md), together with its tests.
+
 Found by an independent tester (a model), in three forms.
 
 | Case | Cause | Fix |

@@ -1,5 +1,7 @@
 # `verify` made the correct one of two voters copy wrong data
 
+The vote that this entry describes has been [replaced by the log](verify-disputes.md), together with its tests.
+
 Found by an independent tester (a model). Two voters differed, and a replica had copied the wrong one. `verify` deleted the correct voter's shard, and all nodes then returned the wrong row.
 
 **Cause.** Half of the voters sufficed, and a copy counted as much as its source.

@@ -1,5 +1,7 @@
 # `verify` made the only correct node copy wrong rows
 
+The vote that this entry describes has been [replaced by the log](verify-disputes.md), together with its tests.
+
 Found by reading, as a limit of [the witnesses](bug-verify-deletes-correct-voter.md), and reproduced on real nodes. Node 2 copied node 1, a row then changed in the memory of
 node 1, and node 3 copied node 1. After `verify`, all three returned the wrong row.
 

@@ -1,5 +1,7 @@
 # What a node does when `verify` finds it wrong
 
+The vote that this entry describes has been [replaced by the log](verify-disputes.md), together with its tests.
+
 ## Problem
 
 At `daa5eab` a node that differed kept answering from its wrong rows, and a restart cleared its alert. A copy would not have helped by itself: it resumed the

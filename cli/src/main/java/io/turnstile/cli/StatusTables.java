@@ -95,7 +95,7 @@ final class StatusTables {
 
   private static String renderNote(MemberStatus member, NodeStatus status) {
     if (status.verifyMismatch()) {
-      return "differed in the last verify";
+      return "verify disputes data";
     }
     return status.waitReason().isEmpty() && !member.voteRestriction().isEmpty() && !member.voter()
         ? "does not vote: " + member.voteRestriction()

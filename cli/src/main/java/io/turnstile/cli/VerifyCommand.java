@@ -1,12 +1,18 @@
 package io.turnstile.cli;
 
+import io.turnstile.backup.ArchiveRepair;
+import io.turnstile.backup.ClusterConnection;
+import io.turnstile.backup.LogArchive;
 import io.turnstile.server.NodeStatus;
+import io.turnstile.server.http.NodeRoutes.VerifyRequest;
 import io.turnstile.server.verify.VerifyReport;
-import io.turnstile.server.verify.VerifyReport.NodeResult;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.transport.Address;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,8 +23,9 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "verify",
     description = {
-      "Scan all data on every node at one barrier, and compare.",
-      "Exits with 5 if nodes differ, and with 3 if a node could not be scanned."
+      "Compare all data on every node at one barrier, and each index with its table.",
+      "Keys that differ are repaired from the log, or else refused by all nodes until you choose.",
+      "Exits with 5 if data differed or is refused, and with 3 if something could not be checked."
     },
     defaultValueProvider = OptionDefaults.class)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
@@ -35,25 +42,69 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Limit of each node's scan. Default: 24h.")
   private Duration timeout = Duration.ofHours(24);
 
+  @Option(
+      names = "--archive",
+      paramLabel = "DIR",
+      description = "A log archive, which decides the keys whose last write no node's log has.")
+  private @Nullable Path archiveDirectory;
+
+  @Option(
+      names = "--keep-node",
+      paramLabel = "ID",
+      description = "Give all nodes this node's values of the refused keys that no log decides.")
+  private @Nullable Integer keptNodeId;
+
+  @Option(names = "--skip-indexes", description = "Do not compare indexes with their tables.")
+  private boolean skipsIndexes;
+
   @Override
   public Integer call() {
-    VerifyReport report;
-    boolean areEndpointsIdentified;
+    Optional<LogArchive> archive =
+        Optional.ofNullable(archiveDirectory)
+            .map(path -> LogArchive.openExisting("--archive", path));
+    var request =
+        new VerifyRequest(timeout.toMillis(), archive.isPresent(), keptNodeId, skipsIndexes);
     try (NodeClient client = endpoints.createClient()) {
       Address endpoint = endpoints.selectEndpoint(client);
-      areEndpointsIdentified = checkSameCluster(client, endpoint);
-      report = new ClusterVerifier(client).verify(endpoint, timeout);
+      boolean areEndpointsIdentified = checkSameCluster(client, endpoint);
+      var verifier = new ClusterVerifier(client);
+      archive.ifPresent(this::rewriteFromArchive);
+      VerifyReport report = verifier.verify(endpoint, request);
+      int exitCode = getExitCode(report);
+      if (archive.isPresent()
+          && !report.isLimitedToDisputes()
+          && report.disputes().differingRangeCount() > 0) {
+        rewriteFromArchive(archive.get());
+        report = verifier.verify(endpoint, request);
+      }
+      spec.commandLine()
+          .getOut()
+          .println(
+              format == OutputFormat.JSON
+                  ? NodeClient.JSON.writeValueAsString(report)
+                  : VerifyReportPrinter.renderReport(report));
+      return exitCode == ExitCode.SUCCESS && !areEndpointsIdentified
+          ? ExitCode.CONNECTION_FAILURE
+          : exitCode;
     }
-    spec.commandLine()
-        .getOut()
-        .println(
-            format == OutputFormat.JSON
-                ? NodeClient.JSON.writeValueAsString(report)
-                : render(report));
-    if (report.countNodes(Outcome.DIFFERS) > 0) {
+  }
+
+  private void rewriteFromArchive(LogArchive archive) {
+    try (var cluster = ClusterConnection.open(endpoints)) {
+      new ArchiveRepair(cluster, archive, timeout).rewriteDisputedKeys();
+    }
+  }
+
+  /** A difference in keys that were already disputed is no new finding. */
+  private static int getExitCode(VerifyReport report) {
+    if ((report.countNodes(Outcome.DIFFERS) > 0 && !report.isLimitedToDisputes())
+        || report.disputes().hasRefusedKeys()
+        || report.indexes().stream().anyMatch(index -> index.error().isEmpty())) {
       return ExitCode.MISMATCH;
     }
-    return report.isConsistent() && areEndpointsIdentified
+    return report.countNodes(Outcome.NOT_VERIFIED) == 0
+            && report.indexes().isEmpty()
+            && report.disputes().uncomparedNodeIds().isEmpty()
         ? ExitCode.SUCCESS
         : ExitCode.CONNECTION_FAILURE;
   }
@@ -84,28 +135,5 @@ final class VerifyCommand implements Callable<Integer> {
       }
     }
     return areEndpointsIdentified;
-  }
-
-  private static String render(VerifyReport report) {
-    var table = new TextTable("NODE", "RESULT", "ENTRIES", "LOGICAL SIZE", "HASH", "NOTE");
-    for (NodeResult node : report.nodes()) {
-      if (node.outcome() == Outcome.NOT_VERIFIED) {
-        table.addRow(node.nodeId(), node.outcome(), "-", "-", "-", node.error());
-      } else {
-        table.addRow(
-            node.nodeId(),
-            node.outcome(),
-            node.entryCount(),
-            Units.formatSize(node.logicalBytes()),
-            node.hash(),
-            node.differingShards().isEmpty() ? "" : "shards " + node.differingShards());
-      }
-    }
-    return table.render()
-        + report.countNodes(Outcome.MATCHES)
-        + " of "
-        + report.nodes().size()
-        + " nodes match at position "
-        + report.barrierPosition();
   }
 }

@@ -45,7 +45,8 @@ final class OperationsTest {
     CommandResult verify = testCluster.runClientCommand("verify");
     assertThat(verify.exitCode()).as(verify.output()).isEqualTo(ExitCode.MISMATCH);
     assertThat(verify.output()).containsPattern("\n" + nodeId + " +DIFFERS .* shards \\[1]");
-    assertThat(testCluster.getStatus(node).verifyMismatch()).isTrue();
+    assertThat(verify.output()).contains("Keys that differed: 1. Repaired from the log: 1.");
+    assertThat(testCluster.runClientCommand("verify").exitCode()).isEqualTo(ExitCode.SUCCESS);
 
     assertThat(testCluster.runClientCommand("node", "remove", "99").exitCode())
         .isEqualTo(ExitCode.INVALID_ARGUMENTS);

@@ -25,6 +25,7 @@ import io.turnstile.server.warmup.CodeWarmer;
 import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.advisory.LeaseMonitor;
+import io.turnstile.sql.ddl.IndexChecker;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import io.turnstile.transaction.TransactionLimits;
@@ -213,7 +214,8 @@ public final class Node {
 
   private void startListeners(Optional<NodeSecrets> security) {
     var verifyService =
-        new VerifyService(environment, network, core, configuration.dataDirectory());
+        new VerifyService(
+            environment, network, core, new IndexChecker(core.getOrigin(), budgets.queries()));
     verifyService.start();
     var statusService =
         new StatusService(

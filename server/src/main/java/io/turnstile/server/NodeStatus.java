@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagMillis how long the oldest of those records has been known
  * @param writesPerSecond write transactions that this node originated, over the last seconds
  * @param waitReason why {@code /readyz} answers 503; otherwise empty
- * @param verifyMismatch whether this node differed in the last {@code verify}
+ * @param verifyMismatch whether {@code verify} has left keys refused or nodes uncompared
  */
 public record NodeStatus(
     int nodeId,

@@ -91,7 +91,10 @@ public final class StatusService {
       return Optional.of("shutting down");
     }
     Optional<String> reason =
-        core.getConsensus().getWaitReason().or(core.getOrigin()::getNotServingReason);
+        core.getConsensus()
+            .getWaitReason()
+            .or(core.getOrigin()::getNotServingReason)
+            .or(verifyService::findRefusalReason);
     if (reason.isPresent()) {
       return reason;
     }

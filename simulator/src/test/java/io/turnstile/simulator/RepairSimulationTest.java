@@ -9,8 +9,6 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.NodeCore;
-import io.turnstile.server.verify.VerifyReport;
-import io.turnstile.server.verify.VerifyService;
 import io.turnstile.storage.ShardException;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
@@ -238,49 +236,6 @@ final class RepairSimulationTest {
     assertThat(simulation.pollUntil(() -> countVoters() != 3, Duration.ofSeconds(10))).isFalse();
   }
 
-  @Test
-  void verifyWithoutAMajorityAlertsAllNodesUntilAllMatch() {
-    List<SimulatedNode> nodes = startNodes(2);
-    alterContents(nodes.getFirst());
-    List<VerifyService> services =
-        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
-
-    var _ = runVerify(nodes.getFirst(), services.getFirst());
-    assertThat(services).allMatch(VerifyService::hasMismatch);
-
-    nodes.getLast().killProcess();
-    var _ = runVerify(nodes.getFirst(), services.getFirst());
-    assertThat(services.getFirst().hasMismatch()).isTrue();
-  }
-
-  @Test
-  void verdictSurvivesARestartOfTheCoordinatorAndOfItsNode() {
-    SimulatedNode altered = startNodes(3).getLast();
-    cluster.addNodes(1, 1);
-    List<SimulatedNode> nodes = cluster.getNodes();
-    alterContents(altered);
-    List<VerifyService> services =
-        nodes.stream().map(RepairSimulationTest::startVerifyService).toList();
-    SimulatedNode coordinator = nodes.getFirst();
-    nodes.getLast().getProcess().setPaused(true);
-    CompletableFuture<VerifyReport> report =
-        coordinator.runCommand(_ -> services.getFirst().verifyCluster(TIMEOUT));
-    simulation.runFor(Duration.ofSeconds(1));
-    assertThat(report).isNotDone();
-    altered.killProcess();
-    nodes.getLast().getProcess().setPaused(false);
-    waitUntil(report::isDone);
-    assertThat(report.resultNow().countNodes(VerifyReport.Outcome.DIFFERS)).isOne();
-
-    coordinator.killProcess();
-    coordinator.startProcess();
-    var _ = startVerifyService(coordinator);
-    altered.startProcess();
-    VerifyService alteredService = startVerifyService(altered);
-
-    waitUntil(alteredService::hasMismatch);
-  }
-
   /**
    * Fails the reads of a checkpoint of shard 0, which the store reports without closing the shard.
    */
@@ -295,28 +250,6 @@ final class RepairSimulationTest {
               return false;
             });
     return core.getStore().createCheckpoint(0, LogPosition.ZERO, directory);
-  }
-
-  private void alterContents(SimulatedNode node) {
-    node.killProcess();
-    node.setContentsAltered(true);
-    UnloggedRows.putRow(simulation, node, 1, new byte[] {(byte) 0xFE}, new byte[] {1});
-    node.startProcess();
-    waitUntilAllServeAndCommit();
-  }
-
-  private static VerifyService startVerifyService(SimulatedNode node) {
-    var service =
-        new VerifyService(
-            node.getProcess(), node.getNetwork(), node.getCore(), SimulatedNode.DATA_DIRECTORY);
-    service.start();
-    return service;
-  }
-
-  private VerifyReport runVerify(SimulatedNode node, VerifyService service) {
-    CompletableFuture<VerifyReport> report = node.runCommand(_ -> service.verifyCluster(TIMEOUT));
-    waitUntil(report::isDone);
-    return report.resultNow();
   }
 
   /** Of two nodes, the second does not vote. */

@@ -28,8 +28,15 @@ final class UnloggedRows {
 
   static void putRow(
       Simulation simulation, SimulatedNode node, int shardIndex, byte[] key, byte[] value) {
+    putRows(simulation, node, shardIndex, List.of(key), value);
+  }
+
+  static void putRows(
+      Simulation simulation, SimulatedNode node, int shardIndex, List<byte[]> keys, byte[] value) {
     try (ShardEngine engine = openEngine(simulation, node, shardIndex)) {
-      engine.write(List.of(new Mutation(Mutation.Kind.PUT, key, value)), engine.getDurableState());
+      engine.write(
+          keys.stream().map(key -> new Mutation(Mutation.Kind.PUT, key, value)).toList(),
+          engine.getDurableState());
       engine.flush();
     }
   }

@@ -99,7 +99,8 @@ public enum SqlState {
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),
   CANNOT_CONNECT_NOW("57P03"),
-  INTERNAL_ERROR("XX000");
+  INTERNAL_ERROR("XX000"),
+  DATA_CORRUPTED("XX001");
 
   private final String code;
 

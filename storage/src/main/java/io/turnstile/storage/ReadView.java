@@ -16,8 +16,8 @@ public interface ReadView extends AutoCloseable {
 
   int getShardCount();
 
-  /** Scans everything in one shard, in key order. */
-  KeyValueIterator scanShard(int shardIndex);
+  /** Scans what one shard has of {@code range}, in key order, without evicting cached blocks. */
+  KeyValueIterator scanShard(int shardIndex, KeyRange range);
 
   /** Releases this handle. Idempotent. */
   @Override

@@ -98,11 +98,15 @@ final class StoreSnapshot {
     }
 
     @Override
-    public KeyValueIterator scanShard(int shardIndex) {
+    public KeyValueIterator scanShard(int shardIndex, KeyRange range) {
       retainForRead();
       try {
-        return new PartIterator(
-            parts.get(shardIndex), snapshot -> snapshot.scanWithoutCaching(SharedKeys.ALL));
+        return SharedKeys.clip(range)
+            .<KeyValueIterator>map(
+                clipped ->
+                    new PartIterator(
+                        parts.get(shardIndex), snapshot -> snapshot.scanWithoutCaching(clipped)))
+            .orElseGet(() -> new MergingIterator(List.of(), false));
       } finally {
         release();
       }

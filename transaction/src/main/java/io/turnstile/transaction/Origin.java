@@ -139,7 +139,10 @@ public final class Origin implements TransactionManager {
     startServices(
         client,
         new SnapshotSource(
-            gate, Terms.getRecoveryCount(term), CompletableFuture.completedFuture(null)),
+            gate,
+            owner.nodeId(),
+            Terms.getRecoveryCount(term),
+            CompletableFuture.completedFuture(null)),
         owner);
     client.start();
     context.eventLoop().scheduleRepeatedly(TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
@@ -278,6 +281,11 @@ public final class Origin implements TransactionManager {
         .thenCompose(outcome -> gate.waitUntilApplied(((Outcome.Success) outcome).position()));
   }
 
+  /** Call it only once the node has served. */
+  public SystemCommits getSystemCommits() {
+    return getServices().commits();
+  }
+
   private OriginServices getServices() {
     return Objects.requireNonNull(services, "the read gate opened before start()");
   }
@@ -300,7 +308,10 @@ public final class Origin implements TransactionManager {
   private void startServices(CommitClient client, SnapshotSource snapshots, Stage.Owner owner) {
     var commits =
         new SystemCommits(
-            snapshots, context.workers(), () -> createRemoteTransaction(snapshots, ""));
+            snapshots,
+            context.workers(),
+            this::requestReadIndex,
+            () -> createRemoteTransaction(snapshots, ""));
     var stages =
         new StageService(
             context,
@@ -320,7 +331,9 @@ public final class Origin implements TransactionManager {
       previous.snapshots().end();
       var historyReached = new CompletableFuture<Void>();
       startServices(
-          previous.client(), new SnapshotSource(gate, recoveryCount, historyReached), owner);
+          previous.client(),
+          new SnapshotSource(gate, owner.nodeId(), recoveryCount, historyReached),
+          owner);
       waitForHistory(recoveryCount, historyReached);
     }
   }

@@ -15,7 +15,9 @@ public class TransactionException extends RuntimeException {
     LOCK_NOT_AVAILABLE,
     OUTCOME_UNKNOWN,
     NOT_SERVING,
-    LIMIT_EXCEEDED
+    LIMIT_EXCEEDED,
+    /** The read has reached a key that {@code verify} disputes. */
+    DISPUTED
   }
 
   private final Reason reason;

@@ -214,8 +214,8 @@ final class TestReplica {
     }
 
     @Override
-    public KeyValueIterator scanShard(int shardIndex) {
-      return scan(KeyRange.ofPrefix(new byte[0]), false);
+    public KeyValueIterator scanShard(int shardIndex, KeyRange range) {
+      return scan(range, false);
     }
 
     @Override

@@ -120,7 +120,7 @@ final class Metrics {
     addGauge("storage_disk_bytes", "Size of the shards' files.", status.diskBytes());
     addFlag(
         "verify_mismatch",
-        "Whether this node differed in the last verify.",
+        "Whether verify has left keys refused or nodes uncompared.",
         status.verifyMismatch());
     addGauge("process_resident_bytes", "Resident memory.", status.residentBytes());
     addGauge(

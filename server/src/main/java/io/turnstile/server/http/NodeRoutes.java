@@ -42,8 +42,12 @@ public record NodeRoutes(
     IntSupplier sqlConnectionCount) {
   private static final Duration REMOVE_TIMEOUT = Duration.ofSeconds(60);
 
-  /** The body of {@code POST /verify}. */
-  public record VerifyRequest(long timeoutMillis) {}
+  /** The body of {@code POST /verify}; see {@link VerifyService.Request}. */
+  public record VerifyRequest(
+      long timeoutMillis,
+      @Nullable Boolean disputedKeysOnly,
+      @Nullable Integer keepNodeId,
+      @Nullable Boolean skipIndexes) {}
 
   /** The body of {@code POST /remove}, and its response. */
   public record RemoveRequest(int nodeId) {}
@@ -156,7 +160,12 @@ public record NodeRoutes(
           "timeoutMillis=" + request.timeoutMillis() + " is not positive");
     }
     checkServing();
-    return verifyService.verifyCluster(Duration.ofMillis(request.timeoutMillis()));
+    return verifyService.verifyCluster(
+        new VerifyService.Request(
+            Duration.ofMillis(request.timeoutMillis()),
+            Objects.requireNonNullElse(request.disputedKeysOnly(), false),
+            Optional.ofNullable(request.keepNodeId()),
+            !Objects.requireNonNullElse(request.skipIndexes(), false)));
   }
 
   private CompletableFuture<?> removeNode(RemoveRequest request) {

@@ -1,296 +1,267 @@
 package io.turnstile.server.verify;
 
-import io.turnstile.log.LogPosition;
-import io.turnstile.log.Member;
-import io.turnstile.log.Membership;
-import io.turnstile.runtime.Clock;
-import io.turnstile.runtime.Codec;
-import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
-import io.turnstile.runtime.Futures;
-import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.runtime.StateFile;
 import io.turnstile.server.NodeCore;
-import io.turnstile.server.verify.VerifyReport.Outcome;
-import io.turnstile.server.verify.VerifyReport.Scan;
-import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.storage.ReadView;
+import io.turnstile.server.verify.VerifyProtocol.TargetKey;
+import io.turnstile.server.verify.VerifyProtocol.TargetKeys;
+import io.turnstile.server.verify.VerifyReport.NodeResult;
+import io.turnstile.server.verify.VerifyReport.OpenDisputes;
+import io.turnstile.sql.ddl.IndexChecker;
+import io.turnstile.transaction.dispute.Disputes;
+import io.turnstile.transaction.dispute.KeyRangeSet;
+import io.turnstile.transaction.staging.SystemCommits;
 import io.turnstile.transport.Network;
-import io.turnstile.transport.RpcMethod;
-import io.turnstile.transport.TrafficClass;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Both sides of {@code verify}. The coordinator appends a barrier that retains a snapshot, and
- * every member hashes that snapshot, several shards at a time, while writes continue.
+ * Both sides of {@code verify}. Every member hashes its snapshot at one barrier while writes
+ * continue, and the coordinator then runs a {@link CopyComparison} and an {@link IndexComparison}.
  */
 public final class VerifyService {
-  private record ScanRequest(int nodeId, LogPosition barrierPosition, long timeoutMillis) {}
+  /**
+   * What to verify.
+   *
+   * @param timeout limits each scan of a member, and the check of the indexes
+   * @param prefersDisputedKeys whether to compare only the disputed keys, if there are any
+   * @param chosenNodeId the node whose values count for the disputed keys that no log decides. It
+   *     implies {@code prefersDisputedKeys}.
+   */
+  public record Request(
+      Duration timeout,
+      boolean prefersDisputedKeys,
+      Optional<Integer> chosenNodeId,
+      boolean checksIndexes) {
+    public static Request ofAllKeys(Duration timeout) {
+      return new Request(
+          timeout, /* prefersDisputedKeys= */ false, Optional.empty(), /* checksIndexes= */ false);
+    }
+  }
 
-  /** Tells a node whether its contents may be wrong. */
-  private record Verdict(int nodeId, boolean hasMismatch) {}
-
-  private record PendingVerdicts(List<Verdict> verdicts) {}
-
-  private static final RpcMethod<ScanRequest, Scan> SCAN =
-      RpcMethod.of("verify.scan", TrafficClass.CONTROL, ScanRequest.class, Scan.class);
-
-  private static final RpcMethod<Verdict, RpcMethod.Empty> REPORT =
-      RpcMethod.of("verify.report", TrafficClass.CONTROL, Verdict.class, RpcMethod.Empty.class);
-
-  private static final RpcMethod<RpcMethod.Empty, RpcMethod.Empty> PING =
-      RpcMethod.of(
-          "verify.ping", TrafficClass.CONTROL, RpcMethod.Empty.class, RpcMethod.Empty.class);
-
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofHours(24);
+  private static final KeyRangeSet ALL_KEYS = KeyRangeSet.of(List.of(ViewScanner.ALL_KEYS));
   private static final Logger logger = LoggerFactory.getLogger(VerifyService.class);
 
-  private final Clock clock;
+  private final Environment environment;
   private final Network network;
   private final NodeCore core;
+  private final IndexChecker indexChecker;
   private final Executor scanPool;
   private final EventLoop loop;
-  private final Disk disk;
-
-  /** Exists while {@link #hasMismatch}, so that a restart does not clear the alert. */
-  private final Path mismatchFile;
-
-  /** By node ID, the mismatches that their nodes have not acknowledged. Owned by the loop. */
-  private final Map<Integer, Verdict> pendingVerdicts = new TreeMap<>();
-
-  /** Holds {@link #pendingVerdicts}, so that a coordinator that restarts continues to send them. */
-  private final StateFile<PendingVerdicts> verdictsFile;
-
-  private volatile boolean hasMismatch;
+  private final ScanSessions sessions;
+  private final DisputeMonitor monitor;
 
   public VerifyService(
-      Environment environment, Network network, NodeCore core, Path dataDirectory) {
-    loop = environment.createEventLoop("verify-report");
-    disk = environment.getDisk();
-    mismatchFile = dataDirectory.resolve("verify-mismatch");
-    verdictsFile =
-        new StateFile<>(
-            disk, dataDirectory.resolve("verify-alerts"), 1, Codec.derive(PendingVerdicts.class));
-    hasMismatch = disk.exists(mismatchFile);
-    this.clock = environment.getClock();
+      Environment environment, Network network, NodeCore core, IndexChecker indexChecker) {
+    this.environment = environment;
     this.network = network;
     this.core = core;
+    this.indexChecker = indexChecker;
+    loop = environment.createEventLoop("verify-timer");
     // Half of the processors stay free for transactions.
     scanPool =
         environment.createWorkerPool(
             "verify", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+    sessions = new ScanSessions(core, environment.getClock(), scanPool);
+    monitor =
+        new DisputeMonitor(
+            environment, core, loop, () -> verifyCluster(Request.ofAllKeys(DEFAULT_TIMEOUT)));
   }
 
   /** Starts answering coordinators. */
   public void start() {
-    network.register(SCAN, Runnable::run, this::scanLocally);
-    network.register(PING, Runnable::run, CompletableFuture::completedFuture);
-    network.register(REPORT, loop, this::applyVerdict);
-    loop.execute(this::resumeVerdicts);
+    sessions.registerMethods(network);
+    loop.scheduleRepeatedly(Duration.ofSeconds(10), sessions::closeExpiredSessions);
+    monitor.start(network);
+    network.register(
+        VerifyProtocol.REWRITE_FROM_LOG,
+        scanPool,
+        request -> createRewriter(request.keys()).rewriteFromLog());
+    network.register(
+        VerifyProtocol.REWRITE_FROM_SHARDS,
+        scanPool,
+        request -> createRewriter(request.keys()).rewriteFromShards());
+    network.register(
+        VerifyProtocol.REWRITE_FROM_ARCHIVE,
+        scanPool,
+        request -> createRewriter(request.keys()).rewriteFromArchive(request));
+    network.register(VerifyProtocol.LIST_DISPUTED_KEYS, scanPool, _ -> listDisputedKeys());
   }
 
-  /** Returns whether a verification has put this node in doubt, and none has confirmed it since. */
+  /** Returns whether the cluster has open disputes, as far as this node has applied the log. */
   public boolean hasMismatch() {
-    return hasMismatch;
+    return !monitor.getDisputes().isEmpty();
   }
 
-  /** Verifies all members that have an address. {@code timeout} limits each member's scan. */
-  public CompletableFuture<VerifyReport> verifyCluster(Duration timeout) {
-    return core.getSequencerClient()
-        .appendBarrier(getNodeId(), /* retainsSnapshot= */ true)
-        .orTimeout(BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .thenCompose(barrier -> verifyAt(barrier.position(), timeout));
+  /** Returns why this node refuses all reads, if it does. */
+  public Optional<String> findRefusalReason() {
+    return monitor.findRefusalReason();
   }
 
-  private CompletableFuture<VerifyReport> verifyAt(LogPosition position, Duration timeout) {
-    Membership view = core.getMembershipView().getMembership().orElseThrow();
-    return Futures.collectAll(
-            view.members().stream()
-                .filter(member -> !member.isDisplaced())
-                .map(member -> scanMember(member, position, timeout))
-                .toList())
-        .thenApply(scans -> VerifyReport.compare(position.value(), scans))
-        .thenComposeAsync(report -> publishOutcomes(report).thenApply(_ -> report), loop);
-  }
-
-  /** Pings first, so that an unresponsive member costs seconds instead of the scan's timeout. */
-  private CompletableFuture<Scan> scanMember(
-      Member member, LogPosition position, Duration timeout) {
-    var request = new ScanRequest(member.nodeId(), position, timeout.toMillis());
-    return network
-        .call(member.getPeerAddress(), PING, new RpcMethod.Empty(), RESPONSE_TIMEOUT)
-        .thenCompose(_ -> network.call(member.getPeerAddress(), SCAN, request, timeout))
-        .exceptionally(
-            failure ->
-                new Scan(member.nodeId(), List.of(), Futures.unwrapFailure(failure).toString()));
-  }
-
-  private CompletableFuture<?> publishOutcomes(VerifyReport report) {
-    boolean hasDifference = report.countNodes(Outcome.DIFFERS) > 0;
-    List<Verdict> verdicts =
-        report.nodes().stream()
-            .filter(
-                node ->
-                    node.outcome() != Outcome.NOT_VERIFIED
-                        && (hasDifference || report.isConsistent()))
-            .map(node -> new Verdict(node.nodeId(), hasDifference))
-            .toList();
-    for (Verdict verdict : verdicts) {
-      if (verdict.hasMismatch()) {
-        pendingVerdicts.put(verdict.nodeId(), verdict);
-      } else {
-        pendingVerdicts.remove(verdict.nodeId());
-      }
-    }
-    saveVerdicts();
-    return Futures.collectAll(verdicts.stream().map(this::sendVerdict).toList())
-        .exceptionally(_ -> List.of());
-  }
-
-  private void resumeVerdicts() {
-    try {
-      verdictsFile
-          .read()
-          .ifPresent(
-              stored ->
-                  stored
-                      .verdicts()
-                      .forEach(verdict -> pendingVerdicts.put(verdict.nodeId(), verdict)));
-    } catch (MalformedDataException | UncheckedIOException e) {
-      logger.error("Cannot read file={}; run verify again: {}", verdictsFile.path(), e.toString());
-    }
-    List.copyOf(pendingVerdicts.values()).forEach(this::resendVerdict);
-  }
-
-  private void saveVerdicts() {
-    try {
-      if (pendingVerdicts.isEmpty()) {
-        disk.deleteRecursively(verdictsFile.path());
-      } else {
-        verdictsFile.write(new PendingVerdicts(List.copyOf(pendingVerdicts.values())));
-      }
-    } catch (UncheckedIOException e) {
-      logger.warn("Cannot update file={}: {}", verdictsFile.path(), e.toString());
-    }
-  }
-
-  private void resendVerdict(Verdict verdict) {
-    if (verdict.equals(pendingVerdicts.get(verdict.nodeId()))) {
-      var _ = sendVerdict(verdict);
-    }
-  }
-
-  /**
-   * Returns the first attempt. A mismatch is sent until its node has acted on it, or has been
-   * removed.
-   */
-  private CompletableFuture<RpcMethod.Empty> sendVerdict(Verdict verdict) {
-    CompletableFuture<RpcMethod.Empty> call =
-        core.getMembershipView()
-            .getMembership()
-            .map(
-                view ->
-                    view.findMember(verdict.nodeId())
-                        .map(
-                            member ->
-                                network.call(
-                                    member.getPeerAddress(), REPORT, verdict, RESPONSE_TIMEOUT))
-                        .orElseGet(() -> CompletableFuture.completedFuture(new RpcMethod.Empty())))
-            .orElseGet(
-                () ->
-                    CompletableFuture.failedFuture(
-                        new IllegalStateException("the node has no view")));
-    loop.onCompletion(
-        call,
-        _ -> {
-          if (pendingVerdicts.remove(verdict.nodeId(), verdict)) {
-            saveVerdicts();
+  /** Verifies all members that have an address. */
+  public CompletableFuture<VerifyReport> verifyCluster(Request request) {
+    return runScan(
+        request.timeout(),
+        (scan, disputes) -> {
+          if (request.chosenNodeId().isPresent() && disputes.differingKeys().isEmpty()) {
+            throw new IllegalArgumentException(
+                "no key awaits a choice between nodes; run verify without --keep-node");
           }
-        },
-        _ -> loop.schedule(RETRY_DELAY, () -> resendVerdict(verdict)));
-    return call;
+          var editor = new DisputeEditor(getCommits(), scan, disputes);
+          boolean isLimited =
+              (request.prefersDisputedKeys() || request.chosenNodeId().isPresent())
+                  && !disputes.differingKeys().isEmpty();
+          return scan.openSessions(isLimited ? disputes.differingKeys() : ALL_KEYS)
+              .thenCompose(report -> compareContents(request, isLimited, scan, editor, report))
+              .thenApply(VerifyService::logFindings);
+        });
   }
 
-  private CompletableFuture<RpcMethod.Empty> applyVerdict(Verdict verdict) {
-    if (verdict.nodeId() != getNodeId()) {
-      throw new IllegalStateException(
-          "the verdict is for nodeId=" + verdict.nodeId() + "; expected " + getNodeId());
-    }
-    hasMismatch = verdict.hasMismatch();
-    try {
-      if (!hasMismatch) {
-        disk.deleteRecursively(mismatchFile);
-      } else if (!disk.exists(mismatchFile)) {
-        disk.writeAtomically(mismatchFile, new byte[0]);
-      }
-    } catch (UncheckedIOException e) {
-      logger.warn("Cannot update file={}: {}", mismatchFile, e.toString());
-    }
-    return CompletableFuture.completedFuture(new RpcMethod.Empty());
-  }
-
-  private CompletableFuture<Scan> scanLocally(ScanRequest request) {
-    Optional<String> refusal =
-        request.nodeId() == getNodeId()
-            ? core.getOrigin().getNotServingReason()
-            : Optional.of("its address belongs to nodeId=" + getNodeId());
-    if (refusal.isPresent()) {
-      return CompletableFuture.completedFuture(
-          new Scan(request.nodeId(), List.of(), refusal.get()));
-    }
-    long startNanos = clock.getMonotonicNanos();
-    BooleanSupplier isCancelled =
-        () ->
-            TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - startNanos)
-                > request.timeoutMillis();
-    return core.getStore()
-        .acquireBarrierView(request.barrierPosition())
+  private CompletableFuture<VerifyReport> compareContents(
+      Request request,
+      boolean isLimited,
+      ClusterScan scan,
+      DisputeEditor editor,
+      VerifyReport scanned) {
+    var copies =
+        new CopyComparison(
+            scan,
+            editor,
+            scanPool,
+            isLimited,
+            request.chosenNodeId().map(nodeId -> getChosenReplica(scan, nodeId)),
+            scanned.nodes().stream().map(NodeResult::nodeId).toList());
+    return copies
+        .decideDifferences()
         .thenCompose(
-            view ->
-                summarizeShards(
-                    view.orElseThrow(
-                        () ->
-                            new IllegalStateException(
-                                "no snapshot is retained at barrierPosition="
-                                    + request.barrierPosition())),
-                    isCancelled))
-        .thenApply(shards -> new Scan(request.nodeId(), shards, ""));
+            _ -> {
+              if (copies.getShownDifferences().isEmpty()) {
+                scan.closeSessions();
+              }
+              return request.checksIndexes()
+                  ? createIndexComparison(scan, editor, request.timeout()).checkIndexes()
+                  : CompletableFuture.completedFuture(List.<VerifyReport.IndexResult>of());
+            })
+        .thenCompose(
+            indexes ->
+                describeDisputes(scan, editor.getDisputes(), copies)
+                    .thenApply(
+                        disputes ->
+                            new VerifyReport(
+                                scanned.barrierPosition(),
+                                isLimited,
+                                scanned.nodes().stream().map(copies::attributeWrongKeys).toList(),
+                                copies.getKeyCounts(),
+                                disputes,
+                                indexes)));
   }
 
-  private CompletableFuture<List<ShardSummary>> summarizeShards(
-      ReadView view, BooleanSupplier isCancelled) {
-    List<CompletableFuture<ShardSummary>> summaries =
-        IntStream.range(0, view.getShardCount())
-            .mapToObj(
-                shardIndex ->
-                    CompletableFuture.supplyAsync(
-                        () -> {
-                          try (KeyValueIterator entries = view.scanShard(shardIndex)) {
-                            return ShardSummary.compute(entries, isCancelled);
-                          }
-                        },
-                        scanPool))
-            .toList();
-    return Futures.collectAll(summaries).whenComplete((_, _) -> view.close());
+  private static RemoteReplica getChosenReplica(ClusterScan scan, int nodeId) {
+    return scan.findReplica(nodeId)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "nodeId=" + nodeId + " is not a member, or could not be scanned"));
   }
 
-  private int getNodeId() {
-    return core.getLifecycle().getStatus().nodeId();
+  private IndexComparison createIndexComparison(
+      ClusterScan scan, DisputeEditor editor, Duration timeout) {
+    long startNanos = environment.getClock().getMonotonicNanos();
+    return new IndexComparison(
+        indexChecker,
+        getCommits(),
+        scan,
+        editor,
+        scanPool,
+        () -> {
+          long elapsedNanos = environment.getClock().getMonotonicNanos() - startNanos;
+          if (Duration.ofNanos(elapsedNanos).compareTo(timeout) > 0) {
+            throw new CancellationException("the check has exceeded timeout=" + timeout);
+          }
+        });
+  }
+
+  private CompletableFuture<OpenDisputes> describeDisputes(
+      ClusterScan scan, Disputes disputes, CopyComparison copies) {
+    if (disputes.isEmpty()) {
+      return CompletableFuture.completedFuture(OpenDisputes.NONE);
+    }
+    return getCommits()
+        .acquireSnapshot(0)
+        .thenCompose(
+            snapshot -> {
+              snapshot.ignoreDisputes();
+              return new DisputeDescriber(scan, snapshot, scanPool)
+                  .describeDisputes(disputes, copies.getShownDifferences())
+                  .whenComplete((_, _) -> snapshot.close());
+            });
+  }
+
+  private CompletableFuture<TargetKeys> listDisputedKeys() {
+    return runScan(
+        DEFAULT_TIMEOUT,
+        (scan, disputes) ->
+            scan.openSessions(disputes.differingKeys())
+                .thenCompose(
+                    _ -> new DifferenceFinder(scan.listReplicas(), scanPool).findNextPage())
+                .thenApply(
+                    page ->
+                        new TargetKeys(
+                            CopyComparison.listTargets(
+                                page,
+                                CopyComparison.listSingleKeys(disputes.differingKeys()),
+                                scan))));
+  }
+
+  /** Calls {@code body} with the current disputes, and closes the sessions that it has opened. */
+  private <T> CompletableFuture<T> runScan(
+      Duration timeout, BiFunction<ClusterScan, Disputes, CompletableFuture<T>> body) {
+    var scan =
+        new ClusterScan(
+            network, core, loop, environment.generateUuid().getLeastSignificantBits(), timeout);
+    return getCommits()
+        .acquireStrictSnapshot()
+        .thenComposeAsync(
+            snapshot -> {
+              try (snapshot) {
+                return body.apply(scan, snapshot.getStoredView().readDisputes());
+              }
+            },
+            scanPool)
+        .whenComplete((_, _) -> scan.closeSessions());
+  }
+
+  private KeyRewriter createRewriter(List<TargetKey> keys) {
+    return new KeyRewriter(getCommits(), core.getChangeLog(), scanPool, keys);
+  }
+
+  private SystemCommits getCommits() {
+    return core.getOrigin().getSystemCommits();
+  }
+
+  /** The log gets no row values. */
+  private static VerifyReport logFindings(VerifyReport report) {
+    for (NodeResult node : report.nodes()) {
+      if (node.outcome() == VerifyReport.Outcome.DIFFERS) {
+        logger.error(
+            "nodeId={} differs at barrierPosition={}: wrongKeyCount={} of {}",
+            node.nodeId(),
+            report.barrierPosition(),
+            node.wrongKeyCount(),
+            report.keys());
+      }
+    }
+    report.indexes().stream()
+        .filter(index -> index.error().isEmpty())
+        .forEach(index -> logger.error("An index has contradicted its table: {}", index));
+    return report;
   }
 }

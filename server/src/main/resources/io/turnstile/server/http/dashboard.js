@@ -70,7 +70,7 @@ function createStateLabel(node) {
 
 function createNote({ member, status }) {
   if (!status) return member.liveness === "DISPLACED" ? "another node has its address" : "";
-  if (status.verifyMismatch) return createElement("span", "mismatch", "differed in the last verify");
+  if (status.verifyMismatch) return createElement("span", "mismatch", "verify disputes data");
   if (status.waitReason) return status.waitReason;
   if (member.voteRestriction && !member.voter) return `does not vote: ${member.voteRestriction}`;
   return status.lastRestartReason && `copied again: ${status.lastRestartReason}`;
@@ -148,7 +148,7 @@ function assessHealth(problems, nodes, ownStatus) {
   };
   const sentences = [
     ...problems,
-    ...describeNodes(({ status }) => status?.verifyMismatch, "differed in the last verify"),
+    ...describeNodes(({ status }) => status?.verifyMismatch, "verify disputes data"),
     ...describeNodes((node) => getState(node) === "not ready", "are not ready"),
   ];
   const canCommit = nodes.some(({ member }) => member.sequencer) && nodes.some((node) => getState(node) === "serving");

@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.server.verify.VerifyReport.NodeResult;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyReport.Scan;
-import io.turnstile.storage.KeyValueIterator;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 final class VerifyReportTest {
-  private static final ShardSummary SEATS = summarize("seat1", "free", "seat2", "sold");
-  private static final ShardSummary ORDERS = summarize("order1", "paid");
+  private static final RangeSummary SEATS = summarize("seat1", "free", "seat2", "sold");
+  private static final RangeSummary ORDERS = summarize("order1", "paid");
 
   @Test
   void acceptsEqualNodes() {
@@ -24,7 +25,7 @@ final class VerifyReportTest {
 
   @Test
   void namesTheMinorityNodeAndItsShard() {
-    for (ShardSummary damagedShard :
+    for (RangeSummary damagedShard :
         List.of(
             summarize("seat1", "sold", "seat2", "free"),
             summarize("seat1f", "ree", "seat2", "sold"),
@@ -58,34 +59,20 @@ final class VerifyReportTest {
     assertThat(report.countNodes(Outcome.DIFFERS)).isEqualTo(2);
   }
 
-  private static Scan createScan(int nodeId, ShardSummary secondShard) {
+  private static Scan createScan(int nodeId, RangeSummary secondShard) {
     return new Scan(nodeId, List.of(ORDERS, secondShard), "");
   }
 
-  private static ShardSummary summarize(String... keysAndValues) {
-    return ShardSummary.compute(
-        new KeyValueIterator() {
-          private int index = -2;
-
-          @Override
-          public boolean advance() {
-            index += 2;
-            return index < keysAndValues.length;
-          }
-
-          @Override
-          public byte[] getKey() {
-            return keysAndValues[index].getBytes(StandardCharsets.UTF_8);
-          }
-
-          @Override
-          public byte[] getValue() {
-            return keysAndValues[index + 1].getBytes(StandardCharsets.UTF_8);
-          }
-
-          @Override
-          public void close() {}
-        },
-        () -> false);
+  private static RangeSummary summarize(String... keysAndValues) {
+    var entries = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+    for (int index = 0; index < keysAndValues.length; index += 2) {
+      entries.put(
+          keysAndValues[index].getBytes(StandardCharsets.UTF_8),
+          keysAndValues[index + 1].getBytes(StandardCharsets.UTF_8));
+    }
+    return new GeneratedReplica(
+            1, range -> entries.subMap(range.start(), range.end()).entrySet().iterator())
+        .getShards()
+        .getFirst();
   }
 }

@@ -343,7 +343,7 @@ public final class Catalog {
     }
   }
 
-  private static byte[] encodeKey(String name) {
+  public static byte[] encodeKey(String name) {
     BinaryWriter key = KeyLayout.startKey(RELATION_ID);
     KeyLayout.writeBytes(key, name.getBytes(StandardCharsets.UTF_8));
     return key.toByteArray();

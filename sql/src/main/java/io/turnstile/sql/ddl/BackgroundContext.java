@@ -34,6 +34,15 @@ final class BackgroundContext implements ExecutionContext {
     deferredConstraints = new DeferredConstraints(pool);
   }
 
+  /** For work that no session has started. */
+  BackgroundContext(MemoryPool pool) {
+    userName = "";
+    outputStyle = OutputStyle.CANONICAL;
+    transactionTimestamp = 0;
+    this.pool = pool;
+    deferredConstraints = new DeferredConstraints(pool);
+  }
+
   @Override
   public String getUserName() {
     return userName;

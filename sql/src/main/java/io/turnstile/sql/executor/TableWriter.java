@@ -324,7 +324,8 @@ public final class TableWriter {
     frame.getWrites().put(key, value);
   }
 
-  private byte @Nullable [] encodeEntry(Frame frame, BoundIndex index, @Nullable Object[] row) {
+  /** Returns the entry of {@code row}, or null if the index's predicate excludes it. */
+  public byte @Nullable [] encodeEntry(Frame frame, BoundIndex index, @Nullable Object[] row) {
     return isIndexed(frame, index, row)
         ? index.codec.encodeKey(addExpressionValues(frame, index, row))
         : null;

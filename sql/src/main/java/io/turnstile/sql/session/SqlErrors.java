@@ -53,6 +53,9 @@ public final class SqlErrors {
               .withHint("Check whether the transaction committed before repeating it.");
       case NOT_SERVING -> createNotServing(message);
       case LIMIT_EXCEEDED -> new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
+      case DISPUTED ->
+          new SqlException(SqlState.DATA_CORRUPTED, message)
+              .withHint("Run 'turnstile verify', which shows the copies and how to choose one.");
     };
   }
 }

@@ -39,6 +39,10 @@ public final class CommitPlan {
     return snapshot;
   }
 
+  public void addPointRead(byte[] key) {
+    addPointRead(key, KeyHashes.hashKey(key));
+  }
+
   void addPointRead(byte[] key, long keyHash) {
     pointHashes.add(keyHash);
     addRelationRead(key);
@@ -54,7 +58,7 @@ public final class CommitPlan {
     if (changedDirectory != null) {
       return changedDirectory;
     }
-    addPointRead(StageDirectory.KEY, KeyHashes.hashKey(StageDirectory.KEY));
+    addPointRead(StageDirectory.KEY);
     return snapshot.getDirectory();
   }
 
@@ -171,7 +175,7 @@ public final class CommitPlan {
   }
 
   private boolean containsStoredKey(byte[] key) {
-    addPointRead(key, KeyHashes.hashKey(key));
+    addPointRead(key);
     return snapshot.getStoredView().get(key) != null;
   }
 

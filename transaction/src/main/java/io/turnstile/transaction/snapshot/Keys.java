@@ -15,8 +15,10 @@ public final class Keys {
 
   private Keys() {}
 
+  /** Returns 0, which is no relation, for a damaged key that {@code verify} reports or deletes. */
   public static long getRelationId(byte[] key) {
-    return KeyLayout.readInteger(key, 0);
+    int byteCount = Math.abs((key[0] & 0xFF) - KeyLayout.ZERO_TAG);
+    return byteCount <= Long.BYTES && byteCount < key.length ? KeyLayout.readInteger(key, 0) : 0;
   }
 
   public static KeyRange getRelationRange(long relationId) {

@@ -6,26 +6,49 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
 import io.turnstile.storage.ShardException;
 import io.turnstile.transaction.TransactionException;
+import io.turnstile.transaction.dispute.DisputeTracker;
+import io.turnstile.transaction.dispute.DisputeTracker.ReadGuard;
+import io.turnstile.transaction.dispute.Disputes;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The view through which all transactions read the store. A read of a shard that is closed or
- * unreadable throws {@code NOT_SERVING}.
+ * unreadable throws {@code NOT_SERVING}, and one that reaches a disputed key {@code DISPUTED}.
  */
 public final class ServingView {
   private final class Entries implements KeyValueIterator {
+    /** Ends before {@link #refusedRange}. */
     private final KeyValueIterator entries;
 
-    Entries(KeyValueIterator entries) {
-      this.entries = entries;
+    private final ReadGuard scanGuard;
+    private final KeyRange range;
+    private final @Nullable KeyRange refusedRange;
+
+    Entries(ReadGuard scanGuard, KeyRange range, boolean isReverse) {
+      this.scanGuard = scanGuard;
+      this.range = range;
+      refusedRange = scanGuard.findRefusedRange(range, isReverse);
+      KeyRange readableRange = range;
+      if (refusedRange != null) {
+        readableRange =
+            isReverse
+                ? new KeyRange(refusedRange.end(), range.end())
+                : new KeyRange(range.start(), refusedRange.start());
+      }
+      entries = view.scan(readableRange, isReverse);
     }
 
     @Override
     public boolean advance() {
       startRead();
       try {
-        return entries.advance();
+        scanGuard.checkLaterDisputes(range);
+        boolean hasEntry = entries.advance();
+        if (!hasEntry && refusedRange != null) {
+          throw DisputeTracker.createRefusal(refusedRange.start());
+        }
+        return hasEntry;
       } catch (ShardException e) {
         throw createNotServing(e);
       } finally {
@@ -57,10 +80,15 @@ public final class ServingView {
   }
 
   private final ReadView view;
+  private final DisputeTracker disputes;
   private final AtomicLong runningReadNumber = new AtomicLong();
   private long readCount;
 
-  ServingView(ReadView view) {
+  /** Null until the first read, because creating it reads the store. */
+  private @Nullable ReadGuard guard;
+
+  ServingView(ReadView view, DisputeTracker disputes) {
+    this.disputes = disputes;
     this.view = view;
   }
 
@@ -71,6 +99,7 @@ public final class ServingView {
   public byte @Nullable [] get(byte[] key) {
     startRead();
     try {
+      getGuard().checkKey(key);
       return view.get(key);
     } catch (ShardException e) {
       throw createNotServing(e);
@@ -82,12 +111,24 @@ public final class ServingView {
   public KeyValueIterator scan(KeyRange range, boolean isReverse) {
     startRead();
     try {
-      return new Entries(view.scan(range, isReverse));
+      return new Entries(getGuard(), range, isReverse);
     } catch (ShardException e) {
       throw createNotServing(e);
     } finally {
       endRead();
     }
+  }
+
+  public Disputes readDisputes() {
+    try {
+      return disputes.readDisputes(view);
+    } catch (ShardException e) {
+      throw createNotServing(e);
+    }
+  }
+
+  void ignoreDisputes() {
+    guard = disputes.getPermissiveGuard();
   }
 
   public void close() {
@@ -97,6 +138,13 @@ public final class ServingView {
   /** Returns a number that identifies the read in progress, or 0. Any thread may call this. */
   public long getRunningReadNumber() {
     return runningReadNumber.getOpaque();
+  }
+
+  private ReadGuard getGuard() {
+    if (guard == null) {
+      guard = disputes.createGuard(view);
+    }
+    return guard;
   }
 
   private void startRead() {

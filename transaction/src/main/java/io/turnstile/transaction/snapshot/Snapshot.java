@@ -8,6 +8,7 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.attempt.VersionedWrites;
+import io.turnstile.transaction.dispute.DisputeTracker;
 import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
 import java.util.ArrayList;
@@ -49,9 +50,13 @@ public final class Snapshot implements AutoCloseable {
   private List<Long> ownCommitPositions = List.of();
   private @Nullable VersionedWrites ownWrites;
 
-  Snapshot(ReadView view, DirectoryCache directoryCache, ScanPageCache scanPages) {
+  Snapshot(
+      ReadView view,
+      DirectoryCache directoryCache,
+      ScanPageCache scanPages,
+      DisputeTracker disputes) {
     this.scanPages = scanPages;
-    this.view = new ServingView(view);
+    this.view = new ServingView(view, disputes);
     this.directoryCache = directoryCache;
     position = view.getCursor().position().value();
   }
@@ -62,6 +67,11 @@ public final class Snapshot implements AutoCloseable {
 
   public ServingView getStoredView() {
     return view;
+  }
+
+  /** Lets {@code verify} read the keys that it disputes. Precedes those reads. */
+  public void ignoreDisputes() {
+    view.ignoreDisputes();
   }
 
   public StageDirectory getDirectory() {

@@ -2,6 +2,7 @@ package io.turnstile.transaction.snapshot;
 
 import io.turnstile.storage.ReadView;
 import io.turnstile.transaction.TransactionException;
+import io.turnstile.transaction.dispute.DisputeTracker;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,10 +16,13 @@ public final class SnapshotSource {
   private final CompletableFuture<Void> historyReached;
   private final Snapshot.DirectoryCache directoryCache = new Snapshot.DirectoryCache();
   private final ScanPageCache scanPages = new ScanPageCache();
+  private final DisputeTracker disputes;
   private volatile boolean isEnded;
 
   /** {@code historyReached} completes once the store is known to follow this history. */
-  public SnapshotSource(ReadGate gate, long recoveryCount, CompletableFuture<Void> historyReached) {
+  public SnapshotSource(
+      ReadGate gate, int nodeId, long recoveryCount, CompletableFuture<Void> historyReached) {
+    disputes = new DisputeTracker(nodeId);
     this.gate = gate;
     this.recoveryCount = recoveryCount;
     this.historyReached = historyReached;
@@ -58,7 +62,7 @@ public final class SnapshotSource {
       var _ = view.thenAccept(ReadView::close);
       return CompletableFuture.failedFuture(createRecoveryConflict());
     }
-    return view.thenApply(acquired -> new Snapshot(acquired, directoryCache, scanPages));
+    return view.thenApply(acquired -> new Snapshot(acquired, directoryCache, scanPages, disputes));
   }
 
   public static TransactionException createRecoveryConflict() {

@@ -2,6 +2,7 @@ package io.turnstile.transaction.staging;
 
 import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.attempt.RemoteTransaction;
+import io.turnstile.transaction.snapshot.Snapshot;
 import io.turnstile.transaction.snapshot.SnapshotSource;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -9,14 +10,21 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Runs the internal transactions that maintain stages. Thread-safe. */
+/**
+ * Runs the internal transactions that maintain stages, and those of {@code verify}. Thread-safe.
+ */
 public final class SystemCommits {
   private final SnapshotSource snapshots;
   private final Executor workers;
+  private final Supplier<CompletableFuture<Long>> readIndexes;
   private final Supplier<RemoteTransaction> remoteFactory;
 
   public SystemCommits(
-      SnapshotSource snapshots, Executor workers, Supplier<RemoteTransaction> remoteFactory) {
+      SnapshotSource snapshots,
+      Executor workers,
+      Supplier<CompletableFuture<Long>> readIndexes,
+      Supplier<RemoteTransaction> remoteFactory) {
+    this.readIndexes = readIndexes;
     this.snapshots = snapshots;
     this.workers = workers;
     this.remoteFactory = remoteFactory;
@@ -29,6 +37,16 @@ public final class SystemCommits {
   public CompletableFuture<Long> commit(long minimumPosition, Consumer<CommitPlan> planner) {
     RemoteTransaction remote = remoteFactory.get();
     return attemptCommit(remote, minimumPosition, planner).whenComplete((_, _) -> remote.release());
+  }
+
+  /** Returns a snapshot that includes {@code minimumPosition}, which the caller must close. */
+  public CompletableFuture<Snapshot> acquireSnapshot(long minimumPosition) {
+    return snapshots.acquireSnapshot(minimumPosition);
+  }
+
+  /** Like {@link #acquireSnapshot}, for one that includes every acknowledged commit. */
+  public CompletableFuture<Snapshot> acquireStrictSnapshot() {
+    return readIndexes.get().thenCompose(snapshots::acquireSnapshot);
   }
 
   /** Returns an internal transaction, which the caller must release. */

@@ -1,0 +1,344 @@
+package io.turnstile.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.KeyLayout;
+import io.turnstile.log.KeyRange;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.server.verify.VerifyReport;
+import io.turnstile.server.verify.VerifyReport.NodeResult;
+import io.turnstile.server.verify.VerifyReport.Outcome;
+import io.turnstile.server.verify.VerifyService;
+import io.turnstile.sql.ddl.IndexChecker;
+import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.TransactionException;
+import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transaction.snapshot.Snapshot;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Three voters whose rows were changed past the log, while clients commit. Node 0 has created the
+ * cluster, and the others have copied it. {@link NodeChecker} compares the repaired contents with
+ * the model.
+ */
+final class VerifySimulationTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int SHARD_COUNT = 3;
+  private static final byte[] RIGHT_VALUE = {1};
+  private static final byte[] WRONG_VALUE = {2};
+  private static final String RIGHT = "1";
+  private static final String ABSENT = "absent";
+  private static final String DISPUTED = TransactionException.Reason.DISPUTED.name();
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new Scenario(
+              Scenario.Focus.ALL,
+              SHARD_COUNT,
+              256,
+              1e5,
+              ChangeLogConfiguration.createDefault(1 << 20),
+              ConsensusTuning.DEFAULT,
+              new SequencerConfiguration(1024),
+              TransactionLimits.DEFAULT));
+  private final Map<SimulatedNode, VerifyService> services = new HashMap<>();
+  private List<SimulatedNode> nodes = List.of();
+
+  @BeforeEach
+  void startNodes() {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(1, 2);
+    waitUntilAllServe();
+    cluster.addNodes(2, 1);
+    waitUntilAllServe();
+    nodes = List.copyOf(cluster.getNodes());
+    nodes.forEach(SimulatedNode::markFaulted);
+    nodes.forEach(this::startService);
+  }
+
+  /** Bit {@code i} of {@code wrongNodeBits} makes node {@code i} wrong. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void logDecidesWhicheverNodesAreWrong(int wrongNodeBits) {
+    commitValue(createKey(1), RIGHT_VALUE);
+    List<SimulatedNode> wrongNodes =
+        IntStream.range(0, 3)
+            .filter(i -> (wrongNodeBits >> i & 1) == 1)
+            .mapToObj(nodes::get)
+            .toList();
+    wrongNodes.forEach(node -> alterRows(node, List.of(createKey(1)), WRONG_VALUE));
+
+    VerifyReport report = runVerify(Optional.empty());
+
+    assertThat(report.nodes())
+        .filteredOn(node -> node.outcome() == Outcome.DIFFERS)
+        .extracting(NodeResult::nodeId)
+        .containsExactlyInAnyOrderElementsOf(
+            wrongNodes.stream().map(SimulatedNode::getHeldNodeId).toList());
+    assertThat(readEverywhere(createKey(1))).containsOnly(RIGHT);
+    assertRepaired();
+  }
+
+  @Test
+  void undecidedKeyStaysRefusedUntilTheOperatorChooses() {
+    byte[] key = createKey(5);
+    commitValue(createKey(4), RIGHT_VALUE);
+    nodes.subList(0, 2).forEach(node -> alterRows(node, List.of(key), WRONG_VALUE));
+
+    assertThat(runVerify(Optional.empty()).disputes().undecidedKeys()).hasSize(1);
+
+    nodes.forEach(this::restartNode);
+    assertThat(readEverywhere(key)).containsOnly(DISPUTED);
+    assertThat(readEverywhere(createKey(4))).containsOnly(RIGHT);
+    var range = new KeyRange(createKey(0), createKey(9));
+    assertThat(readSnapshot(nodes.getLast(), snapshot -> scanFirst(snapshot, range, false)))
+        .isEqualTo(RIGHT);
+    assertThat(readSnapshot(nodes.getLast(), snapshot -> scanFirst(snapshot, range, true)))
+        .isEqualTo(DISPUTED);
+    waitUntil(() -> services.values().stream().allMatch(VerifyService::hasMismatch));
+
+    // The remaining nodes agree, and are wrong.
+    nodes.getLast().killProcess();
+    assertThat(runVerify(Optional.empty()).disputes().hasRefusedKeys()).isTrue();
+    startNode(nodes.getLast());
+    assertThat(readEverywhere(key)).containsOnly(DISPUTED);
+
+    assertThat(runVerify(Optional.of(nodes.getLast().getHeldNodeId())).keys().chosenCount())
+        .isOne();
+    assertThat(readEverywhere(key)).containsOnly(ABSENT);
+    assertRepaired();
+  }
+
+  @Test
+  void keysInWrongShardsAndMalformedKeysAreRemoved() {
+    commitValue(createKey(1), RIGHT_VALUE);
+    SimulatedNode wrong = nodes.getLast();
+    flushShards(wrong);
+    wrong.killProcess();
+    wrong.setContentsAltered(true);
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      UnloggedRows.putRows(
+          simulation,
+          wrong,
+          shardIndex,
+          List.of(createKey(1), new byte[] {(byte) 0xFE}),
+          WRONG_VALUE);
+    }
+    startNode(wrong);
+
+    assertThat(runVerify(Optional.empty()).keys()).isEqualTo(new VerifyReport.KeyCounts(6, 3, 0));
+    runVerify(Optional.of(nodes.getFirst().getHeldNodeId()));
+
+    assertThat(readEverywhere(createKey(1))).containsOnly(RIGHT);
+    assertRepaired();
+  }
+
+  @Test
+  void severalPagesOfKeysAreRefusedAsFewRangesOfTheirRelation() {
+    List<byte[]> keys =
+        IntStream.range(0, 140_000).mapToObj(VerifySimulationTest::createKey).toList();
+    alterRows(nodes.getLast(), keys, WRONG_VALUE);
+
+    VerifyReport report = runVerify(Optional.empty());
+
+    assertThat(report.keys().differingCount()).isEqualTo(keys.size());
+    assertThat(report.disputes().differingRangeCount()).isBetween(1, 1024);
+    for (int index = 0; index < keys.size(); index += 13_999) {
+      assertThat(readEverywhere(keys.get(index))).containsOnly(DISPUTED);
+    }
+    waitUntilAllServe();
+    assertThat(runVerify(Optional.of(nodes.getFirst().getHeldNodeId())).keys().chosenCount())
+        .isEqualTo(keys.size());
+    assertRepaired();
+  }
+
+  @Test
+  void nodeThatFailsAfterItsScanRefusesReadsUntilItIsCompared() {
+    commitValue(createKey(1), RIGHT_VALUE);
+    SimulatedNode wrong = nodes.getLast();
+    alterRows(wrong, List.of(createKey(1)), WRONG_VALUE);
+    nodes.get(1).getProcess().setTaskDelay("verify", Duration.ofSeconds(2));
+    CompletableFuture<VerifyReport> report = startVerify(Optional.empty());
+    simulation.runFor(Duration.ofSeconds(1));
+    wrong.killProcess();
+    waitUntil(report::isDone);
+    assertThat(report.join().disputes().uncomparedNodeIds()).hasSize(1);
+
+    wrong.startProcess();
+    waitUntil(wrong::isServing);
+    nodes.getFirst().killProcess();
+    nodes.getFirst().startProcess();
+    waitUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing));
+    startService(nodes.getFirst());
+    assertThat(readEverywhere(createKey(1))).containsExactly(RIGHT, RIGHT, "NOT_SERVING");
+    startService(wrong);
+
+    waitUntil(() -> readEverywhere(createKey(1)).stream().allMatch(RIGHT::equals));
+    assertRepaired();
+  }
+
+  @Test
+  void repairUndoesNoConcurrentWrite() {
+    byte[] key = createKey(1);
+    commitValue(key, RIGHT_VALUE);
+    for (int delayMillis = 0; delayMillis < 60; delayMillis += 3) {
+      alterRows(nodes.getLast(), List.of(key), new byte[] {-1});
+      CompletableFuture<VerifyReport> report = startVerify(Optional.empty());
+      simulation.runFor(Duration.ofMillis(delayMillis));
+      commitValue(key, new byte[] {(byte) delayMillis});
+      waitUntil(report::isDone);
+      assertThat(readEverywhere(key)).containsOnly(Integer.toString(delayMillis));
+    }
+  }
+
+  private void assertRepaired() {
+    assertThat(runVerify(Optional.empty()).isConsistent()).isTrue();
+    waitUntil(() -> services.values().stream().noneMatch(VerifyService::hasMismatch));
+    nodes.forEach(node -> node.setContentsAltered(false));
+    waitUntilAllServe();
+    nodes.forEach(SimulatedNode::checkContents);
+  }
+
+  private static byte[] createKey(int id) {
+    BinaryWriter key = KeyLayout.startKey(1000);
+    KeyLayout.writeInteger(key, id);
+    return key.toByteArray();
+  }
+
+  private void commitValue(byte[] key, byte[] value) {
+    var put = new Mutation(Mutation.Kind.PUT, key, value);
+    simulation.await(
+        nodes
+            .getFirst()
+            .runCommand(
+                core ->
+                    core.getOrigin()
+                        .getSystemCommits()
+                        .commit(0, plan -> plan.addStoredWrite(put))));
+  }
+
+  /** Precedes a change of the rows, so that the replay of the log does not undo it. */
+  private void flushShards(SimulatedNode node) {
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    for (int shardIndex : IntStream.range(0, SHARD_COUNT).toArray()) {
+      Path directory = Path.of("/checkpoint-" + simulation.getNowNanos());
+      simulation.await(
+          node.runCommand(
+              core -> core.getStore().createCheckpoint(shardIndex, position, directory)));
+    }
+  }
+
+  private void alterRows(SimulatedNode node, List<byte[]> keys, byte[] value) {
+    flushShards(node);
+    node.killProcess();
+    node.setContentsAltered(true);
+    keys.stream()
+        .collect(Collectors.groupingBy(key -> KeyLayout.getShardIndex(key, SHARD_COUNT)))
+        .forEach(
+            (shardIndex, shardKeys) ->
+                UnloggedRows.putRows(simulation, node, shardIndex, shardKeys, value));
+    startNode(node);
+  }
+
+  private List<String> readEverywhere(byte[] key) {
+    return nodes.stream()
+        .map(
+            node ->
+                readSnapshot(
+                    node,
+                    snapshot ->
+                        Optional.ofNullable(snapshot.get(key))
+                            .map(value -> Byte.toString(value[0]))
+                            .orElse(ABSENT)))
+        .toList();
+  }
+
+  private static String scanFirst(Snapshot snapshot, KeyRange range, boolean isReverse) {
+    try (KeyValueIterator entries = snapshot.scan(range, isReverse)) {
+      return entries.advance() ? Byte.toString(entries.getValue()[0]) : ABSENT;
+    }
+  }
+
+  /** Returns the result of {@code reader}, or the reason of its failure. */
+  private String readSnapshot(SimulatedNode node, Function<Snapshot, String> reader) {
+    try (Snapshot snapshot =
+        simulation.await(
+            node.runCommand(core -> core.getOrigin().getSystemCommits().acquireStrictSnapshot()))) {
+      return reader.apply(snapshot);
+    } catch (TransactionException e) {
+      return e.getReason().name();
+    }
+  }
+
+  private CompletableFuture<VerifyReport> startVerify(Optional<Integer> chosenNodeId) {
+    var request = new VerifyService.Request(TIMEOUT, false, chosenNodeId, false);
+    SimulatedNode coordinator = nodes.getFirst();
+    return coordinator.runCommand(_ -> services.get(coordinator).verifyCluster(request));
+  }
+
+  private VerifyReport runVerify(Optional<Integer> chosenNodeId) {
+    CompletableFuture<VerifyReport> report = startVerify(chosenNodeId);
+    waitUntil(report::isDone);
+    return report.join();
+  }
+
+  private void restartNode(SimulatedNode node) {
+    node.killProcess();
+    startNode(node);
+  }
+
+  private void startNode(SimulatedNode node) {
+    node.startProcess();
+    waitUntilAllServe();
+    startService(node);
+  }
+
+  private void startService(SimulatedNode node) {
+    var service =
+        new VerifyService(
+            node.getProcess(),
+            node.getNetwork(),
+            node.getCore(),
+            new IndexChecker(node.getCore().getOrigin(), new MemoryBudget(1 << 20)));
+    service.start();
+    services.put(node, service);
+  }
+
+  private void waitUntilAllServe() {
+    long startNanos = simulation.getNowNanos();
+    waitUntil(
+        () ->
+            cluster.listRunningNodes().stream()
+                .allMatch(
+                    node -> node.isServing() && node.haveAllClientsCommittedSince(startNanos)));
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(simulation.pollUntil(condition, TIMEOUT))
+        .as(() -> cluster.describeNodes().toString())
+        .isTrue();
+  }
+}

@@ -1,0 +1,218 @@
+package io.turnstile.sql.ddl;
+
+import io.turnstile.log.Hashes;
+import io.turnstile.log.KeyRange;
+import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.CounterAllocator;
+import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.executor.TableWriter;
+import io.turnstile.sql.executor.TableWriter.BoundIndex;
+import io.turnstile.sql.expression.DeferredActions;
+import io.turnstile.sql.expression.EngineServices;
+import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.planner.TablePlanner;
+import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.ClientHistory;
+import io.turnstile.transaction.Freshness;
+import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionManager;
+import io.turnstile.transaction.snapshot.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a table's secondary indexes with its rows. One scan of each adds the hashes of the
+ * expected entries to buckets, and subtracts those of the stored ones. Only the entries of a bucket
+ * that is not zero are then looked up, in a second scan. Thread-safe.
+ */
+public final class IndexChecker {
+  private static final int BUCKET_COUNT = 4096;
+  private static final int MAX_MISMATCH_COUNT = 1024;
+
+  /**
+   * The entries that contradict the table.
+   *
+   * @param entryKeys the first {@code missingEntryCount} are missing, and the others have no such
+   *     row
+   * @param rowKeys the rows that those entries stand for
+   * @param isTruncated whether there are further entries
+   */
+  public record Mismatch(
+      String tableName,
+      IndexDefinition index,
+      List<byte[]> entryKeys,
+      int missingEntryCount,
+      List<byte[]> rowKeys,
+      boolean isTruncated) {}
+
+  private final EngineServices services;
+
+  public IndexChecker(TransactionManager transactionManager, MemoryBudget memoryBudget) {
+    services =
+        new EngineServices(
+            transactionManager,
+            new CounterAllocator(transactionManager),
+            new MemoryPool(memoryBudget),
+            (_, text, _, _) -> {
+              throw new IllegalStateException("an index expression has run statement=" + text);
+            });
+  }
+
+  /**
+   * Checks the indexes that queries read, except those whose entries can depend on an earlier
+   * release's {@code IntervalStyle}. Blocks.
+   *
+   * @param cancellationCheck runs periodically, and may throw
+   */
+  public List<Mismatch> checkTable(
+      Snapshot snapshot, TableDefinition table, Runnable cancellationCheck) {
+    // The transaction only resolves the types in index expressions.
+    try (Transaction transaction =
+        InternalTransactions.await(
+            services
+                .transactionManager()
+                .begin(new Freshness.Strict(), ClientHistory.create(_ -> false)))) {
+      var planner = new TablePlanner(new Catalog(transaction));
+      TableWriter writer = planner.createWriter(table, false);
+      try (Frame frame =
+          planner.createFrame(
+              transaction,
+              new BackgroundContext(services.memoryPool()),
+              services,
+              DeferredActions.createForSchemaChange())) {
+        return new TableCheck(snapshot, writer, frame, cancellationCheck).findMismatches();
+      }
+    }
+  }
+
+  private record TableCheck(
+      Snapshot snapshot, TableWriter writer, Frame frame, Runnable cancellationCheck) {
+    List<Mismatch> findMismatches() {
+      List<BoundIndex> indexes = writer.getIndexes().stream().filter(this::isCheckable).toList();
+      if (indexes.isEmpty()) {
+        return List.of();
+      }
+      long[][] buckets = new long[indexes.size()][BUCKET_COUNT];
+      visitEntries(
+          writer.getCodec().getPrimaryIndex().getRange(),
+          rows -> {
+            @Nullable Object[] row = decodeRow(rows.getKey(), rows.getValue());
+            for (int i = 0; row != null && i < indexes.size(); i++) {
+              addToBucket(buckets[i], writer.encodeEntry(frame, indexes.get(i), row), 1);
+            }
+          });
+      List<Mismatch> mismatches = new ArrayList<>();
+      for (int i = 0; i < indexes.size(); i++) {
+        long[] sums = buckets[i];
+        visitEntries(
+            indexes.get(i).codec().getRange(), entries -> addToBucket(sums, entries.getKey(), -1));
+        if (Arrays.stream(sums).anyMatch(sum -> sum != 0)) {
+          mismatches.add(locateEntries(indexes.get(i), sums));
+        }
+      }
+      return mismatches;
+    }
+
+    private boolean isCheckable(BoundIndex index) {
+      IndexDefinition definition = index.codec().getDefinition();
+      return !definition.isPrimary()
+          && definition.isPublished()
+          && !writer.getTable().isStale(definition)
+          && !index.dependsOnIntervalStyle();
+    }
+
+    /** Finds one entry more than it returns, if there is one. */
+    private Mismatch locateEntries(BoundIndex index, long[] sums) {
+      List<byte[]> entryKeys = new ArrayList<>();
+      List<byte[]> rowKeys = new ArrayList<>();
+      visitEntries(
+          writer.getCodec().getPrimaryIndex().getRange(),
+          rows -> {
+            byte[] entry =
+                entryKeys.size() > MAX_MISMATCH_COUNT
+                    ? null
+                    : encodeEntry(index, rows.getKey(), rows.getValue());
+            if (entry != null && isSuspect(sums, entry) && snapshot.get(entry) == null) {
+              entryKeys.add(entry);
+              rowKeys.add(rows.getKey());
+            }
+          });
+      int missingEntryCount = Math.min(entryKeys.size(), MAX_MISMATCH_COUNT);
+      visitEntries(
+          index.codec().getRange(),
+          entries -> {
+            byte[] entry = entries.getKey();
+            if (entryKeys.size() <= MAX_MISMATCH_COUNT && isSuspect(sums, entry)) {
+              byte[] rowKey = findRowKey(index, entry);
+              if (!Arrays.equals(entry, encodeEntry(index, rowKey, snapshot.get(rowKey)))) {
+                entryKeys.add(entry);
+                rowKeys.add(rowKey);
+              }
+            }
+          });
+      int entryCount = Math.min(entryKeys.size(), MAX_MISMATCH_COUNT);
+      // Equal lookups and unequal sums mean that a scan has returned a key twice.
+      return new Mismatch(
+          writer.getTable().name(),
+          index.codec().getDefinition(),
+          entryKeys.subList(0, entryCount),
+          missingEntryCount,
+          rowKeys.subList(0, entryCount),
+          entryKeys.size() > entryCount || entryKeys.isEmpty());
+    }
+
+    /** A malformed entry stands for itself, which is no row. */
+    private static byte[] findRowKey(BoundIndex index, byte[] entry) {
+      try {
+        return index.codec().getRowKey(entry);
+      } catch (IndexOutOfBoundsException _) {
+        return entry;
+      }
+    }
+
+    private byte @Nullable [] encodeEntry(
+        BoundIndex index, byte[] rowKey, byte @Nullable [] value) {
+      @Nullable Object[] row = value == null ? null : decodeRow(rowKey, value);
+      return row == null ? null : writer.encodeEntry(frame, index, row);
+    }
+
+    /** A malformed row has no entries, so its stored ones mismatch. */
+    private @Nullable Object @Nullable [] decodeRow(byte[] key, byte[] value) {
+      try {
+        return writer.getCodec().decodeRow(key, value);
+      } catch (MalformedDataException | IndexOutOfBoundsException _) {
+        return null;
+      }
+    }
+
+    private void visitEntries(KeyRange range, Consumer<KeyValueIterator> visitor) {
+      try (KeyValueIterator entries = snapshot.scan(range, false)) {
+        for (long entryCount = 0; entries.advance(); entryCount++) {
+          if (entryCount % 4096 == 0) {
+            cancellationCheck.run();
+          }
+          visitor.accept(entries);
+        }
+      }
+    }
+
+    private static void addToBucket(long[] sums, byte @Nullable [] entry, int sign) {
+      if (entry != null) {
+        long hash = Hashes.hashBytes(entry, 0);
+        sums[Math.floorMod(hash, BUCKET_COUNT)] += sign * hash;
+      }
+    }
+
+    private static boolean isSuspect(long[] sums, byte[] entry) {
+      return sums[Math.floorMod(Hashes.hashBytes(entry, 0), BUCKET_COUNT)] != 0;
+    }
+  }
+}
