@@ -27,6 +27,7 @@ The second entry shows that no rule can finish the job: a wrong earliest copy an
 
 One faulty replica now makes the whole cluster refuse the old keys on which it differs, where two witnesses used to outvote it. That is the price of never trusting a majority; an archive removes it.
 If a node fails between its scan and the search, its keys are unknown. Refusing the shard everywhere would turn one dead replica into an outage, so only that node refuses. If it was the right one, the others serve wrong rows, with the alert, until it returns.
+The first version of that rule let a coordinator that was cut off for a moment stop all other nodes. The smaller side now refuses.
 
 ## Tests
 

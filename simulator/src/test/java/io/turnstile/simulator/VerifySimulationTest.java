@@ -201,6 +201,25 @@ final class VerifySimulationTest {
   }
 
   @Test
+  void coordinatorThatLosesTheOthersStopsOnlyItself() {
+    commitValue(createKey(1), RIGHT_VALUE);
+    SimulatedNode coordinator = nodes.getFirst();
+    alterRows(coordinator, List.of(createKey(1)), WRONG_VALUE);
+    coordinator.getProcess().setTaskDelay("verify", Duration.ofSeconds(2));
+    CompletableFuture<VerifyReport> report = startVerify(Optional.empty());
+    // The first task starts the verification, and the second is the coordinator's own scan.
+    simulation.runFor(Duration.ofSeconds(3));
+    nodes.subList(1, 3).forEach(this::restartNode);
+    waitUntil(report::isDone);
+
+    assertThat(report.exceptionNow()).hasMessageContaining("before the keys were located");
+    assertThat(readEverywhere(createKey(1))).containsExactly("NOT_SERVING", RIGHT, RIGHT);
+    coordinator.getProcess().setTaskDelay("verify", Duration.ZERO);
+    waitUntil(() -> readEverywhere(createKey(1)).stream().allMatch(RIGHT::equals));
+    assertRepaired();
+  }
+
+  @Test
   void repairUndoesNoConcurrentWrite() {
     byte[] key = createKey(1);
     commitValue(key, RIGHT_VALUE);

@@ -153,19 +153,38 @@ final class CopyComparison {
         disputes.withDifferingKeys(disputes.differingKeys().union(getKeys(page))));
   }
 
-  /** A node that was compared only with itself, or only in some keys, stays uncompared. */
-  private CompletableFuture<?> updateUncomparedNodes(Set<Integer> failedNodeIds) {
-    long comparedCount = scan.listReplicas().size() - failedNodeIds.size();
+  /**
+   * A node that was compared only with itself, or only in some keys, stays uncompared. If most
+   * nodes have failed, the coordinator was probably cut off. The others then count as uncompared
+   * instead, so that no verification stops most of the cluster, and this one fails.
+   */
+  private CompletableFuture<Void> updateUncomparedNodes(Set<Integer> failedNodeIds) {
+    List<Integer> answeringNodeIds =
+        scan.listReplicas().stream()
+            .map(RemoteReplica::nodeId)
+            .filter(nodeId -> !failedNodeIds.contains(nodeId))
+            .toList();
+    boolean haveMostFailed = failedNodeIds.size() > answeringNodeIds.size();
     boolean hasCompared =
-        !isLimitedToDisputes && comparedCount >= Math.min(2, memberNodeIds.size());
+        !isLimitedToDisputes && answeringNodeIds.size() >= Math.min(2, memberNodeIds.size());
     Disputes disputes = editor.getDisputes();
     Stream<Integer> earlierNodeIds =
         disputes.uncomparedNodeIds().stream()
             .filter(memberNodeIds::contains)
-            .filter(nodeId -> !hasCompared || scan.findReplica(nodeId).isEmpty());
-    return editor.commitDisputes(
-        disputes.withUncomparedNodeIds(
-            Stream.concat(earlierNodeIds, failedNodeIds.stream()).toList()));
+            .filter(nodeId -> !hasCompared || !answeringNodeIds.contains(nodeId));
+    Stream<Integer> newNodeIds = (haveMostFailed ? answeringNodeIds : failedNodeIds).stream();
+    return editor
+        .commitDisputes(
+            disputes.withUncomparedNodeIds(Stream.concat(earlierNodeIds, newNodeIds).toList()))
+        .thenRun(
+            () -> {
+              if (haveMostFailed) {
+                throw new IllegalStateException(
+                    "nodes differ, but nodeIds="
+                        + new TreeSet<>(failedNodeIds)
+                        + " have failed before the keys were located; run verify again");
+              }
+            });
   }
 
   /**

@@ -9,6 +9,7 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.ddl.IndexChecker;
 import io.turnstile.sql.ddl.IndexChecker.Mismatch;
 import io.turnstile.sql.ddl.StoredTables;
+import io.turnstile.sql.ddl.StoredTables.TableReference;
 import io.turnstile.transaction.dispute.KeyRangeSet;
 import io.turnstile.transaction.snapshot.Snapshot;
 import io.turnstile.transaction.staging.SystemCommits;
@@ -30,7 +31,10 @@ final class IndexComparison {
 
   /** {@code error} says why the table was not checked, or is empty. */
   private record TableResult(
-      String tableName, List<KeyRange> indexRanges, List<Mismatch> mismatches, String error) {}
+      TableReference reference,
+      List<KeyRange> indexRanges,
+      List<Mismatch> mismatches,
+      String error) {}
 
   private final IndexChecker checker;
   private final SystemCommits commits;
@@ -61,7 +65,7 @@ final class IndexComparison {
           List.of(IndexResult.ofError("", "the catalog has disputed keys")));
     }
     return CompletableFuture.supplyAsync(
-            () -> readSnapshot(snapshot -> new StoredTables(snapshot).listIndexedTableNames()),
+            () -> readSnapshot(snapshot -> new StoredTables(snapshot).listIndexedTables()),
             scanPool)
         .thenCompose(this::checkTables)
         .thenCompose(first -> disputeEntries(first).thenCompose(_ -> repairMismatches(first)));
@@ -81,7 +85,7 @@ final class IndexComparison {
             .map(key -> new TargetKey(key, /* isMisplaced= */ false))
             .toList();
     return scan.rewriteFromLog(targets)
-        .thenCompose(_ -> checkTables(mismatched.stream().map(TableResult::tableName).toList()))
+        .thenCompose(_ -> checkTables(mismatched.stream().map(TableResult::reference).toList()))
         .thenCompose(
             second -> {
               List<TableResult> latest = Stream.concat(others.stream(), second.stream()).toList();
@@ -93,12 +97,14 @@ final class IndexComparison {
     List<IndexResult> results = new ArrayList<>();
     for (TableResult table : latest) {
       if (!table.error().isEmpty()) {
-        results.add(IndexResult.ofError(table.tableName(), table.error()));
+        results.add(IndexResult.ofError(table.reference().name(), table.error()));
         continue;
       }
       table.mismatches().forEach(mismatch -> results.add(IndexResult.of(mismatch, false)));
-      listMismatches(first)
-          .filter(earlier -> earlier.tableName().equals(table.tableName()))
+      listMismatches(
+              first.stream()
+                  .filter(earlier -> earlier.reference().equals(table.reference()))
+                  .toList())
           .filter(
               earlier ->
                   table.mismatches().stream()
@@ -134,36 +140,31 @@ final class IndexComparison {
     return tables.stream().flatMap(table -> table.mismatches().stream());
   }
 
-  private CompletableFuture<List<TableResult>> checkTables(List<String> tableNames) {
+  private CompletableFuture<List<TableResult>> checkTables(List<TableReference> references) {
     return Futures.collectAll(
-        tableNames.stream()
+        references.stream()
             .map(
-                name ->
+                reference ->
                     CompletableFuture.supplyAsync(
-                        () -> readSnapshot(snapshot -> checkTable(snapshot, name)), scanPool))
+                        () -> readSnapshot(snapshot -> checkTable(snapshot, reference)), scanPool))
             .toList());
   }
 
-  private TableResult checkTable(Snapshot snapshot, String tableName) {
-    TableDefinition table = new StoredTables(snapshot).findTable(tableName).orElse(null);
+  private TableResult checkTable(Snapshot snapshot, TableReference reference) {
+    TableDefinition table = new StoredTables(snapshot).findTable(reference).orElse(null);
     if (table == null) {
-      // It has been dropped or renamed, and in the second case its disputed entries must stay.
-      return new TableResult(
-          tableName,
-          List.of(ViewScanner.ALL_KEYS),
-          List.of(),
-          "it was dropped or renamed meanwhile");
+      return new TableResult(reference, List.of(), List.of(), "");
     }
     List<KeyRange> ranges = table.indexes().stream().map(IndexDefinition::getKeyRange).toList();
     KeyRangeSet differingKeys = editor.getDisputes().differingKeys();
     if (ranges.stream().anyMatch(range -> !differingKeys.intersect(range).isEmpty())) {
-      return new TableResult(tableName, ranges, List.of(), "it has disputed keys");
+      return new TableResult(reference, ranges, List.of(), "it has disputed keys");
     }
     try {
       return new TableResult(
-          tableName, ranges, checker.checkTable(snapshot, table, cancellationCheck), "");
+          reference, ranges, checker.checkTable(snapshot, table, cancellationCheck), "");
     } catch (RuntimeException e) {
-      return new TableResult(tableName, ranges, List.of(), e.toString());
+      return new TableResult(reference, ranges, List.of(), e.toString());
     }
   }
 

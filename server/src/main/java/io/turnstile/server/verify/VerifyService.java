@@ -137,7 +137,7 @@ public final class VerifyService {
             editor,
             scanPool,
             isLimited,
-            request.chosenNodeId().map(nodeId -> getChosenReplica(scan, nodeId)),
+            request.chosenNodeId().map(nodeId -> getChosenReplica(scan, scanned, nodeId)),
             scanned.nodes().stream().map(NodeResult::nodeId).toList());
     return copies
         .decideDifferences()
@@ -164,7 +164,14 @@ public final class VerifyService {
                                 indexes)));
   }
 
-  private static RemoteReplica getChosenReplica(ClusterScan scan, int nodeId) {
+  /** The members that were not scanned can become uncompared, so they must not be the majority. */
+  private static RemoteReplica getChosenReplica(
+      ClusterScan scan, VerifyReport scanned, int nodeId) {
+    if (2 * scan.listReplicas().size() < scanned.nodes().size()) {
+      throw new IllegalStateException(
+          "a choice needs at least half of memberCount=%d nodes, but only %d were scanned"
+              .formatted(scanned.nodes().size(), scan.listReplicas().size()));
+    }
     return scan.findReplica(nodeId)
         .orElseThrow(
             () ->

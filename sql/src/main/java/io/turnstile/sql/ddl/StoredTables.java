@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class StoredTables {
 
   private static final int MAX_SHOWN_BYTES = 200;
 
+  /** Identifies a table across snapshots. */
+  public record TableReference(String name, long id) {}
+
   private record Relation(TableDefinition table, IndexDefinition index) {}
 
   private final Snapshot snapshot;
@@ -42,22 +46,26 @@ public final class StoredTables {
   }
 
   /** Returns the tables that have a secondary index. */
-  public List<String> listIndexedTableNames() {
-    List<String> names = new ArrayList<>();
+  public List<TableReference> listIndexedTables() {
+    List<TableReference> references = new ArrayList<>();
     visitTables(
         table -> {
           if (table.indexes().size() > 1) {
-            names.add(table.name());
+            references.add(new TableReference(table.name(), table.id()));
           }
         });
-    return names;
+    return references;
   }
 
-  public Optional<TableDefinition> findTable(String name) {
-    return Optional.ofNullable(snapshot.get(Catalog.encodeKey(name)))
-        .map(Catalog::decodeEntry)
-        .filter(TableDefinition.class::isInstance)
-        .map(TableDefinition.class::cast);
+  /** Follows a rename. Returns empty if the table has been dropped. */
+  public Optional<TableDefinition> findTable(TableReference reference) {
+    byte[] value = snapshot.get(Catalog.encodeKey(reference.name()));
+    if (value != null
+        && Catalog.decodeEntry(value) instanceof TableDefinition table
+        && table.id() == reference.id()) {
+      return Optional.of(table);
+    }
+    return searchTables(table -> table.id() == reference.id());
   }
 
   /** Returns the table or index and the key's values, or what is known of them. */
@@ -106,16 +114,29 @@ public final class StoredTables {
   }
 
   private Optional<Relation> searchCatalog(long relationId) {
-    List<Relation> matches = new ArrayList<>();
+    Predicate<IndexDefinition> hasId = index -> index.relationId() == relationId;
     try {
-      visitTables(
-          table ->
-              table.indexes().stream()
-                  .filter(index -> index.relationId() == relationId)
-                  .forEach(index -> matches.add(new Relation(table, index))));
+      return searchTables(table -> table.indexes().stream().anyMatch(hasId))
+          .flatMap(
+              table ->
+                  table.indexes().stream()
+                      .filter(hasId)
+                      .findAny()
+                      .map(index -> new Relation(table, index)));
     } catch (RuntimeException _) {
       // The catalog itself can be what is damaged.
+      return Optional.empty();
     }
+  }
+
+  private Optional<TableDefinition> searchTables(Predicate<TableDefinition> condition) {
+    List<TableDefinition> matches = new ArrayList<>();
+    visitTables(
+        table -> {
+          if (condition.test(table)) {
+            matches.add(table);
+          }
+        });
     return matches.stream().findAny();
   }
 
