@@ -5,6 +5,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.InternalTransactions;
@@ -60,6 +61,7 @@ public final class IndexChecker {
         new EngineServices(
             transactionManager,
             new CounterAllocator(transactionManager),
+            new ClusterTimeZones(transactionManager),
             new MemoryPool(memoryBudget),
             (_, text, _, _) -> {
               throw new IllegalStateException("an index expression has run statement=" + text);
