@@ -104,6 +104,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Case mapping and regular expressions](case-mapping.md)
 - [Operators' files, a stalled log reader, and readiness](operator-input.md)
 - [Restoring to any moment](log-archive.md)
+- [Retention slots](retention-slots.md)
 
 ## Checks
 

@@ -11,8 +11,8 @@ because an archive can move back. `node remove` counts only nodes that have a po
 
 **`log release`** had the same cause, found by reading: a node released its stale position, and a returning peer's later one registered the archive
 again. It now releases the latest position that it has seen on a peer since its start. If no node that runs the release has seen that position, it
-cannot be told from a resumed archive, so the log is kept and the release must be repeated. That case is open:
-`ArchiveRegistryTest.aPeerThatAloneSawTheLastRunDoesNotUndoARelease`.
+cannot be told from a resumed archive, so the log is kept and the release must be repeated. [Slots](retention-slots.md)
+have since fixed that case.
 
 **Rejected.** Releasing every position through the log's end at the time of the release. An archiver that resumed afterwards, reached only one node and
 stopped before that position would lose its unread log. A report has nothing that orders it against a release on another node.

@@ -8,7 +8,7 @@ A `DELETE` 90 s after a backup lost 12,804 acknowledged payments, although the l
 |---|---|---|
 | The archive's format | Its own; copies of closed segments; a change log | A change log: recovery, the hash chain and the reader exist. Closed segments would lag by 64 MiB. |
 | Fetching | A tail subscription; `log.read`, as a backup does | `log.read`, every 50 ms. A subscription belongs to a member, and shares the voters' log thread. |
-| Keeping unread log | A record in the log; a report to every member | Reports, which each node stores. They cost no commit and work without a majority. A node that is down misses a `log release`. |
+| Keeping unread log | A record in the log; a report to every member | Reports, which each node stores. They cost no commit and work without a majority. A node that is down misses a `log release`, so [slots](retention-slots.md) have since replaced them. |
 | A commit's time | The log key; the sequencer's clock in each batch | The batch header, 8 bytes. A log key is the start time, which for a long transaction is minutes early. |
 | A discarded suffix | Truncate; stop; begin a new part | A new part, from the last common segment start. The discarded commits were acknowledged, and the archive may be their last copy. |
 | A gap | Continue after it; exit | Exit. An archive then has no hole, and the lag alert fires. |

@@ -1,6 +1,7 @@
 package io.turnstile.backup;
 
 import io.turnstile.runtime.Codec;
+import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
@@ -8,19 +9,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The ID under which nodes keep log for an archive. A copy gets a new one, because its progress
- * would let them purge what the original has not read.
+ * Names an archive's slot. A copy gets a new ID, because its progress would let the nodes purge
+ * what the original has not read.
  *
  * @param location where the archive was at its last start
+ * @param ownerEpochs those of the archive's runs, the present one last. Each is stored before it is
+ *     used, so only a clone can have given the slot another.
  */
-record ArchiveIdentity(UUID archiveId, Location location) {
+record ArchiveIdentity(UUID archiveId, Location location, List<UUID> ownerEpochs) {
   /**
    * What tells an archive from its copies.
    *
@@ -43,66 +49,101 @@ record ArchiveIdentity(UUID archiveId, Location location) {
 
   record Version2(UUID archiveId, long lockInode) {}
 
+  record Version3(UUID archiveId, Location location) {}
+
   private static final Logger logger = LoggerFactory.getLogger(ArchiveIdentity.class);
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
 
-  /** Returns the ID of the archive in {@code directory}, which has its lock file. */
-  static UUID loadOrCreate(Environment environment, Path directory) {
-    return loadOrCreate(environment, directory, readLocation(directory));
+  /** A forced recovery can return the slot to an earlier run's epoch. */
+  private static final int RETAINED_EPOCH_COUNT = 64;
+
+  /** Stores a new owner epoch for the archive in {@code directory}, which has its lock file. */
+  static ArchiveIdentity startRun(Environment environment, Path directory) {
+    return startRun(environment, directory, readLocation(directory));
   }
 
-  static UUID loadOrCreate(Environment environment, Path directory, Location location) {
-    StateFile<ArchiveIdentity> file = getFile(environment, directory);
-    UUID archiveId = environment.generateUuid();
+  static ArchiveIdentity startRun(Environment environment, Path directory, Location location) {
+    ArchiveIdentity previous = new ArchiveIdentity(environment.generateUuid(), location, List.of());
     try {
       ArchiveIdentity stored =
-          file.readAnyVersion(
-                  Function.identity(),
-                  Map.of(
-                      1,
-                      reader ->
-                          new ArchiveIdentity(Codec.derive(UUID.class).read(reader), location),
-                      2,
-                      reader ->
-                          convertVersion2(Codec.derive(Version2.class).read(reader), location)))
-              .orElse(new ArchiveIdentity(archiveId, location));
-      if (location.isCopyOf(stored.location())) {
+          readFile(getFile(environment.getDisk(), directory), location).orElse(previous);
+      if (location.isCopyOf(stored.location)) {
         logNewId("directory=" + directory + " is a copy");
       } else {
-        archiveId = stored.archiveId();
+        previous = stored;
       }
     } catch (MalformedDataException e) {
       logNewId(String.valueOf(e.getMessage()));
     }
-    file.write(new ArchiveIdentity(archiveId, location));
-    return archiveId;
-  }
-
-  /** Gives the archive in {@code directory} a new ID, because a clone uses the present one. */
-  static UUID replaceId(Environment environment, Path directory) {
-    logNewId("another process reports with the ID of directory=" + directory);
-    var identity = new ArchiveIdentity(environment.generateUuid(), readLocation(directory));
-    getFile(environment, directory).write(identity);
-    return identity.archiveId();
-  }
-
-  private static StateFile<ArchiveIdentity> getFile(Environment environment, Path directory) {
-    return new StateFile<>(
-        environment.getDisk(),
-        directory.resolve("archive-id"),
-        3,
-        Codec.derive(ArchiveIdentity.class));
-  }
-
-  private static ArchiveIdentity convertVersion2(Version2 stored, Location current) {
     return new ArchiveIdentity(
-        stored.archiveId(),
-        new Location(stored.lockInode(), current.device(), current.path(), current.machineId()));
+            previous.archiveId,
+            location,
+            Stream.concat(previous.ownerEpochs.stream(), Stream.of(environment.generateUuid()))
+                .toList())
+        .store(environment.getDisk(), directory);
+  }
+
+  UUID getOwnerEpoch() {
+    return ownerEpochs.getLast();
+  }
+
+  /** Stores a new ID, because a clone owns the slot of the present one. */
+  ArchiveIdentity replaceId(Environment environment, Path directory) {
+    logNewId("a clone of directory=" + directory + " has acquired its slot");
+    return new ArchiveIdentity(environment.generateUuid(), location, List.of(getOwnerEpoch()))
+        .store(environment.getDisk(), directory);
+  }
+
+  /** Requires that the present epoch has acquired the slot. */
+  ArchiveIdentity dropOldEpochs(Disk disk, Path directory) {
+    int epochCount = ownerEpochs.size();
+    return epochCount <= RETAINED_EPOCH_COUNT
+        ? this
+        : new ArchiveIdentity(
+                archiveId,
+                location,
+                ownerEpochs.subList(epochCount - RETAINED_EPOCH_COUNT, epochCount))
+            .store(disk, directory);
+  }
+
+  private ArchiveIdentity store(Disk disk, Path directory) {
+    getFile(disk, directory).write(this);
+    return this;
+  }
+
+  private static StateFile<ArchiveIdentity> getFile(Disk disk, Path directory) {
+    return new StateFile<>(
+        disk, directory.resolve("archive-id"), 4, Codec.derive(ArchiveIdentity.class));
+  }
+
+  /** What an earlier version lacks of the location is taken from {@code current}. */
+  private static Optional<ArchiveIdentity> readFile(
+      StateFile<ArchiveIdentity> file, Location current) {
+    return file.readAnyVersion(
+        Function.identity(),
+        Map.of(
+            1,
+                reader ->
+                    new ArchiveIdentity(Codec.derive(UUID.class).read(reader), current, List.of()),
+            2,
+                reader -> {
+                  Version2 stored = Codec.derive(Version2.class).read(reader);
+                  return new ArchiveIdentity(
+                      stored.archiveId,
+                      new Location(
+                          stored.lockInode, current.device, current.path, current.machineId),
+                      List.of());
+                },
+            3,
+                reader -> {
+                  Version3 stored = Codec.derive(Version3.class).read(reader);
+                  return new ArchiveIdentity(stored.archiveId, stored.location, List.of());
+                }));
   }
 
   private static void logNewId(String reason) {
     logger.warn(
-        "The archive gets a new ID, because {}. The nodes keep log for the previous ID until 'turnstile log release'",
+        "The archive gets a new ID, because {}. The previous ID keeps its slot; see 'turnstile log slots'",
         reason);
   }
 

@@ -4,7 +4,6 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Terms;
 import io.turnstile.runtime.Futures;
 import io.turnstile.server.backup.BackupProtocol;
-import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
 import io.turnstile.server.backup.BackupProtocol.LogDescription;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
@@ -13,8 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,11 +57,6 @@ final class ArchiveSources {
   /** Also written by the network's threads. */
   private final Map<Address, Source> sources = new ConcurrentHashMap<>();
 
-  /** The report that each member has answered last. Written by the network's threads. */
-  private final Map<Address, ArchiveProgress> answeredReports = new ConcurrentHashMap<>();
-
-  private final Set<UUID> sharedArchiveIds = ConcurrentHashMap.newKeySet();
-
   private List<Address> memberAddresses;
   private BackupProtocol.@Nullable ArchiveProgress lastProgress;
   private long lastReportNanos;
@@ -84,7 +76,6 @@ final class ArchiveSources {
         .max(Comparator.comparing(Source::getEnd))
         .ifPresent(source -> memberAddresses = source.log().memberAddresses());
     sources.keySet().retainAll(memberAddresses);
-    answeredReports.keySet().retainAll(memberAddresses);
     calls.values().removeIf(CompletableFuture::isDone);
     for (Address address : memberAddresses) {
       var _ =
@@ -96,32 +87,14 @@ final class ArchiveSources {
                       .handle(
                           (log, failure) -> {
                             if (failure == null) {
-                              detectClone(address, progress, log);
                               return sources.put(address, new Source(address, log));
                             }
-                            // The member may have recorded the report.
-                            answeredReports.remove(address);
                             lastFailure =
                                 String.valueOf(Futures.unwrapFailure(failure).getMessage());
                             return sources.remove(address);
                           }));
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
-  }
-
-  /** Between two reports of this process, only a clone can advance the archive on a member. */
-  private void detectClone(Address address, ArchiveProgress progress, LogDescription log) {
-    ArchiveProgress answered = answeredReports.put(address, progress);
-    if (answered != null
-        && answered.archiveId().equals(progress.archiveId())
-        && log.previousProgress().filter(previous -> previous.isAfter(answered)).isPresent()) {
-      sharedArchiveIds.add(progress.archiveId());
-    }
-  }
-
-  /** Returns whether another process has reported more progress under {@code archiveId}. */
-  boolean isSharedWithClone(UUID archiveId) {
-    return sharedArchiveIds.contains(archiveId);
   }
 
   /**

@@ -10,9 +10,11 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.SegmentScrubber;
 import io.turnstile.log.SegmentedChangeLog;
+import io.turnstile.log.SlotCursor;
 import io.turnstile.log.Terms;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.server.NodeStatus;
@@ -31,7 +33,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,6 +77,7 @@ public final class ArchiveWriter implements AutoCloseable {
   private final Network network;
   private final LogArchive archive;
   private final ArchiveSources sources;
+  private final ArchiveSlot slot;
   private final EndpointPoller endpointPoller;
   private final TableNames tableNames;
 
@@ -92,7 +94,6 @@ public final class ArchiveWriter implements AutoCloseable {
 
   private long lastReplayProgressNanos;
   private int scrubberIndex;
-  private UUID archiveId;
   private long firstRefusalNanos;
   private SegmentedChangeLog part;
   private boolean hasReadCatalog;
@@ -114,7 +115,7 @@ public final class ArchiveWriter implements AutoCloseable {
     sources = new ArchiveSources(network, cluster.listMemberAddresses());
     endpointPoller = new EndpointPoller(cluster.endpoints());
     tableNames = new TableNames(disk, directory);
-    archiveId = ArchiveIdentity.loadOrCreate(environment, directory);
+    slot = new ArchiveSlot(environment, cluster, sources, directory);
     part = archive.openLastPart(environment, LOG_CONFIGURATION);
     scrubbers.addAll(archive.createEarlierScrubbers());
     scrubbers.add(part.enableVerification());
@@ -173,10 +174,13 @@ public final class ArchiveWriter implements AutoCloseable {
   LogPosition archiveThrough(Optional<Cursor> target) {
     LogPosition targetPosition = target.map(Cursor::position).orElse(LogPosition.MAX);
     runScrubbers(scrubbers, SegmentScrubber::checkMarkedSegments);
-    environment
-        .createEventLoop("archive-heartbeat")
-        .scheduleRepeatedly(REPORT_INTERVAL, () -> sources.repeatReport(HEARTBEAT_INTERVAL));
+    EventLoop heartbeatLoop = environment.createEventLoop("archive-heartbeat");
+    heartbeatLoop.scheduleRepeatedly(
+        REPORT_INTERVAL, () -> sources.repeatReport(HEARTBEAT_INTERVAL));
     reportProgress().join();
+    tryAcquireSlot();
+    heartbeatLoop.scheduleRepeatedly(REPORT_INTERVAL, slot::updateIfDue);
+    boolean isTargetCommitted = false;
     while (true) {
       if (System.nanoTime() - nextReportNanos >= 0) {
         var _ = reportProgress();
@@ -189,11 +193,18 @@ public final class ArchiveWriter implements AutoCloseable {
           && !getEnd().position().isBefore(targetPosition)) {
         syncAndVerifyPart();
         runScrubbers(scrubbers, SegmentScrubber::checkModifiedSegments);
-        // A member with a pending call gets the final position only with the second report.
-        reportProgress().join();
         reportProgress().join();
         target.ifPresent(this::checkContainsTarget);
-        return getEnd().position();
+        if (!isTargetCommitted) {
+          // Without the slot's own record, the nodes would report a lag.
+          targetPosition = slot.commitProgress(ClusterConnection.CALL_TIMEOUT);
+          isTargetCommitted = true;
+        }
+        if (!getEnd().position().isBefore(targetPosition)) {
+          // A member with a pending call gets the final position only with the second report.
+          reportProgress().join();
+          return getEnd().position();
+        }
       }
       if (source.isEmpty() || !source.get().getEnd().isAfter(getEnd().position())) {
         if (target.isEmpty()) {
@@ -207,6 +218,15 @@ public final class ArchiveWriter implements AutoCloseable {
   @Override
   public void close() {
     part.close();
+  }
+
+  /** Keeps the nodes from purging the start that a new archive is about to choose. */
+  private void tryAcquireSlot() {
+    try {
+      var _ = slot.commitProgress(Duration.ZERO);
+    } catch (BackupException e) {
+      logger.info("Retrying in the background: {}", e.getMessage());
+    }
   }
 
   /** A member that missed a forced recovery confirms positions of the discarded history. */
@@ -257,9 +277,11 @@ public final class ArchiveWriter implements AutoCloseable {
     }
     try (var other = ClusterConnection.open(cluster.endpoints(), otherStatuses.getFirst())) {
       // That cluster then keeps its log, and raises the alert until it has an archive.
-      new ArchiveSources(other.network(), other.listMemberAddresses())
-          .reportProgress(BackupProtocol.ArchiveProgress.createUnknown(archiveId))
-          .join();
+      try {
+        var _ = other.changeSlots(List.of(slot.createAcquisition(SlotCursor.UNKNOWN)));
+      } catch (BackupException e) {
+        logger.warn("The other cluster keeps no log for an archive: {}", e.getMessage());
+      }
       throw new BackupException(
           Kind.MISMATCH,
           "directory=%s is an archive of cluster %s; --endpoints now has cluster %s. Archive to a new directory, take a backup, and run 'turnstile log release'"
@@ -272,19 +294,16 @@ public final class ArchiveWriter implements AutoCloseable {
     nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     syncAndVerifyPart();
     runScrubbers(selectScrubbers(), SegmentScrubber::runStep);
-    if (sources.isSharedWithClone(archiveId)) {
-      archiveId = ArchiveIdentity.replaceId(environment, archive.directory());
-    }
     dueEnd =
         sources.listSources().stream()
             .map(Source::getEnd)
             .max(Comparator.naturalOrder())
             .orElse(dueEnd);
     return sources.reportProgress(
-        part.getBounds().isEmpty()
-            ? BackupProtocol.ArchiveProgress.createUnknown(archiveId)
-            : new BackupProtocol.ArchiveProgress(
-                archiveId, getRecoveryCount(), getEnd().position()));
+        slot.recordProgress(
+            part.getBounds().isEmpty()
+                ? SlotCursor.UNKNOWN
+                : SlotCursor.of(part.getCommitPoint())));
   }
 
   /**

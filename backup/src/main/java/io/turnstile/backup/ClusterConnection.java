@@ -3,6 +3,8 @@ package io.turnstile.backup;
 import io.turnstile.backup.BackupException.Kind;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Cursor;
+import io.turnstile.runtime.Futures;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.backup.BackupProtocol;
@@ -11,10 +13,12 @@ import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
@@ -25,7 +29,8 @@ import java.util.stream.Stream;
  */
 public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network, NodeStatus status)
     implements AutoCloseable {
-  public static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration SLOT_CHANGE_RETRY_TIMEOUT = Duration.ofSeconds(20);
 
   public static ClusterConnection open(ClusterEndpoints endpoints) {
     return open(endpoints, endpoints.fetchStatus());
@@ -45,6 +50,10 @@ public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network
     }
     network.bindCluster(UUID.fromString(status.clusterId()));
     return new ClusterConnection(endpoints, network, status);
+  }
+
+  UUID getClusterId() {
+    return UUID.fromString(status.clusterId());
   }
 
   public List<Address> listMemberAddresses() {
@@ -98,6 +107,39 @@ public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network
       }
       throw failure;
     }
+  }
+
+  /** Commits {@code changes} through the first member that can, the sequencer first. */
+  BackupProtocol.CommittedSlots changeSlots(List<SlotChange> changes) {
+    long deadlineNanos = System.nanoTime() + SLOT_CHANGE_RETRY_TIMEOUT.toNanos();
+    List<Address> addresses =
+        status.members().stream()
+            .sorted(
+                Comparator.comparing((NodeStatus.MemberStatus member) -> !member.sequencer())
+                    .thenComparing(member -> !member.serving()))
+            .map(member -> Address.parse(member.peerAddress()))
+            .toList();
+    List<String> problems = new ArrayList<>();
+    for (Address address : addresses) {
+      try {
+        return startSlotChange(address, changes).join();
+      } catch (CompletionException e) {
+        problems.add(String.valueOf(Futures.unwrapFailure(e).getMessage()));
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          break;
+        }
+      }
+    }
+    throw new BackupException(Kind.CONNECTION_FAILURE, String.join("; ", problems));
+  }
+
+  CompletableFuture<BackupProtocol.CommittedSlots> startSlotChange(
+      Address address, List<SlotChange> changes) {
+    return network.call(
+        address,
+        BackupProtocol.CHANGE_SLOTS,
+        new BackupProtocol.SlotChanges(getClusterId(), changes),
+        BackupProtocol.SLOT_CHANGE_TIMEOUT.plusSeconds(1));
   }
 
   /** Reads the certificates again, for new connections. Returns the reason if they are unusable. */

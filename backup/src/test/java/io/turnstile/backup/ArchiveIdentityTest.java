@@ -6,6 +6,7 @@ import io.turnstile.backup.ArchiveIdentity.Location;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.runtime.SystemEnvironment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -73,13 +74,35 @@ final class ArchiveIdentityTest {
   }
 
   @Test
+  void keepsTheIdOfVersion3AndStoresTheEpochOfEachRun() {
+    var location = new Location(7, 1, "/a", "machine");
+    new StateFile<>(
+            new SystemDisk(),
+            directory.resolve("archive-id"),
+            3,
+            Codec.derive(ArchiveIdentity.Version3.class))
+        .write(new ArchiveIdentity.Version3(new UUID(1, 2), location));
+    try (var environment = new SystemEnvironment()) {
+      ArchiveIdentity first = ArchiveIdentity.startRun(environment, directory, location);
+      ArchiveIdentity second = ArchiveIdentity.startRun(environment, directory, location);
+      assertThat(second.archiveId()).isEqualTo(new UUID(1, 2));
+      assertThat(second.ownerEpochs())
+          .containsExactly(first.getOwnerEpoch(), second.getOwnerEpoch())
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void storesAReplacedId() {
     UUID archiveId = loadArchiveId(directory);
     UUID newId =
         OutputDirectory.continueArchive(
             "--archive",
             directory,
-            environment -> ArchiveIdentity.replaceId(environment, directory));
+            environment ->
+                ArchiveIdentity.startRun(environment, directory)
+                    .replaceId(environment, directory)
+                    .archiveId());
     assertThat(newId).isNotEqualTo(archiveId).isEqualTo(loadArchiveId(directory));
   }
 
@@ -87,11 +110,13 @@ final class ArchiveIdentityTest {
     return OutputDirectory.continueArchive(
         "--archive",
         directory,
-        environment -> ArchiveIdentity.loadOrCreate(environment, directory, location));
+        environment -> ArchiveIdentity.startRun(environment, directory, location).archiveId());
   }
 
   private static UUID loadArchiveId(Path archive) {
     return OutputDirectory.continueArchive(
-        "--archive", archive, environment -> ArchiveIdentity.loadOrCreate(environment, archive));
+        "--archive",
+        archive,
+        environment -> ArchiveIdentity.startRun(environment, archive).archiveId());
   }
 }

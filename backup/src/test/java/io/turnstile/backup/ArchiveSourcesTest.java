@@ -1,11 +1,11 @@
 package io.turnstile.backup;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.SlotCursor;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
 import io.turnstile.testing.NetworkLinks;
@@ -19,61 +19,31 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class ArchiveSourcesTest {
-  private static final UUID ARCHIVE_ID = new UUID(5, 6);
+  private static final UUID OWNER_EPOCH = new UUID(5, 6);
   private static final List<Address> ADDRESSES =
       List.of(new Address("node-0", 7432), new Address("node-1", 7432));
 
   private final Simulation simulation = new Simulation(1);
   private final NetworkLinks links = new NetworkLinks(simulation);
   private final ArchiveSources original = new ArchiveSources(createNetwork("original"), ADDRESSES);
-  private final ArchiveSources clone = new ArchiveSources(createNetwork("clone"), ADDRESSES);
 
   @BeforeEach
   void startMembers() {
     Cursor cursor = Cursor.createInitial(new UUID(1, 2));
     for (Address address : ADDRESSES) {
-      var lastReport = new AtomicReference<ArchiveProgress>();
       createNetwork(address.host())
           .register(
               BackupProtocol.REPORT_ARCHIVE,
               Runnable::run,
-              progress ->
+              _ ->
                   CompletableFuture.completedFuture(
                       new BackupProtocol.LogDescription(
-                          new ChangeLog.Bounds(cursor, cursor),
-                          1,
-                          false,
-                          ADDRESSES,
-                          Optional.ofNullable(lastReport.getAndSet(progress)))));
+                          new ChangeLog.Bounds(cursor, cursor), 1, false, ADDRESSES)));
     }
-  }
-
-  @Test
-  void theSlowerOfTwoRunningClonesDetectsTheOther() {
-    for (int round = 0; round < 2; round++) {
-      reportPosition(original, 10);
-      reportPosition(clone, 20 + round);
-    }
-    assertThat(original.isSharedWithClone(ARCHIVE_ID)).isTrue();
-    assertThat(clone.isSharedWithClone(ARCHIVE_ID)).isFalse();
-  }
-
-  @Test
-  void anEarlierRunAndAReportWithoutAnAnswerAreNoClone() {
-    reportPosition(clone, 20);
-    reportPosition(original, 10);
-    CompletableFuture<Void> report = original.reportProgress(createProgress(30));
-    links.blockDirection(ADDRESSES.getFirst().host(), "original");
-    simulation.await(report);
-    links.unblockAll();
-    reportPosition(original, 5);
-    reportPosition(original, 40);
-    assertThat(original.isSharedWithClone(ARCHIVE_ID)).isFalse();
   }
 
   @Test
@@ -92,7 +62,11 @@ final class ArchiveSourcesTest {
   }
 
   private static ArchiveProgress createProgress(long position) {
-    return new ArchiveProgress(ARCHIVE_ID, 0, new LogPosition(position));
+    return new ArchiveProgress(
+        new UUID(1, 2),
+        new UUID(3, 4),
+        OWNER_EPOCH,
+        new SlotCursor(0, new LogPosition(position), Optional.empty()));
   }
 
   private SimulatedNetwork createNetwork(String host) {

@@ -11,10 +11,13 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
+import io.turnstile.log.RetentionSlot;
 import io.turnstile.log.SegmentedChangeLog;
+import io.turnstile.log.SlotCursor;
 import io.turnstile.log.Terms;
 import io.turnstile.replication.LogReader;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.backup.BackupProtocol;
@@ -399,6 +402,7 @@ final class ArchiveWriterTest {
     LogPosition faultPosition = member.getBounds().end().position();
     assertArchivingFails(original, Kind.MISMATCH, message);
     assertThat(member.reportedPosition).isEqualTo(faultPosition);
+    assertThat(member.slotPosition).isLessThanOrEqualTo(faultPosition);
   }
 
   /** Applies {@code fault} to the first segment once the archiver has reported ten batches. */
@@ -524,6 +528,7 @@ final class ArchiveWriterTest {
     volatile List<Batch> batches;
     volatile Cursor barrier = Cursor.createInitial(CLUSTER_ID);
     volatile LogPosition reportedPosition = LogPosition.ZERO;
+    volatile LogPosition slotPosition = LogPosition.ZERO;
     volatile boolean isDown;
     volatile boolean shouldFreezeAtRead;
     volatile Function<Cursor, CompletableFuture<ChangeLog.ReadResult>> reader =
@@ -540,10 +545,24 @@ final class ArchiveWriterTest {
       registerHandler(
           BackupProtocol.REPORT_ARCHIVE,
           progress -> {
-            reportedPosition = progress.position();
+            reportedPosition = progress.cursor().position();
             nextReport.getAndSet(new CompletableFuture<>()).complete(true);
             return new BackupProtocol.LogDescription(
-                getBounds(), batches.getLast().getTerm(), isSequencer, List.of(), Optional.empty());
+                getBounds(), batches.getLast().getTerm(), isSequencer, List.of());
+          });
+      registerHandler(
+          BackupProtocol.CHANGE_SLOTS,
+          request -> {
+            RetentionSlot slot =
+                switch (request.changes().getFirst()) {
+                  case SlotChange.Acquire acquire -> acquire.slot();
+                  case SlotChange.Advance(String name, UUID ownerEpoch, SlotCursor cursor) ->
+                      new RetentionSlot(name, RetentionSlot.Kind.ARCHIVE, ownerEpoch, cursor);
+                  case SlotChange.Drop _, SlotChange.ImportArchive _ ->
+                      throw new AssertionError(request);
+                };
+            slotPosition = slot.cursor().position();
+            return new BackupProtocol.CommittedSlots(LogPosition.ZERO, List.of(slot));
           });
       network.register(
           LogReader.READ,

@@ -6,19 +6,19 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Left-aligned columns for a terminal. */
-final class TextTable {
+public final class TextTable {
   private final List<List<String>> rows = new ArrayList<>();
 
-  TextTable(String... headings) {
+  public TextTable(String... headings) {
     rows.add(List.of(headings));
   }
 
   /** Adds a row, which may omit its last cells. Control characters become spaces. */
-  void addRow(Object... cells) {
+  public void addRow(Object... cells) {
     rows.add(Stream.of(cells).map(cell -> cell.toString().replaceAll("\\p{Cc}", " ")).toList());
   }
 
-  String render() {
+  public String render() {
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {
       Arrays.setAll(

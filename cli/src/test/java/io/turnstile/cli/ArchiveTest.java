@@ -428,6 +428,51 @@ final class ArchiveTest {
     testCluster.runClientCommand("node", "remove", "1").assertSuccess();
   }
 
+  /** Swapping all files but the lock file keeps the location, as a block-level clone does. */
+  @Test
+  void anArchiveAndItsExactCloneGetASlotEachThatOnlyAnOperatorDrops() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    archiveOnce("archive").assertSuccess();
+    assertThat(getArchiveLagSeconds(node)).isZero();
+    TestCluster.copyDirectory(directory.resolve("archive"), directory.resolve("original"));
+    executeSql(node, "CREATE TABLE history (id bigint)");
+    archiveOnce("archive").assertSuccess();
+    List<String> cloneSlotNames = listSlotNames();
+    assertThat(cloneSlotNames).hasSize(1);
+
+    for (String name : List.of("archive-id", "log-000001")) {
+      new SystemDisk().deleteRecursively(directory.resolve("archive").resolve(name));
+      Files.move(
+          directory.resolve("original").resolve(name), directory.resolve("archive").resolve(name));
+    }
+    startArchiver();
+    waitUntil("the original has its own slot", () -> listSlotNames().size() == 2);
+    waitUntil("the stopped clone lags", () -> getArchiveLagSeconds(node) > 1);
+    List<String> originalSlotNames = new ArrayList<>(listSlotNames());
+    originalSlotNames.removeAll(cloneSlotNames);
+
+    TestCluster.CommandResult refusal =
+        testCluster.runClientCommand("log", "drop-slot", originalSlotNames.getFirst());
+    assertThat(refusal.output()).contains("is in use");
+    assertThat(refusal.exitCode()).isEqualTo(ExitCode.FAILURE);
+    assertThat(testCluster.runClientCommand("log", "drop-slot", "other").exitCode())
+        .isEqualTo(ExitCode.INVALID_ARGUMENTS);
+    assertThat(testCluster.runClientCommand("log", "release").assertSuccess())
+        .contains("Dropped slot " + cloneSlotNames.getFirst());
+    assertThat(listSlotNames()).isEqualTo(originalSlotNames);
+    waitUntil("no archive lags", () -> getArchiveLagSeconds(node) == 0);
+  }
+
+  private List<String> listSlotNames() throws Exception {
+    return testCluster
+        .runClientCommand("log", "slots")
+        .assertSuccess()
+        .lines()
+        .filter(line -> line.startsWith("archive-"))
+        .map(line -> line.substring(0, line.indexOf(' ')))
+        .toList();
+  }
+
   @Test
   void damagedLogEntryWithoutAnotherCopyIsReportedAndCanBeSkipped() throws Exception {
     LocalNode node = testCluster.start(1).getNode(0);

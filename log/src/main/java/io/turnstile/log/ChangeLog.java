@@ -183,6 +183,12 @@ public interface ChangeLog {
   /** Like {@link #createRevocablePin}, but only a lack of disk space revokes it, never damage. */
   Pin createArchivePin(LogPosition position);
 
+  /**
+   * Like {@link #createRevocablePin}, but also ignored for damage, and once the log is larger than
+   * the shards, which a lagging voter then copies sooner.
+   */
+  Pin createVoterPin(LogPosition position);
+
   /** Reports the size of the node's shards, which adaptive retention follows. */
   void setDataBytes(long sizeBytes);
 

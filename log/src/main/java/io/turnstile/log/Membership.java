@@ -18,6 +18,7 @@ import java.util.UUID;
  * @param members in node ID order
  * @param history of the log up to this view
  * @param clusterVersion every member's release supports it, and it never decreases
+ * @param slots in name order
  */
 public record Membership(
     UUID clusterId,
@@ -28,7 +29,8 @@ public record Membership(
     int nextNodeId,
     List<Member> members,
     TermHistory history,
-    ClusterVersion clusterVersion) {
+    ClusterVersion clusterVersion,
+    List<RetentionSlot> slots) {
   public static final Codec<Membership> CODEC = new MembershipCodec();
 
   /** The term comes first, because recovery from a lost majority can lower the position. */
@@ -53,7 +55,8 @@ public record Membership(
         nextNodeId,
         members,
         TermHistory.EMPTY,
-        ClusterVersion.FIRST);
+        ClusterVersion.FIRST,
+        List.of());
   }
 
   public Membership withHistory(TermHistory value) {
@@ -66,7 +69,8 @@ public record Membership(
         nextNodeId,
         members,
         value,
-        clusterVersion);
+        clusterVersion,
+        slots);
   }
 
   public Membership withClusterVersion(ClusterVersion value) {
@@ -79,7 +83,8 @@ public record Membership(
         nextNodeId,
         members,
         history,
-        value);
+        value,
+        slots);
   }
 
   public Optional<Member> findMember(int nodeId) {
@@ -138,7 +143,8 @@ public record Membership(
         nextNodeId,
         movedMembers,
         history,
-        clusterVersion);
+        clusterVersion,
+        slots);
   }
 
   private static Member applyMoves(Member member, List<NodeDescriptor> moves) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Tracks the pins of a change log and decides whether its oldest segment can go. Thread-safe. */
 final class RetentionPolicy {
@@ -25,15 +26,22 @@ final class RetentionPolicy {
   /** The node's disk: its free space, and the size of its shards. */
   record DiskUsage(long freeBytes, long dataBytes) {}
 
+  /** Whose log a pin keeps. A lack of disk space revokes all but {@link #LOCAL}. */
+  enum PinKind {
+    LOCAL,
+    PEER,
+    ARCHIVE,
+    /** Also revoked once the log exceeds the data, and never delays the discard of damage. */
+    VOTER
+  }
+
   private final class PositionPin implements ChangeLog.Pin {
-    private final boolean isRevocable;
-    private final boolean isForArchive;
+    private final PinKind kind;
     private volatile LogPosition position;
 
-    PositionPin(LogPosition position, boolean isRevocable, boolean isForArchive) {
+    PositionPin(LogPosition position, PinKind kind) {
       this.position = position;
-      this.isRevocable = isRevocable;
-      this.isForArchive = isForArchive;
+      this.kind = kind;
     }
 
     @Override
@@ -57,24 +65,18 @@ final class RetentionPolicy {
     this.configuration = configuration;
   }
 
-  synchronized ChangeLog.Pin createPin(LogPosition position, boolean isRevocable) {
-    if (!isRevocable && purgeStartNanos.isEmpty()) {
+  synchronized ChangeLog.Pin createPin(LogPosition position, PinKind kind) {
+    if (kind == PinKind.LOCAL && purgeStartNanos.isEmpty()) {
       purgeStartNanos = OptionalLong.of(clock.getMonotonicNanos() + PIN_CREATION_TIMEOUT.toNanos());
     }
-    var pin = new PositionPin(position, isRevocable, /* isForArchive= */ false);
-    pins.add(pin);
-    return pin;
-  }
-
-  synchronized ChangeLog.Pin createArchivePin(LogPosition position) {
-    var pin = new PositionPin(position, /* isRevocable= */ true, /* isForArchive= */ true);
+    var pin = new PositionPin(position, kind);
     pins.add(pin);
     return pin;
   }
 
   LogPosition getArchivePinPosition() {
     return pins.stream()
-        .filter(pin -> pin.isForArchive)
+        .filter(pin -> pin.kind == PinKind.ARCHIVE)
         .map(pin -> pin.position)
         .reduce(LogPosition.MAX, LogPosition::min);
   }
@@ -84,7 +86,7 @@ final class RetentionPolicy {
    */
   LogPosition getPinnedPosition() {
     return pins.stream()
-        .filter(pin -> !pin.isRevocable)
+        .filter(pin -> pin.kind == PinKind.LOCAL)
         .map(pin -> pin.position)
         .reduce(new LogPosition(Long.MAX_VALUE), LogPosition::min);
   }
@@ -94,13 +96,18 @@ final class RetentionPolicy {
     purgeStartNanos = OptionalLong.of(clock.getMonotonicNanos());
   }
 
-  /** Returns whether any pin, revocable or not, keeps a batch at or before {@code position}. */
+  /** Returns whether any pin but a voter's keeps a batch at or before {@code position}. */
   boolean hasPinBefore(LogPosition position) {
-    return pins.stream().anyMatch(pin -> pin.position.isBefore(position));
+    return pins.stream()
+        .anyMatch(pin -> pin.kind != PinKind.VOTER && pin.position.isBefore(position));
   }
 
   boolean hasRevocablePinBefore(LogPosition position) {
-    return pins.stream().anyMatch(pin -> pin.isRevocable && pin.position.isBefore(position));
+    return pins.stream()
+        .anyMatch(
+            pin ->
+                (pin.kind == PinKind.PEER || pin.kind == PinKind.ARCHIVE)
+                    && pin.position.isBefore(position));
   }
 
   /** Returns false after a start, while the absence of a pin proves nothing. */
@@ -120,9 +127,15 @@ final class RetentionPolicy {
     double spaceShare = remainingBytes / ((double) remainingBytes + usage.freeBytes);
     boolean isDiskLow = usage.freeBytes < configuration.minFreeBytes();
     boolean arePinsRevoked = isDiskLow || spaceShare > MAX_REVOCABLY_PINNED_SPACE_SHARE;
+    Predicate<PositionPin> isInEffect =
+        pin ->
+            switch (pin.kind) {
+              case LOCAL -> true;
+              case PEER, ARCHIVE -> !arePinsRevoked;
+              case VOTER -> !arePinsRevoked && remainingBytes < usage.dataBytes;
+            };
     if (!end.isBefore(durablePosition)
-        || pins.stream()
-            .anyMatch(pin -> pin.position.isBefore(end) && !(pin.isRevocable && arePinsRevoked))) {
+        || pins.stream().anyMatch(pin -> pin.position.isBefore(end) && isInEffect.test(pin))) {
       return false;
     }
     boolean isTooLarge =

@@ -665,17 +665,22 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   @Override
   public Pin createPin(LogPosition position) {
-    return retention.createPin(position, false);
+    return retention.createPin(position, RetentionPolicy.PinKind.LOCAL);
   }
 
   @Override
   public Pin createRevocablePin(LogPosition position) {
-    return retention.createPin(position, true);
+    return retention.createPin(position, RetentionPolicy.PinKind.PEER);
   }
 
   @Override
   public Pin createArchivePin(LogPosition position) {
-    return retention.createArchivePin(position);
+    return retention.createPin(position, RetentionPolicy.PinKind.ARCHIVE);
+  }
+
+  @Override
+  public Pin createVoterPin(LogPosition position) {
+    return retention.createPin(position, RetentionPolicy.PinKind.VOTER);
   }
 
   @Override

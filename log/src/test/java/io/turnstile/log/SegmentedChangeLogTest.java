@@ -782,6 +782,21 @@ class SegmentedChangeLogTest {
   }
 
   @Test
+  void aVoterPinKeepsLogUpToTheSizeOfTheDataAndTheFreeSpace() {
+    configuration = new ChangeLogConfiguration(20_000, Duration.ofDays(1), 4_000, 8_000, 0);
+    createLog(1, 600, 300);
+    ChangeLog.Pin pin = log.createVoterPin(LogPosition.ZERO);
+    log.setDataBytes(120_000);
+    appendAll(chain);
+    assertRetainedBytes(120_000);
+    assertThat(log.isStartRevocablyPinned()).as("it delays no discard of damage").isFalse();
+    disk.setCapacityBytes(140_000);
+    assertRetainedBytes(100_000);
+    pin.cancel();
+    assertRetainedBytes(20_000);
+  }
+
+  @Test
   void adaptiveRetentionFollowsTheDataAndTheFreeSpace() {
     configuration = new ChangeLogConfiguration(20_000, Duration.ofDays(1), 4_000, 8_000, 0, true);
     createLog(1, 600, 300);

@@ -6,6 +6,7 @@ import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -27,6 +28,8 @@ final class ControlProtocol {
 
     /** Like {@link SetServing} with false, but demotes a voter only if that is possible now. */
     record StartRepair(int nodeId, LogPosition incarnation) implements Command {}
+
+    record ChangeSlots(List<SlotChange> changes) implements Command {}
   }
 
   /**

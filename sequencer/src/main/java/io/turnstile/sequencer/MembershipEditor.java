@@ -40,7 +40,12 @@ final class MembershipEditor {
   private final List<Runnable> pendingEdits = new ArrayList<>();
   private final List<BiConsumer<Cursor, Membership>> commitCallbacks = new ArrayList<>();
   private final LogPosition inheritedViewPosition;
+  private final SlotTable slots;
   private Membership membership;
+
+  /** As of the last {@link #appendChanges}, every record after this position is a view. */
+  private LogPosition idlePosition = LogPosition.MAX;
+
   private int nextNodeId;
   private boolean isChanged = true;
   private boolean isClosed;
@@ -60,6 +65,7 @@ final class MembershipEditor {
     this.groupCommit = groupCommit;
     inheritedViewPosition = membership.position();
     nextNodeId = membership.nextNodeId();
+    slots = new SlotTable(membership.slots());
     membership.members().forEach(member -> members.put(member.nodeId(), member));
   }
 
@@ -102,6 +108,7 @@ final class MembershipEditor {
                       viewPosition,
                       response));
       case Command.SetLiveness change -> enqueueEdit(() -> setLiveness(change, response));
+      case Command.ChangeSlots change -> enqueueEdit(() -> changeSlots(change, response));
       case Command.RemoveNode removal -> enqueueEdit(() -> removeNode(removal, response));
     }
     return response;
@@ -120,11 +127,15 @@ final class MembershipEditor {
 
   /** Applies the pending edits, and returns whether it appended a membership record. */
   boolean appendChanges() {
+    if (groupCommit.getAppendedPosition() != membership.position().value()) {
+      idlePosition = new LogPosition(groupCommit.getAppendedPosition());
+    }
     pendingEdits.forEach(Runnable::run);
     pendingEdits.clear();
     boolean shouldAppend = isChanged;
     if (shouldAppend) {
       isChanged = false;
+      slots.retainMemberSlots(members.values());
       membership =
           new Membership(
               membership.clusterId(),
@@ -135,7 +146,8 @@ final class MembershipEditor {
               nextNodeId,
               List.copyOf(members.values()),
               membership.history(),
-              membership.clusterVersion());
+              membership.clusterVersion(),
+              slots.listSlots());
       groupCommit.append(new LogRecord.MembershipChange(membership), 0);
     }
     Membership view = membership;
@@ -189,6 +201,19 @@ final class MembershipEditor {
       changePositions.put(nodeId, getNextPosition());
       respondAfterCommit(response);
     }
+  }
+
+  /**
+   * A change without effect appends nothing, so only a confirmation shows that the view is current.
+   */
+  private void changeSlots(Command.ChangeSlots command, CompletableFuture<Response> response) {
+    for (SlotChange change : command.changes()) {
+      isChanged |= slots.applyChange(change, membership, idlePosition);
+    }
+    commitCallbacks.add(
+        (cursor, view) ->
+            groupCommit.runAfterConfirmation(
+                () -> response.complete(new Response.Committed(cursor, Optional.of(view)))));
   }
 
   private void setLiveness(Command.SetLiveness change, CompletableFuture<Response> response) {

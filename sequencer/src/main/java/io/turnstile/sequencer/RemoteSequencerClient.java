@@ -12,6 +12,7 @@ import io.turnstile.sequencer.ControlProtocol.Command;
 import io.turnstile.sequencer.ControlProtocol.Response;
 import io.turnstile.transport.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,12 @@ public final class RemoteSequencerClient implements SequencerClient {
   @Override
   public CompletableFuture<Void> removeNode(int nodeId) {
     return execute(new Command.RemoveNode(nodeId, /* isDrained= */ false));
+  }
+
+  @Override
+  public CompletableFuture<Membership> changeSlots(List<SlotChange> changes) {
+    return execute(
+        new Command.ChangeSlots(changes), committed -> committed.membership().orElseThrow());
   }
 
   @Override

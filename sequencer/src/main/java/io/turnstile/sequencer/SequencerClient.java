@@ -5,6 +5,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import java.io.Serial;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
@@ -67,6 +68,12 @@ public interface SequencerClient {
    * copy would remain.
    */
   CompletableFuture<Void> removeNode(int nodeId);
+
+  /**
+   * Applies {@code changes} in one record, or in none if they have no effect. Returns a view that
+   * includes them and was current after this call. Cancelling the result ends the retries.
+   */
+  CompletableFuture<Membership> changeSlots(List<SlotChange> changes);
 
   /** Removes the calling node, which has drained its clients. */
   CompletableFuture<Void> leaveCluster(int nodeId);

@@ -14,7 +14,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
-import io.turnstile.server.backup.ArchiveRegistry;
+import io.turnstile.server.backup.ArchiveMonitor;
 import io.turnstile.server.backup.BackupSource;
 import io.turnstile.server.backup.RemovalGuard;
 import io.turnstile.server.http.HttpServer;
@@ -68,7 +68,7 @@ public final class Node {
   private final int maxSqlConnectionCount;
   private final NettyNetwork network;
   private final NodeCore core;
-  private final ArchiveRegistry archives;
+  private final ArchiveMonitor archives;
   private final RemovalGuard removalGuard;
   private volatile @Nullable PgServer sqlServer;
   private volatile boolean isShuttingDown;
@@ -91,7 +91,7 @@ public final class Node {
             engineFactory,
             createCoreConfiguration(configuration, memory, budgets.transactions()),
             writeStatistics::record);
-    archives = BackupSource.registerHandlers(environment, network, core, directory);
+    archives = BackupSource.registerHandlers(environment, network, core);
     removalGuard =
         new RemovalGuard(
             environment,

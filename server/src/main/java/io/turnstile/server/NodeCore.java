@@ -30,6 +30,7 @@ import io.turnstile.sequencer.Sequencer;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.server.retention.RetentionService;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardedStore;
@@ -72,6 +73,7 @@ public final class NodeCore {
   private final SequencerClient sequencerClient;
   private final Origin origin;
   private final LivenessMonitor liveness;
+  private final RetentionService retention;
   private final NodeLifecycle lifecycle;
   private volatile BooleanSupplier readinessCheck = () -> true;
   private volatile Supplier<CompletableFuture<Void>> clientDrain = CompletableFuture::allOf;
@@ -143,6 +145,15 @@ public final class NodeCore {
             sequencerClient,
             sequencer::isLeading,
             consensus::isCommitOverdue);
+    retention =
+        new RetentionService(
+            environment,
+            network,
+            changeLog,
+            membershipView,
+            sequencerClient,
+            sequencer::isLeading,
+            directory);
     lifecycle =
         new NodeLifecycle(
             new JoinDependencies(
@@ -153,6 +164,7 @@ public final class NodeCore {
             liveness,
             new LifecycleListener());
     tail.enableDamageDiscard(new NodeShardCopies());
+    lifecycle.setUnarchivedLogCheck(retention::checkUnarchivedLog);
     origin.setFragmentCounter(tail::getFragmentCount);
     origin.setCongestionListener(lifecycle::pauseUploads);
     consensus.setAddressCheck(lifecycle::recheckAddress);
@@ -227,6 +239,10 @@ public final class NodeCore {
     return liveness;
   }
 
+  public RetentionService getRetention() {
+    return retention;
+  }
+
   public NodeLifecycle getLifecycle() {
     return lifecycle;
   }
@@ -269,6 +285,7 @@ public final class NodeCore {
       sequencer.start(nodeId);
       consensus.start(nodeId, sequencer);
       liveness.start(nodeId);
+      retention.start(nodeId);
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +44,11 @@ final class MemoryShardEngine implements BaseEngine {
   private record Manifest(byte[] state, List<String> tableNames, int nextFileNumber) {}
 
   /** Creates the engines of one process. */
-  record EngineFactory(Simulation simulation, Disk disk, NodeBuffers buffers)
+  record EngineFactory(
+      Simulation simulation, Disk disk, NodeBuffers buffers, LongSupplier diskBytes)
       implements ShardEngine.Factory {
     /** The write buffers hold about 1 to 16 KiB, so that most of them are drained often. */
-    EngineFactory(Simulation simulation, Environment process) {
+    EngineFactory(Simulation simulation, Environment process, LongSupplier diskBytes) {
       this(
           simulation,
           process.getDisk(),
@@ -54,7 +56,8 @@ final class MemoryShardEngine implements BaseEngine {
               (32L << 10) << process.getRandom().nextInt(5),
               () -> 1,
               process.createWorkerPool("shard-flush", 2),
-              process.getRandom().nextLong()));
+              process.getRandom().nextLong()),
+          diskBytes);
     }
 
     @Override
@@ -64,7 +67,7 @@ final class MemoryShardEngine implements BaseEngine {
 
     @Override
     public ShardEngine openEngine(Path directory) {
-      return buffers.createEngine(new MemoryShardEngine(simulation, disk, directory));
+      return buffers.createEngine(new MemoryShardEngine(simulation, disk, directory, diskBytes));
     }
 
     @Override
@@ -97,11 +100,14 @@ final class MemoryShardEngine implements BaseEngine {
   private final NavigableMap<byte[], Entry> unflushedEntries =
       new TreeMap<>(Arrays::compareUnsigned);
   private byte[] state;
+  private final LongSupplier diskBytes;
   private Manifest manifest;
   private int nextFileNumber;
   private boolean isClosed;
 
-  private MemoryShardEngine(Simulation simulation, Disk disk, Path directory) {
+  private MemoryShardEngine(
+      Simulation simulation, Disk disk, Path directory, LongSupplier diskBytes) {
+    this.diskBytes = diskBytes;
     this.simulation = simulation;
     this.disk = disk;
     this.directory = directory;
@@ -236,7 +242,7 @@ final class MemoryShardEngine implements BaseEngine {
 
   @Override
   public long getDiskBytes() {
-    return 0;
+    return diskBytes.getAsLong();
   }
 
   @Override

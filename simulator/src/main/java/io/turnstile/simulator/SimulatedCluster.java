@@ -31,6 +31,7 @@ final class SimulatedCluster {
   private int hostCount;
   private long probedElectionCount;
   private boolean hasFaultedEstablishedNode;
+  private long shardDiskBytes;
 
   SimulatedCluster(Simulation simulation, Scenario scenario) {
     this.simulation = simulation;
@@ -51,6 +52,15 @@ final class SimulatedCluster {
 
   Simulation getSimulation() {
     return simulation;
+  }
+
+  long getShardDiskBytes() {
+    return shardDiskBytes;
+  }
+
+  /** Sets the size that every shard reports, on which the log's retention depends. */
+  void setShardDiskBytes(long sizeBytes) {
+    shardDiskBytes = sizeBytes;
   }
 
   Scenario getScenario() {

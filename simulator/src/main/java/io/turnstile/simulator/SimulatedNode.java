@@ -463,7 +463,7 @@ final class SimulatedNode {
         new NodeCore(
             process,
             network,
-            new MemoryShardEngine.EngineFactory(simulation, process),
+            new MemoryShardEngine.EngineFactory(simulation, process, cluster::getShardDiskBytes),
             configuration,
             _ -> {});
     List<SimulatedClient> clients =

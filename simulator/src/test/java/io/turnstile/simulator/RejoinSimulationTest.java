@@ -8,21 +8,22 @@ import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.RetentionSlot;
+import io.turnstile.log.SlotCursor;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.server.backup.BackupProtocol;
-import io.turnstile.server.backup.BackupSource;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
-import io.turnstile.transport.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,6 +44,7 @@ final class RejoinSimulationTest {
   private static final int VOTER_COUNT = 5;
   private static final double MAX_UPLOADED_COPIES = 1.5;
   private static final int SHARD_COUNT = 6;
+  private static final String ARCHIVE_SLOT_NAME = RetentionSlot.getArchiveSlotName(new UUID(1, 1));
 
   private Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster = createCluster(simulation);
@@ -147,26 +149,20 @@ final class RejoinSimulationTest {
   void replicaReplaysALongBacklogIfAnArchiveHasNotReadItsLog(boolean isArchiveReleased) {
     SimulatedNode source = startVoters().getFirst();
     SimulatedNode replica = addReplicas(1).getFirst();
-    registerBackupHandlers(replica);
     LogPosition archivePosition = replica.getCore().getChangeLog().getLastBounds().end().position();
-    callNode(
-        source,
-        replica,
-        BackupProtocol.REPORT_ARCHIVE,
-        new BackupProtocol.ArchiveProgress(new UUID(1, 1), 0, archivePosition));
+    commitArchivePosition(source, archivePosition);
     simulation.runFor(Duration.ofSeconds(2));
-    if (isArchiveReleased) {
-      callNode(source, replica, BackupProtocol.RELEASE_ARCHIVES, new RpcMethod.Empty());
-    }
     replica.getCore().getChangeLog().sync();
     stopNode(replica);
     LogPosition position = cluster.getModel().getCommittedPosition();
     ChangeLog sourceLog = source.getCore().getChangeLog();
     var _ = sourceLog.createPin(LogPosition.ZERO);
     waitUntil(() -> sourceLog.estimateBytesAfter(position) > 100_000);
+    if (isArchiveReleased) {
+      changeSlot(source, new SlotChange.Drop(ARCHIVE_SLOT_NAME, RetentionSlot.NO_OWNER));
+    }
 
     replica.startProcess();
-    registerBackupHandlers(replica);
     waitUntilAllServe();
 
     if (isArchiveReleased) {
@@ -186,21 +182,17 @@ final class RejoinSimulationTest {
     ChangeLog sourceLog = source.getCore().getChangeLog();
     var _ = sourceLog.createPin(LogPosition.ZERO);
     LogPosition archivePosition = replica.getCore().getChangeLog().getLastBounds().end().position();
-    for (SimulatedNode node : List.of(source, replica)) {
-      registerBackupHandlers(node);
-      reportArchivePosition(source, node, archivePosition);
-    }
+    commitArchivePosition(source, archivePosition);
     simulation.runFor(Duration.ofSeconds(2));
     replica.getCore().getChangeLog().sync();
     stopNode(replica);
     LogPosition position = cluster.getModel().getCommittedPosition();
     waitUntil(() -> sourceLog.estimateBytesAfter(position) > 100_000);
     if (hasArchiveAdvanced) {
-      reportArchivePosition(source, source, sourceLog.getLastBounds().end().position());
+      commitArchivePosition(source, sourceLog.getLastBounds().end().position());
     }
 
     replica.startProcess();
-    registerBackupHandlers(replica);
     waitUntilAllServe();
 
     if (hasArchiveAdvanced) {
@@ -211,27 +203,20 @@ final class RejoinSimulationTest {
     }
   }
 
-  private void reportArchivePosition(
-      SimulatedNode caller, SimulatedNode target, LogPosition position) {
-    callNode(
-        caller,
-        target,
-        BackupProtocol.REPORT_ARCHIVE,
-        new BackupProtocol.ArchiveProgress(new UUID(1, 1), 0, position));
+  private void commitArchivePosition(SimulatedNode caller, LogPosition position) {
+    var slot =
+        new RetentionSlot(
+            ARCHIVE_SLOT_NAME,
+            RetentionSlot.Kind.ARCHIVE,
+            RetentionSlot.NO_OWNER,
+            new SlotCursor(0, position, Optional.empty()));
+    changeSlot(caller, new SlotChange.Acquire(slot, List.of()));
   }
 
-  private static void registerBackupHandlers(SimulatedNode node) {
-    var _ =
-        BackupSource.registerHandlers(
-            node.getProcess(), node.getNetwork(), node.getCore(), SimulatedNode.DATA_DIRECTORY);
-  }
-
-  private <Q, R> void callNode(
-      SimulatedNode caller, SimulatedNode target, RpcMethod<Q, R> method, Q request) {
+  private void changeSlot(SimulatedNode caller, SlotChange change) {
     var _ =
         simulation.await(
-            caller.runCommand(
-                _ -> caller.getNetwork().call(target.getAddress(), method, request, TIMEOUT)));
+            caller.runCommand(core -> core.getSequencerClient().changeSlots(List.of(change))));
   }
 
   @Test

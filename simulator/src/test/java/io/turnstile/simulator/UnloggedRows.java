@@ -22,7 +22,7 @@ final class UnloggedRows {
 
   private static ShardEngine openEngine(Simulation simulation, SimulatedNode node, int shardIndex) {
     return new MemoryShardEngine.EngineFactory(
-            simulation, new SimulatedProcess(simulation, "editor", node.getDisk()))
+            simulation, new SimulatedProcess(simulation, "editor", node.getDisk()), () -> 0)
         .openEngine(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-" + shardIndex));
   }
 

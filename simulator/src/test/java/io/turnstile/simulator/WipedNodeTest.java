@@ -3,9 +3,11 @@ package io.turnstile.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.LogPosition;
-import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.log.RetentionSlot;
+import io.turnstile.sequencer.MemberProgress;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class WipedNodeTest {
@@ -18,10 +20,10 @@ final class WipedNodeTest {
     cluster.getNodes().add(node);
     node.startProcess();
     simulation.runFor(Duration.ofSeconds(1));
-    var request = new SnapshotProtocol.RetentionRequest(2, LogPosition.ZERO);
+    var request = new MemberProgress(RetentionSlot.Kind.JOINER, 2, LogPosition.ZERO, List.of());
     simulation.await(
         node.getNetwork()
-            .call(node.getAddress(), SnapshotProtocol.RETAIN_LOG, request, Duration.ofSeconds(1)));
+            .call(node.getAddress(), MemberProgress.REPORT, request, Duration.ofSeconds(1)));
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(node.isStarted()).isTrue();
   }

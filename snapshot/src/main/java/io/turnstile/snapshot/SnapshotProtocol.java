@@ -99,9 +99,6 @@ public final class SnapshotProtocol {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record ProbeData(byte[] bytes) {}
 
-  /** Asks to keep the log after {@code position} until the joiner {@code nodeId} serves. */
-  public record RetentionRequest(int nodeId, LogPosition position) {}
-
   public static final RpcMethod<RpcMethod.Empty, Offer> LIST_SNAPSHOTS =
       RpcMethod.of("copy.listSnapshots", TrafficClass.CONTROL, RpcMethod.Empty.class, Offer.class);
   public static final RpcMethod<ComparisonRequest, Long> COMPARE_FILES =
@@ -130,10 +127,6 @@ public final class SnapshotProtocol {
   /** Tells a source that a snapshot could not be installed, so that it verifies its own files. */
   public static final RpcMethod<UUID, RpcMethod.Empty> REPORT_REJECTION =
       RpcMethod.of("copy.reportRejection", TrafficClass.CONTROL, UUID.class, RpcMethod.Empty.class);
-
-  public static final RpcMethod<RetentionRequest, RpcMethod.Empty> RETAIN_LOG =
-      RpcMethod.of(
-          "copy.retainLog", TrafficClass.CONTROL, RetentionRequest.class, RpcMethod.Empty.class);
 
   /** Returns as many bytes as a chunk has, without reading the disk. */
   public static final RpcMethod<RpcMethod.Empty, ProbeData> PROBE_LINK =

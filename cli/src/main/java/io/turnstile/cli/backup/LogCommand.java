@@ -1,25 +1,23 @@
 package io.turnstile.cli.backup;
 
 import io.turnstile.backup.ArchiveWriter;
-import io.turnstile.backup.ClusterConnection;
 import io.turnstile.backup.LogArchive;
+import io.turnstile.backup.SlotAdministrator;
 import io.turnstile.cli.EndpointOptions;
-import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.OptionDefaults;
+import io.turnstile.cli.OutputFormat;
+import io.turnstile.cli.TextTable;
 import io.turnstile.log.LogPosition;
-import io.turnstile.runtime.Futures;
-import io.turnstile.server.backup.BackupProtocol;
-import io.turnstile.transport.RpcMethod;
+import io.turnstile.log.RetentionSlot;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
 
 /** {@code turnstile log}. */
 @Command(
@@ -29,6 +27,8 @@ import picocli.CommandLine.Spec;
       LogDumpCommand.class,
       LogCommand.Archive.class,
       LogCommand.Prune.class,
+      LogCommand.Slots.class,
+      LogCommand.DropSlot.class,
       LogCommand.Release.class
     })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
@@ -107,38 +107,81 @@ public final class LogCommand {
   }
 
   @Command(
+      name = "slots",
+      description = "List the archives, joiners and voters for which the nodes keep log.",
+      defaultValueProvider = OptionDefaults.class)
+  static final class Slots implements Runnable {
+    @Spec private CommandSpec spec;
+    @Mixin private EndpointOptions endpoints;
+
+    @Option(names = "--format", paramLabel = "table|json", description = "Default: table.")
+    private OutputFormat format = OutputFormat.TABLE;
+
+    @Override
+    public void run() {
+      try (var administrator = new SlotAdministrator(endpoints)) {
+        List<SlotAdministrator.SlotStatus> slots = administrator.listSlots();
+        spec.commandLine()
+            .getOut()
+            .println(
+                format == OutputFormat.TABLE
+                    ? formatTable(slots)
+                    : new JsonMapper().writeValueAsString(slots));
+      }
+    }
+
+    private static String formatTable(List<SlotAdministrator.SlotStatus> slots) {
+      var table = new TextTable("NAME", "KIND", "POSITION", "STATE", "NODES", "RUNNING");
+      for (SlotAdministrator.SlotStatus slot : slots) {
+        String running = slot.isRunning() ? "yes" : "no";
+        table.addRow(
+            slot.name(),
+            slot.kind(),
+            slot.position(),
+            slot.state(),
+            slot.holderCount(),
+            slot.kind() == RetentionSlot.Kind.ARCHIVE ? running : "");
+      }
+      return table.render().stripTrailing();
+    }
+  }
+
+  @Command(
+      name = "drop-slot",
+      description = "Keep no more log for one stopped archive or joiner.",
+      defaultValueProvider = OptionDefaults.class)
+  static final class DropSlot implements Runnable {
+    @Spec private CommandSpec spec;
+    @Mixin private EndpointOptions endpoints;
+
+    @Parameters(paramLabel = "NAME", description = "A name from 'turnstile log slots'.")
+    private String slotName;
+
+    @Override
+    public void run() {
+      try (var administrator = new SlotAdministrator(endpoints)) {
+        administrator.dropSlot(slotName);
+        spec.commandLine().getOut().println("Dropped slot " + slotName);
+      }
+    }
+  }
+
+  @Command(
       name = "release",
       description =
-          "Make the nodes forget the archives that are not running, and keep no log for them.",
+          "Drop the slots of all archives that are not running, and keep no log for them.",
       defaultValueProvider = OptionDefaults.class)
-  static final class Release implements Callable<Integer> {
+  static final class Release implements Runnable {
     @Spec private CommandSpec spec;
     @Mixin private EndpointOptions endpoints;
 
     @Override
-    public Integer call() {
-      try (var cluster = ClusterConnection.open(endpoints)) {
-        List<CompletableFuture<Integer>> exitCodes =
-            cluster.listMemberAddresses().stream()
-                .map(
-                    address ->
-                        cluster
-                            .network()
-                            .call(
-                                address,
-                                BackupProtocol.RELEASE_ARCHIVES,
-                                new RpcMethod.Empty(),
-                                ClusterConnection.CALL_TIMEOUT)
-                            .thenApply(_ -> ExitCode.SUCCESS)
-                            .exceptionally(this::reportFailure))
-                .toList();
-        return Collections.max(Futures.collectAll(exitCodes).join());
+    public void run() {
+      try (var administrator = new SlotAdministrator(endpoints)) {
+        administrator
+            .releaseStoppedArchives()
+            .forEach(name -> spec.commandLine().getOut().println("Dropped slot " + name));
       }
-    }
-
-    private int reportFailure(Throwable failure) {
-      spec.commandLine().getErr().println("error: " + Futures.unwrapFailure(failure).getMessage());
-      return ExitCode.CONNECTION_FAILURE;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.turnstile.cli.fault;
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.cli.TestCluster;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.server.NodeStatus;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ final class RetentionTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    cluster.start(2, 24 << 20, "--shards=16", "--log-retention=" + RETENTION_BYTES);
+    cluster.startWithOnlyVoter(2, 24 << 20, "--shards=16", "--log-retention=" + RETENTION_BYTES);
     cluster.startLoad(ClientLoad.DEFAULT_WRITES_PER_SECOND, 0);
   }
 
@@ -76,10 +77,16 @@ final class RetentionTest {
   void resumePointPurgedEverywhereRestartsTheCopy() throws Exception {
     ObservedJoin join = ObservedJoin.startHeldAfterInstallation(cluster, 2);
     cluster.kill(2);
-    // The node that keeps the joiner's log forgets that when it restarts.
+    long joinerPosition = cluster.getStatus(0).appliedPosition();
     cluster.getNode(1).stop();
     cluster.startNode(1);
     cluster.waitUntilServing(1);
+    purgeCurrentPosition(0);
+    assertThat(DataFiles.getLogStartPosition(cluster.getNode(1).getDataDirectory()))
+        .as("the joiner's slot outlasts a restart of its holder")
+        .isLessThanOrEqualTo(joinerPosition);
+    String endpoints = "--endpoints=" + cluster.getNode(0).getHttpAddress();
+    TestCluster.runCommand("log", "drop-slot", "joiner-3", endpoints).assertSuccess();
     purgeCurrentPosition(0, 1);
     cluster.startNode(2);
     NodeStatus status = join.finish();

@@ -172,7 +172,8 @@ public final class ForcedRecovery {
             .map(Membership::history)
             .orElseGet(() -> known.history().truncateAfter(kept.position()))
             .withRecovery(recovery, known.history()),
-        newest.clusterVersion());
+        newest.clusterVersion(),
+        newest.slots());
   }
 
   private static RefusedException createPlanChangedException(long actual, long expected) {

@@ -3,7 +3,9 @@ package io.turnstile.join.copy;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.log.RetentionSlot;
 import io.turnstile.runtime.Futures;
+import io.turnstile.sequencer.MemberProgress;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
@@ -73,7 +75,10 @@ final class SourceSelector {
   /** By shard index. */
   private final Map<Integer, Integer> installedSourceNodeIds = new HashMap<>();
 
-  /** The nodes that have been asked to keep this node's log, whose pins must keep moving. */
+  /**
+   * The nodes that have been asked to keep this node's log. Only they, so that a lost joiner costs
+   * the others no disk space.
+   */
   private final Set<Integer> logHolderNodeIds = new TreeSet<>();
 
   /** A source that fails keeps its index, so that the sources of other shards do not change. */
@@ -134,15 +139,12 @@ final class SourceSelector {
     rotateAvailable(rankSources(false), 0)
         .limit(LOG_HOLDER_COUNT)
         .forEach(member -> logHolderNodeIds.add(member.nodeId()));
-    var request = new SnapshotProtocol.RetentionRequest(context.localNode().getNodeId(), position);
-    for (Member member : context.listOtherServingMembers().toList()) {
-      if (logHolderNodeIds.contains(member.nodeId())) {
-        var _ =
-            transfer
-                .network()
-                .call(member.getPeerAddress(), SnapshotProtocol.RETAIN_LOG, request, PROBE_TIMEOUT);
-      }
-    }
+    new MemberProgress(
+            RetentionSlot.Kind.JOINER,
+            context.localNode().getNodeId(),
+            position,
+            List.copyOf(logHolderNodeIds))
+        .sendToSequencer(transfer.network(), context.getMembership());
   }
 
   /** Finds the snapshots that other joiners are copying, so that this one can share them. */

@@ -78,6 +78,15 @@ final class DiscardCheckTest {
       history = history.withTerm(new TermHistory.Entry(term, position, 0));
     }
     return new Membership(
-        CLUSTER_ID, position, 1, termCount, 1, 2, List.of(), history, ClusterVersion.FIRST);
+        CLUSTER_ID,
+        position,
+        1,
+        termCount,
+        1,
+        2,
+        List.of(),
+        history,
+        ClusterVersion.FIRST,
+        List.of());
   }
 }

@@ -3,66 +3,54 @@ package io.turnstile.server.backup;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.RetentionSlot;
+import io.turnstile.log.SlotCursor;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
 /** What backups and log archives need from a node besides snapshots and the log. */
 public final class BackupProtocol {
-  /**
-   * The archive has the log through {@code position} on its disk.
-   *
-   * @param recoveryCount identifies the history that {@code position} belongs to
-   */
-  public record ArchiveProgress(UUID archiveId, long recoveryCount, LogPosition position) {
-    private static final long UNKNOWN_RECOVERY_COUNT = -1;
-
-    /** Returns the progress of an archive that may need any record of a node's log. */
-    public static ArchiveProgress createUnknown(UUID archiveId) {
-      return new ArchiveProgress(archiveId, UNKNOWN_RECOVERY_COUNT, LogPosition.ZERO);
-    }
-
-    boolean isUnknown() {
-      return recoveryCount == UNKNOWN_RECOVERY_COUNT;
-    }
-
-    public boolean isAfter(ArchiveProgress other) {
-      return recoveryCount == other.recoveryCount
-          ? position.isAfter(other.position)
-          : recoveryCount > other.recoveryCount;
-    }
-  }
-
-  /**
-   * The archives that a node knows.
-   *
-   * @param released the last progress of each archive that {@code log release} has removed
-   */
-  public record KnownArchives(List<ArchiveProgress> archives, List<ArchiveProgress> released) {}
-
-  /** The bounds of a node's log, and the archives for which it keeps that log. */
-  public record LogRetention(LogPosition start, LogPosition end, KnownArchives knownArchives) {
-    boolean containsRange(LogPosition rangeStart, LogPosition rangeEnd) {
-      return !start.isAfter(rangeStart) && !end.isBefore(rangeEnd);
-    }
-  }
+  /** The process with {@code ownerEpoch} is running, and its archive has {@code cursor} on disk. */
+  public record ArchiveProgress(
+      UUID clusterId, UUID archiveId, UUID ownerEpoch, SlotCursor cursor) {}
 
   /**
    * A node's change log.
    *
    * @param term that of its last batch
-   * @param previousProgress what the node knew of the reporting archive before this report
    */
   public record LogDescription(
-      ChangeLog.Bounds bounds,
-      long term,
-      boolean isSequencer,
-      List<Address> memberAddresses,
-      Optional<ArchiveProgress> previousProgress) {}
+      ChangeLog.Bounds bounds, long term, boolean isSequencer, List<Address> memberAddresses) {}
+
+  /** Changes that commit together. */
+  public record SlotChanges(UUID clusterId, List<SlotChange> changes) {}
+
+  /**
+   * The slots of the committed view at {@code viewPosition}, which was current after the request.
+   */
+  public record CommittedSlots(LogPosition viewPosition, List<RetentionSlot> slots) {}
+
+  /**
+   * One node's knowledge of a slot.
+   *
+   * @param silenceMillis since the owner last reported to this node; empty if it never has
+   */
+  public record SlotDescription(
+      RetentionSlot slot, boolean isInDoubt, Optional<Long> silenceMillis) {}
+
+  /** The slots of a node's view, and the position after which its log begins. */
+  public record NodeSlots(
+      long viewTerm, LogPosition viewPosition, LogPosition logStart, List<SlotDescription> slots) {}
+
+  /** How long a node tries to commit {@link #CHANGE_SLOTS} before it fails the call. */
+  public static final Duration SLOT_CHANGE_TIMEOUT = Duration.ofSeconds(4);
 
   /** The encoded entries of the catalog. */
   public record CatalogValues(List<byte[]> values) {}
@@ -79,21 +67,10 @@ public final class BackupProtocol {
           TrafficClass.CONTROL,
           ArchiveProgress.class,
           LogDescription.class);
-  public static final RpcMethod<RpcMethod.Empty, RpcMethod.Empty> RELEASE_ARCHIVES =
-      RpcMethod.of(
-          "backup.releaseArchives",
-          TrafficClass.CONTROL,
-          RpcMethod.Empty.class,
-          RpcMethod.Empty.class);
-  public static final RpcMethod<RpcMethod.Empty, KnownArchives> LIST_ARCHIVES =
-      RpcMethod.of(
-          "backup.listArchives", TrafficClass.CONTROL, RpcMethod.Empty.class, KnownArchives.class);
-  public static final RpcMethod<RpcMethod.Empty, LogRetention> DESCRIBE_RETENTION =
-      RpcMethod.of(
-          "backup.describeRetention",
-          TrafficClass.CONTROL,
-          RpcMethod.Empty.class,
-          LogRetention.class);
+  public static final RpcMethod<SlotChanges, CommittedSlots> CHANGE_SLOTS =
+      RpcMethod.of("slots.change", TrafficClass.CONTROL, SlotChanges.class, CommittedSlots.class);
+  public static final RpcMethod<RpcMethod.Empty, NodeSlots> DESCRIBE_SLOTS =
+      RpcMethod.of("slots.describe", TrafficClass.CONTROL, RpcMethod.Empty.class, NodeSlots.class);
   public static final RpcMethod<RpcMethod.Empty, CatalogValues> READ_CATALOG =
       RpcMethod.of(
           "backup.readCatalog", TrafficClass.BULK, RpcMethod.Empty.class, CatalogValues.class);

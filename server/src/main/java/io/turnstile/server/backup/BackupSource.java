@@ -2,12 +2,10 @@ package io.turnstile.server.backup;
 
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
-import io.turnstile.runtime.Futures;
 import io.turnstile.server.NodeCore;
-import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
-import io.turnstile.server.backup.BackupProtocol.LogRetention;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
@@ -15,26 +13,20 @@ import io.turnstile.storage.Store;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
-import io.turnstile.transport.RpcMethod;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link BackupProtocol}. */
 public final class BackupSource {
-  /** How often a node asks a peer for the archives and releases that it has missed. */
-  private static final Duration PEER_POLL_INTERVAL = Duration.ofSeconds(1);
-
-  private static final Duration PEER_POLL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LAG_UPDATE_INTERVAL = Duration.ofMillis(200);
 
   private BackupSource() {}
 
-  /** Precedes the start of {@code core}, which may purge the log. */
-  public static ArchiveRegistry registerHandlers(
-      Environment environment, Network network, NodeCore core, Path dataDirectory) {
+  public static ArchiveMonitor registerHandlers(
+      Environment environment, Network network, NodeCore core) {
     EventLoop eventLoop = environment.createEventLoop("backup");
     network.register(
         BackupProtocol.APPEND_BARRIER,
@@ -64,81 +56,66 @@ public final class BackupSource {
         BackupProtocol.READ_CATALOG,
         eventLoop,
         _ -> CompletableFuture.completedFuture(readCatalog(core.getStore())));
-    var archives = new ArchiveRegistry(environment, core.getChangeLog(), dataDirectory);
-    core.getLifecycle()
-        .setUnarchivedLogCheck(
-            peerAddresses -> checkUnarchivedLog(network, eventLoop, archives, peerAddresses));
-    eventLoop.scheduleRepeatedly(Duration.ofMillis(200), archives::runMaintenance);
-    eventLoop.scheduleRepeatedly(
-        PEER_POLL_INTERVAL,
-        () -> {
-          List<Address> addresses = listPeersToPoll(core, archives);
-          if (!addresses.isEmpty()) {
-            eventLoop.onCompletion(
-                network.call(
-                    addresses.get(environment.getRandom().nextInt(addresses.size())),
-                    BackupProtocol.LIST_ARCHIVES,
-                    new RpcMethod.Empty(),
-                    PEER_POLL_TIMEOUT),
-                archives::mergeArchives,
-                _ -> {});
-          }
-        });
-    network.register(
-        BackupProtocol.LIST_ARCHIVES,
-        eventLoop,
-        _ -> CompletableFuture.completedFuture(archives.listKnownArchives()));
-    network.register(
-        BackupProtocol.DESCRIBE_RETENTION,
-        eventLoop,
-        _ -> {
-          ChangeLog.Bounds bounds = getLogBounds(core);
-          return CompletableFuture.completedFuture(
-              new LogRetention(
-                  bounds.start().position(),
-                  bounds.end().position(),
-                  archives.listKnownArchives()));
-        });
+    var archives =
+        new ArchiveMonitor(environment.getClock(), core.getChangeLog(), core.getRetention());
+    eventLoop.scheduleRepeatedly(LAG_UPDATE_INTERVAL, archives::updateLag);
     network.register(
         BackupProtocol.REPORT_ARCHIVE,
         eventLoop,
         progress -> {
-          Optional<ArchiveProgress> previous = archives.findProgress(progress.archiveId());
+          checkClusterId(core, progress.clusterId());
+          core.getRetention().recordArchive(progress.archiveId(), progress.cursor());
           archives.recordProgress(progress);
-          return CompletableFuture.completedFuture(describeLog(core, previous));
+          return CompletableFuture.completedFuture(describeLog(core));
         });
     network.register(
-        BackupProtocol.RELEASE_ARCHIVES,
+        BackupProtocol.DESCRIBE_SLOTS,
         eventLoop,
-        request -> archives.releaseArchives().thenApply(_ -> request));
+        _ -> CompletableFuture.completedFuture(describeSlots(core, archives)));
+    network.register(
+        BackupProtocol.CHANGE_SLOTS, eventLoop, request -> changeSlots(core, eventLoop, request));
     return archives;
   }
 
-  /** Calls {@code peerAddresses} only if this node's own positions require its log. */
-  private static CompletableFuture<Boolean> checkUnarchivedLog(
-      Network network, EventLoop eventLoop, ArchiveRegistry archives, List<Address> peerAddresses) {
-    return CompletableFuture.supplyAsync(() -> archives.hasUnarchivedLog(List.of()), eventLoop)
-        .thenCompose(
-            hasUnarchivedLog ->
-                hasUnarchivedLog
-                    ? fetchRetentions(network, peerAddresses)
-                        .thenApplyAsync(archives::hasUnarchivedLog, eventLoop)
-                    : CompletableFuture.completedFuture(false));
+  private static CompletableFuture<BackupProtocol.CommittedSlots> changeSlots(
+      NodeCore core, EventLoop eventLoop, BackupProtocol.SlotChanges request) {
+    checkClusterId(core, request.clusterId());
+    CompletableFuture<Membership> change = core.getSequencerClient().changeSlots(request.changes());
+    var _ =
+        eventLoop.schedule(
+            BackupProtocol.SLOT_CHANGE_TIMEOUT,
+            () ->
+                change.completeExceptionally(
+                    new IllegalStateException(
+                        "no sequencer has confirmed the change of the retention slots; it needs a majority of the voters")));
+    return change.thenApply(
+        view -> new BackupProtocol.CommittedSlots(view.position(), view.slots()));
   }
 
-  /** Omits the peers that do not answer. */
-  private static CompletableFuture<List<LogRetention>> fetchRetentions(
-      Network network, List<Address> peerAddresses) {
-    return Futures.collectAll(
-            peerAddresses.stream().map(address -> fetchRetention(network, address)).toList())
-        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  private static BackupProtocol.NodeSlots describeSlots(NodeCore core, ArchiveMonitor archives) {
+    Membership view =
+        core.getMembershipView()
+            .getMembership()
+            .orElseThrow(() -> new IllegalStateException("the node has no membership view"));
+    return new BackupProtocol.NodeSlots(
+        view.term(),
+        view.position(),
+        getLogBounds(core).start().position(),
+        view.slots().stream()
+            .map(
+                slot ->
+                    new BackupProtocol.SlotDescription(
+                        slot, slot.cursor().isInDoubt(view), archives.findSilenceMillis(slot)))
+            .toList());
   }
 
-  private static CompletableFuture<Optional<LogRetention>> fetchRetention(
-      Network network, Address address) {
-    return network
-        .call(address, BackupProtocol.DESCRIBE_RETENTION, new RpcMethod.Empty(), PEER_POLL_TIMEOUT)
-        .handle((retention, _) -> Optional.ofNullable(retention));
+  /** While a node starts, its network accepts calls for any cluster. */
+  private static void checkClusterId(NodeCore core, UUID clusterId) {
+    UUID ownClusterId = getLogBounds(core).end().clusterId();
+    if (!ownClusterId.equals(clusterId)) {
+      throw new IllegalStateException(
+          "the node's log has clusterId=" + ownClusterId + "; expected " + clusterId);
+    }
   }
 
   private static ChangeLog.Bounds getLogBounds(NodeCore core) {
@@ -147,28 +124,10 @@ public final class BackupSource {
         .orElseThrow(() -> new IllegalStateException("the node has no log"));
   }
 
-  private static BackupProtocol.LogDescription describeLog(
-      NodeCore core, Optional<ArchiveProgress> previousProgress) {
+  private static BackupProtocol.LogDescription describeLog(NodeCore core) {
     long term = core.getChangeLog().getCommitPoint().term();
     return new BackupProtocol.LogDescription(
-        getLogBounds(core),
-        term,
-        core.getSequencer().isLeading(),
-        listMemberAddresses(core),
-        previousProgress);
-  }
-
-  /** Usually only the voters, so that the nodes do not all connect to each other. */
-  private static List<Address> listPeersToPoll(NodeCore core, ArchiveRegistry archives) {
-    int ownNodeId = core.getLifecycle().getStatus().nodeId();
-    List<Member> peers =
-        core.getMembershipView().getMembership().stream()
-            .flatMap(view -> view.members().stream())
-            .filter(member -> member.nodeId() != ownNodeId && member.isLive())
-            .toList();
-    List<Member> voters = peers.stream().filter(Member::isVoter).toList();
-    return (voters.isEmpty() && archives.hasStoppedArchive() ? peers : voters)
-        .stream().map(Member::getPeerAddress).toList();
+        getLogBounds(core), term, core.getSequencer().isLeading(), listMemberAddresses(core));
   }
 
   private static List<Address> listMemberAddresses(NodeCore core) {

@@ -7,7 +7,6 @@ import io.turnstile.runtime.Disk.FileStatus;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
-import io.turnstile.server.backup.ArchiveRegistry.RetainedLog;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;

@@ -6,7 +6,7 @@ import io.turnstile.log.Membership;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
 import io.turnstile.server.WriteStatistics;
-import io.turnstile.server.backup.ArchiveRegistry;
+import io.turnstile.server.backup.ArchiveMonitor;
 import io.turnstile.server.backup.RemovalGuard;
 import io.turnstile.server.http.Route.Access;
 import io.turnstile.server.security.NodeSecrets;
@@ -36,7 +36,7 @@ public record NodeRoutes(
     StatusService statusService,
     VerifyService verifyService,
     WriteStatistics writeStatistics,
-    ArchiveRegistry archives,
+    ArchiveMonitor archives,
     RemovalGuard removalGuard,
     Optional<NodeSecrets> secrets,
     IntSupplier sqlConnectionCount) {

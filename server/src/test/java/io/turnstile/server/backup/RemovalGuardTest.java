@@ -3,7 +3,6 @@ package io.turnstile.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.LogPosition;
-import io.turnstile.server.backup.ArchiveRegistry.RetainedLog;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedNetwork;

@@ -49,7 +49,6 @@ public final class SnapshotSource {
   private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
 
-  private final JoinerLogPins logPins;
   private final SeedDurations seedDurations = new SeedDurations();
 
   /** In order of creation. */
@@ -73,8 +72,6 @@ public final class SnapshotSource {
     this.damageListener = damageListener;
     loop = context.getLoop();
     snapshotsDirectory = context.dataDirectory().resolve("snapshots");
-
-    logPins = new JoinerLogPins(context);
   }
 
   public void start() {
@@ -93,12 +90,6 @@ public final class SnapshotSource {
         snapshotId -> {
           SnapshotLease lease = getLease(snapshotId);
           verifyFiles(lease, lease.getContents().resultNow().manifest().files());
-          return new RpcMethod.Empty();
-        });
-    registerHandler(
-        SnapshotProtocol.RETAIN_LOG,
-        request -> {
-          logPins.retainLog(request);
           return new RpcMethod.Empty();
         });
     Network network = transfer.network();
@@ -137,7 +128,6 @@ public final class SnapshotSource {
               .filter(SnapshotLease::isExpired)
               .toList()
               .forEach(this::endLease);
-          logPins.cancelExpiredPins();
         });
   }
 

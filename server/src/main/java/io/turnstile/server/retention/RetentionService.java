@@ -1,0 +1,147 @@
+package io.turnstile.server.retention;
+
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.CommitPoint;
+import io.turnstile.log.ConsensusLog;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.RetentionSlot;
+import io.turnstile.log.SlotCursor;
+import io.turnstile.log.Terms;
+import io.turnstile.replication.MembershipView;
+import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Futures;
+import io.turnstile.sequencer.SequencerClient;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.Network;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Turns the slots of the newest known view into pins of this node's log. A view is committed and no
+ * older than the log, so a stale one has only earlier cursors. Methods are thread-safe.
+ */
+public final class RetentionService {
+  private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
+
+  private final EventLoop eventLoop;
+  private final ConsensusLog changeLog;
+  private final MembershipView membershipView;
+  private final ProvisionalSlots provisionalSlots;
+  private final MemberSlotKeeper memberSlots;
+
+  /** Guarded by this object's lock. */
+  private final Map<RetentionSlot.Kind, ChangeLog.Pin> pinsByKind =
+      new EnumMap<>(RetentionSlot.Kind.class);
+
+  /** Zero until {@link #start}; meanwhile the node holds every slot. */
+  private volatile int nodeId;
+
+  /** Creates the pins, and so precedes any purge. */
+  public RetentionService(
+      Environment environment,
+      Network network,
+      ConsensusLog changeLog,
+      MembershipView membershipView,
+      SequencerClient sequencerClient,
+      BooleanSupplier isLeading,
+      Path dataDirectory) {
+    this.changeLog = changeLog;
+    this.membershipView = membershipView;
+    eventLoop = environment.createEventLoop("retention");
+    provisionalSlots = new ProvisionalSlots(environment.getDisk(), dataDirectory);
+    memberSlots =
+        new MemberSlotKeeper(
+            environment.getClock(), network, eventLoop, changeLog, sequencerClient, isLeading);
+    for (RetentionSlot.Kind kind : RetentionSlot.Kind.values()) {
+      pinsByKind.put(
+          kind,
+          switch (kind) {
+            case ARCHIVE -> changeLog.createArchivePin(LogPosition.MAX);
+            case JOINER -> changeLog.createRevocablePin(LogPosition.MAX);
+            case VOTER -> changeLog.createVoterPin(LogPosition.MAX);
+          });
+    }
+    var _ = membershipView.addListener(_ -> updatePins());
+    updatePins();
+    eventLoop.scheduleRepeatedly(
+        UPDATE_INTERVAL,
+        () -> {
+          updatePins();
+          if (nodeId != 0) {
+            provisionalSlots.startDecision(sequencerClient, eventLoop);
+            membershipView.getMembership().ifPresent(view -> memberSlots.updateSlots(view, nodeId));
+          }
+        });
+  }
+
+  /** Allows changes of slots, once this node is known to be a member. */
+  public void start(int ownNodeId) {
+    nodeId = ownNodeId;
+  }
+
+  /** Includes this node's {@link ProvisionalSlots}. */
+  public List<RetentionSlot> listSlots() {
+    return provisionalSlots.listSlots(membershipView);
+  }
+
+  /** Keeps log for a running archive also if this node's view lacks its slot. Can block. */
+  public void recordArchive(UUID archiveId, SlotCursor cursor) {
+    membershipView
+        .getMembership()
+        .ifPresent(view -> provisionalSlots.recordArchive(archiveId, cursor, view));
+    updatePins();
+  }
+
+  /**
+   * Returns the position after which an archive at {@code cursor} may need this node's log. A
+   * forced recovery reuses positions, and can do so from the log's end at any moment.
+   */
+  public LogPosition getUnreadPosition(SlotCursor cursor) {
+    CommitPoint point = changeLog.getCommitPoint();
+    return cursor.recoveryCount() < Terms.getRecoveryCount(point.term())
+        ? LogPosition.ZERO
+        : LogPosition.min(cursor.position(), point.cursor().position());
+  }
+
+  /**
+   * Completes with whether an archive may need a batch of this node's log. The node's own view
+   * dates from before its restart, so it asks its peers for theirs before it answers true.
+   */
+  public CompletableFuture<Boolean> checkUnarchivedLog(List<Address> peerAddresses) {
+    return hasUnarchivedLog()
+        ? Futures.collectAll(peerAddresses.stream().map(membershipView::refreshFrom).toList())
+            .thenApply(_ -> hasUnarchivedLog())
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private boolean hasUnarchivedLog() {
+    updatePins();
+    return changeLog
+        .getBounds()
+        .filter(bounds -> changeLog.getArchivePinPosition().isBefore(bounds.end().position()))
+        .isPresent();
+  }
+
+  /** A cursor before the log's start keeps the whole log, because a peer may have the rest. */
+  private synchronized void updatePins() {
+    List<RetentionSlot> slots = listSlots();
+    pinsByKind.forEach(
+        (kind, pin) ->
+            pin.moveTo(
+                slots.stream()
+                    .filter(slot -> slot.kind() == kind && (nodeId == 0 || slot.isHeldBy(nodeId)))
+                    .map(
+                        slot ->
+                            slot.isForMember() || changeLog.getBounds().isEmpty()
+                                ? slot.cursor().position()
+                                : getUnreadPosition(slot.cursor()))
+                    .reduce(LogPosition.MAX, LogPosition::min)));
+  }
+}
