@@ -17,7 +17,7 @@
 #elif defined(WITHOUT_CURRENT_VOTER_LIST)
 #define IS_POLL_QUORUM(mask) ((mask) == OLD_VOTER_LIST)
 #elif defined(WITHOUT_GRACE_PERIOD)
-#define IS_POLL_QUORUM(mask) (COUNT(mask) >= 4)
+#define IS_POLL_QUORUM(mask) (COUNT(mask) >= (NODE_COUNT + 1) / 2 + 1)
 #else
 #define IS_POLL_QUORUM(mask) (COUNT(mask) >= MAJORITY + COUNT(RESTORED))
 #endif
@@ -43,8 +43,14 @@ init {
 end:
   do
   ALL_RAFT_ACTIONS
+#if HAS(RESTORED, 0)
   :: restore_disk(0) GATE_ACTIONS(0)
+#endif
+#if HAS(RESTORED, 1)
   :: restore_disk(1) GATE_ACTIONS(1)
+#endif
+#if HAS(RESTORED, 2)
   :: restore_disk(2) GATE_ACTIONS(2)
+#endif
   od
 }

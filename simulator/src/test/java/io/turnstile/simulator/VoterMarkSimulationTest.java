@@ -104,6 +104,7 @@ final class VoterMarkSimulationTest {
     List<SimulatedNode> voters = restoreHolderOfBareMajorityCommit(isRebooted);
 
     checkNoLeaderIsElected();
+    assertThat(voters.get(1).describeState().contains("this disk is old")).isEqualTo(!isRebooted);
     assertThatThrownBy(() -> confirmDisks(voters.getLast()))
         .hasMessageContaining(
             "nodeId=%d has an old or damaged disk", voters.get(1).getHeldNodeId());
@@ -149,6 +150,24 @@ final class VoterMarkSimulationTest {
     waitUntilServing(restored, TIMEOUT);
   }
 
+  /** The witness still holds the token, so an image of the stop could open the gate again. */
+  @Test
+  void markOfACleanStopWaitsForOneOfItsWitnesses() {
+    List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 0);
+    SimulatedNode witness = voters.getFirst();
+    SimulatedNode stopped = voters.get(1);
+    voters.getLast().killProcess();
+    assertThat(stopped.stopCleanly()).isTrue();
+    cluster.separateNodes(List.of(witness));
+    voters.subList(1, 3).forEach(SimulatedNode::startProcess);
+
+    checkNoLeaderIsElected();
+
+    assertThat(stopped.describeState()).contains("turnstile node confirm-disks");
+    assertThat(confirmDisks(stopped)).hasSize(2);
+    waitUntilServing(stopped, TIMEOUT);
+  }
+
   /** The copy has committed with the leader, and the third voter knows only of its start. */
   @Test
   void markOpensNoGateAfterTheNodeHasRunOnAnotherMachine() {
@@ -167,6 +186,7 @@ final class VoterMarkSimulationTest {
     voters.getLast().startProcess();
 
     checkNoLeaderIsElected();
+    assertThat(original.describeState()).contains("has run since its voter mark");
   }
 
   @Test
@@ -245,7 +265,7 @@ final class VoterMarkSimulationTest {
     return voters;
   }
 
-  /** The witness misses the first use of the token's image, so its term never changes. */
+  /** The first boot ends before an election, so the witness's term does not change. */
   private SimulatedNode restoreImageOfCleanStop() {
     List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 0);
     SimulatedNode restored = voters.get(1);

@@ -128,7 +128,7 @@ public final class RaftNode {
 
   /** Returns whether this node is known to remember every term and entry that it has promised. */
   public boolean isCurrent() {
-    return gate.isCurrent(EntryId.getLast(checkLog())) && !isStopped;
+    return isCurrent(EntryId.getLast(checkLog()));
   }
 
   public StopTokens getStopTokens() {
@@ -275,7 +275,6 @@ public final class RaftNode {
     raiseTerm(minimumTerm);
     LogState state = checkLog();
     EntryId lastEntry = EntryId.getLast(state);
-    boolean isCurrent = gate.isCurrent(lastEntry) && !isStopped;
     return state.hasLog()
         ? Optional.of(
             new RaftState(
@@ -288,7 +287,7 @@ public final class RaftNode {
                 leader != null && (leader.isStalled() || !leader.isMajoritySilent()),
                 leader != null && leader.isStalled(),
                 gate.allowsCandidate(lastEntry) && findDiskProblem().isEmpty(),
-                isCurrent))
+                isCurrent(lastEntry)))
         : Optional.empty();
   }
 
@@ -436,6 +435,11 @@ public final class RaftNode {
       election.recordOwnStepDown();
       previous.close();
     }
+  }
+
+  /** During a pause, another process can have made promises under this node's ID. */
+  private boolean isCurrent(EntryId lastEntry) {
+    return gate.isCurrent(lastEntry) && !isStopped && !io.getPauseGuard().isSuspended();
   }
 
   private void setVote(Vote next) {

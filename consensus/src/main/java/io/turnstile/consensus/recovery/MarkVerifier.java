@@ -101,6 +101,21 @@ public final class MarkVerifier {
     }
   }
 
+  /** Returns why the mark does not open the gate, if that is not the silence of a peer. */
+  public Optional<String> findObstacle() {
+    if (node.hasGateOpened()) {
+      return Optional.empty();
+    }
+    return mark.findMissingPosition(node.checkLog())
+        .map(
+            position ->
+                "this disk is old or damaged, because this node had stored position=" + position)
+        .or(
+            () ->
+                Optional.of("a peer cannot exclude that this node has run since its voter mark")
+                    .filter(_ -> isFinished));
+  }
+
   private static boolean hasLaterRun(Membership view, MarkRequest request) {
     long viewHistory = Terms.getRecoveryCount(view.term());
     long markHistory = Terms.getRecoveryCount(request.lastKnownEntry().term());
