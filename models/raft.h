@@ -71,11 +71,19 @@ inline check_committed_entries() {
   skip  /* A loop cannot be the last statement of a d_step. */
 }
 
+/*
+ * The nodes from FIRST_SYMMETRIC_NODE on differ only in their numbers. Every schedule can thus be
+ * renumbered so that they first stand in ascending order, and the search needs no other.
+ */
+#ifndef FIRST_SYMMETRIC_NODE
+#define FIRST_SYMMETRIC_NODE NODE_COUNT
+#endif
+
 /* The granting majority durably adopts the candidate's term. */
 inline start_election(n, majority) {
   d_step {
-    election_count < MAX_ELECTIONS && HAS(majority, n) && (majority & closed) == 0 &&
-        ALLOWS(n, last_entry[n]) ->
+    election_count < MAX_ELECTIONS && n <= FIRST_SYMMETRIC_NODE + election_count &&
+        HAS(majority, n) && (majority & closed) == 0 && ALLOWS(n, last_entry[n]) ->
 #ifdef WITHOUT_PRE_VOTE
     max_term = term[n] + (election_count == 0 -> 4 : 1);
 #else

@@ -22,6 +22,10 @@
 #define IS_POLL_QUORUM(mask) (COUNT(mask) >= MAJORITY + COUNT(RESTORED))
 #endif
 
+#ifndef WITHOUT_CURRENT_VOTER_LIST
+#define FIRST_SYMMETRIC_NODE (RESTORED >= 4 -> 3 : (RESTORED >= 2 -> 2 : 1))
+#endif
+
 #include "raft.h"
 
 byte restored;  /* bit mask of nodes */
