@@ -67,6 +67,19 @@ The first version of the model had 82 million states and took 286 s. Clearing wh
 With one election it was ten times smaller still, but three of the variants then had no counterexample, so that bound would have proved too little.
 The models have fixed voters. A witness must have the same voters as the stopping node, and the leader revokes all tokens when a change commits; that is argued, not modelled.
 
+## Results
+
+| Case, with real processes under load | 0.3.1 | Now |
+|---|---|---|
+| Rolling restart, one of three or two of five dead | Until `recover` | Longest gap 2.9 and 2.8 s, which includes the stop and the start of a JVM |
+| The replacement restarts during its promotion | Over 70 s | 3.0 s |
+| Power loss; one of three, or two of five among seven nodes, never return | Until `recover` | `confirm-disks`, with the same voters and no lost write; 9 and 14 s from the start of the command |
+
+Those are single runs on a machine with a load average above 50. Polls that wait 2 s for the silent voters make up much of the last row.
+
+Each log fsync of a voter is followed by one write of the mark: 2.2 us of CPU time, or 3.8 us with the second file in a state directory on another device (300,000 writes, three runs each).
+There is no further fsync or message. A store into a mapped page would be cheaper, but [ends the process if the file is truncated](bug-truncated-commit-mark.md).
+
 ## The only voter
 
 Its directory now records the machine on which it last ran. `/etc/machine-id` is no evidence, because a disk image has it. The system UUID is readable only by root, so the permanent addresses

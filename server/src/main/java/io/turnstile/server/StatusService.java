@@ -93,13 +93,11 @@ public final class StatusService {
     Optional<String> reason =
         core.getConsensus()
             .getWaitReason()
+            .or(this::findSequencerSilence)
             .or(core.getOrigin()::getNotServingReason)
             .or(verifyService::findRefusalReason);
     if (reason.isPresent()) {
       return reason;
-    }
-    if (!core.getLiveness().hasSequencerContact()) {
-      return Optional.of("no sequencer answers this node");
     }
     if (core.getLiveness().isSequencerBlocked()) {
       return Optional.of(
@@ -114,6 +112,15 @@ public final class StatusService {
                 + MAX_READY_LAG.toMillis()
                 + "; check this node's disk space and load")
         : commitPathMonitor.findProblem().or(this::updatePromotionWait);
+  }
+
+  /** A replica has no gate, so the voters' status names the remedy. */
+  private Optional<String> findSequencerSilence() {
+    return core.getLiveness().hasSequencerContact()
+        ? Optional.empty()
+        : Optional.of(
+            core.getOrigin().getNotServingReason().map(reason -> reason + "; ").orElse("")
+                + "no sequencer answers this node; check its network, and follow the voters' waitReason in `turnstile node list`");
   }
 
   private Optional<String> updatePromotionWait() {

@@ -802,7 +802,15 @@ public final class RaftConsensus implements Consensus {
     Optional<String> waitReason = node.findDiskProblem();
     if (waitReason.isEmpty() && isVoter(node)) {
       if (!node.getGate().allowsCandidate(EntryId.getLast(state))) {
-        waitReason = Optional.of("recovery gate: " + current.gateOpener().getWaitReason() + current.markVerifier().flatMap(MarkVerifier::findObstacle).map(" (%s)"::formatted).orElse(""));
+        waitReason =
+            Optional.of(
+                "recovery gate: "
+                    + current.gateOpener().getWaitReason()
+                    + current
+                        .markVerifier()
+                        .flatMap(MarkVerifier::findObstacle)
+                        .map(" (%s)"::formatted)
+                        .orElse(""));
       } else if (node.getLeader().filter(Leader::isStalled).isPresent()) {
         waitReason =
             Optional.of(

@@ -142,7 +142,10 @@ public final class GateOpener {
   }
 
   private void requestFence(Voter leader, RecoveryGate gate) {
-    waitReason = "waiting for leaderNodeId=" + leader.nodeId() + " to commit a fence entry; if this lasts, start the other voters, or follow their waitReason";
+    waitReason =
+        "waiting for leaderNodeId="
+            + leader.nodeId()
+            + " to commit a fence entry; if this lasts, start the other voters, or follow their waitReason";
     isWaitingForResponse = false;
     nextPollTick = node.getTick() + ConsensusTuning.toTicks(ConsensusTuning.RPC);
     node.getIo()
@@ -177,7 +180,8 @@ public final class GateOpener {
     if (!leaders.isEmpty() && !isLeaderStalled) {
       restartTimers();
       if (!hasWorkingLeader()) {
-        waitReason = "waiting for the leader to contact this node; if this lasts, check that the leader can connect to this node's --advertise address";
+        waitReason =
+            "waiting for the leader to contact this node; if this lasts, check that the leader can connect to this node's --advertise address";
       }
     } else if (result.isPresent() && node.getGate().needsPoll(EntryId.getLast(node.checkLog()))) {
       if (result.get().states().values().stream()
@@ -265,7 +269,10 @@ public final class GateOpener {
             node.raiseTerm(minimumTerm);
             gate.openAtPolledEntry(floor);
 
-            waitReason = "waiting for a candidate whose log reaches entry=" + floor + "; if this lasts, start the voter that has it";
+            waitReason =
+                "waiting for a candidate whose log reaches entry="
+                    + floor
+                    + "; if this lasts, start the voter that has it";
             logger.info(
                 "Recovery gate opened at floor={} after a poll of nodeIds={}",
                 floor,
