@@ -3,8 +3,10 @@ package io.turnstile.backup;
 import io.turnstile.backup.BackupException.Kind;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.StateFile;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -15,16 +17,19 @@ import java.util.UUID;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The file {@code backup.json}, which is written last, so that only a complete backup has one.
  *
+ * @param clusterVersion the highest whose formats the shards can have
  * @param position the barrier, at which every shard is
  * @param logHash the chained hash of the log at the barrier, in hexadecimal
  * @param shards the files in each directory {@code shard-INDEX}
  */
 public record BackupManifest(
     int formatVersion,
+    int clusterVersion,
     UUID clusterId,
     long position,
     String logHash,
@@ -37,7 +42,7 @@ public record BackupManifest(
     }
   }
 
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   /** Marks a backup as unfinished while its work directory is being deleted. */
   static final String PENDING_FILE_NAME = "backup.json.pending";
@@ -60,9 +65,11 @@ public record BackupManifest(
     }
   }
 
-  static BackupManifest create(Cursor barrier, List<List<StoredFile>> shards) {
+  static BackupManifest create(
+      Cursor barrier, ClusterVersion clusterVersion, List<List<StoredFile>> shards) {
     return new BackupManifest(
         FORMAT_VERSION,
+        clusterVersion.number(),
         barrier.clusterId(),
         barrier.position().value(),
         HexFormat.of().toHexDigits(barrier.hash()),
@@ -88,9 +95,14 @@ public record BackupManifest(
     try {
       var tree = JSON.readTree(disk.readAllBytes(path));
       int version = tree.required("formatVersion").asInt();
-      if (version != FORMAT_VERSION) {
+      if (version == 1 && tree instanceof ObjectNode fields) {
+        fields.put("clusterVersion", ClusterVersion.FIRST.number());
+      } else if (version != FORMAT_VERSION) {
         throw new StateFile.UnsupportedVersionException(path, version, FORMAT_VERSION);
       }
+      Release.CURRENT.checkReads(
+          "--backup " + backupDirectory,
+          new ClusterVersion(tree.required("clusterVersion").asInt()));
       return JSON.treeToValue(tree, BackupManifest.class);
     } catch (JacksonException e) {
       throw new BackupException(

@@ -6,11 +6,14 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.replication.LogReader;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.server.ClusterVersionQuery;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.storage.Store;
@@ -182,12 +185,13 @@ public final class BackupWriter {
         listener.onShardCopied(shardIndex + 1, source.shardCount, writer.fetcher.getProgress());
       }
       Store.Digests expected = writer.appendEndBarrier();
+      ClusterVersion version = writer.fetchClusterVersion(expected.cursor());
       if (keepsShardsOpen) {
         writer.exportOpenShards(expected, outputDirectory);
       } else {
         writer.exportInGroups(checkpoints, groupSize, expected, outputDirectory);
       }
-      manifest = writer.describeShards(expected.cursor(), outputDirectory);
+      manifest = writer.describeShards(expected.cursor(), version, outputDirectory);
     }
     manifest.replaceWorkDirectory(disk, workDirectory);
     return manifest;
@@ -268,6 +272,16 @@ public final class BackupWriter {
     return digests;
   }
 
+  /** An upgrade can have been finalized since the backup began. */
+  private ClusterVersion fetchClusterVersion(Cursor barrier) {
+    ClusterVersion version =
+        await(
+            sources.call(
+                ClusterVersionQuery.METHOD, barrier.position(), ClusterConnection.CALL_TIMEOUT));
+    Release.CURRENT.checkSupports("the cluster", version);
+    return version;
+  }
+
   /** Brings every shard to the barrier, and checks its digest against the source's. */
   private void exportOpenShards(Store.Digests expected, Path outputDirectory) {
     Cursor barrier = expected.cursor();
@@ -309,7 +323,8 @@ public final class BackupWriter {
     }
   }
 
-  private BackupManifest describeShards(Cursor barrier, Path outputDirectory) {
+  private BackupManifest describeShards(
+      Cursor barrier, ClusterVersion version, Path outputDirectory) {
     List<List<BackupManifest.StoredFile>> shards = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
       Path directory = BackupManifest.getShardDirectory(outputDirectory, shardIndex);
@@ -324,7 +339,7 @@ public final class BackupWriter {
       // After the checksums, so that they cannot describe damage that this check missed.
       offline.verifyTableFiles(paths);
     }
-    return BackupManifest.create(barrier, shards);
+    return BackupManifest.create(barrier, version, shards);
   }
 
   /** Waits for {@code future} while following the log, so that the source need not retain it. */

@@ -5,6 +5,7 @@ import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.replication.LogReader;
+import io.turnstile.runtime.Release;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,11 @@ record LogCopier(ChangeLog changeLog) {
 
   void appendBatch(Batch batch) {
     ChangeLog.AppendResult result = changeLog.append(batch);
+    if (result == ChangeLog.AppendResult.VERSION_REFUSED) {
+      Release.CURRENT.checkReads(
+          "the log after position=" + getEnd().position(),
+          batch.findLastMembership().orElseThrow().clusterVersion());
+    }
     if (result != ChangeLog.AppendResult.APPENDED) {
       throw new BackupException(
           Kind.FAILURE,

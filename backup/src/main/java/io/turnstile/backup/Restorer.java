@@ -5,9 +5,12 @@ import io.turnstile.backup.BackupManifest.StoredFile;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.OfflineIdentity;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.VersionGate;
+import io.turnstile.runtime.VersionMarker;
 import io.turnstile.storage.Store;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +89,9 @@ public final class Restorer {
     if (archive != null) {
       archive.checkContains(cursor);
     }
+    VersionGate gate = environment.getVersionGate();
+    gate.attachMarker(new VersionMarker(environment.getDisk(), request.dataDirectory));
+    gate.admitVersion(new ClusterVersion(manifest.clusterVersion()));
     Cursor end;
     try (var offline = new OfflineStore(environment, request.dataDirectory, shardCount, cursor)) {
       for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.log.Cursor;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.SystemDisk;
 import java.lang.reflect.Proxy;
@@ -17,7 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class BackupCompletionTest {
   private static final BackupManifest MANIFEST =
-      BackupManifest.create(Cursor.createInitial(new UUID(1, 2)), List.of(Collections.emptyList()));
+      BackupManifest.create(
+          Cursor.createInitial(new UUID(1, 2)),
+          ClusterVersion.FIRST,
+          List.of(Collections.emptyList()));
 
   private final Disk disk = new SystemDisk();
 

@@ -442,6 +442,7 @@ final class LogArchiveTest {
     var manifest =
         new BackupManifest(
             1,
+            1,
             backup.clusterId(),
             backup.position().value(),
             HexFormat.of().toHexDigits(backup.hash()),

@@ -9,7 +9,9 @@ import io.turnstile.cli.bench.DemoCommand;
 import io.turnstile.cli.bench.PrepareCommand;
 import io.turnstile.cli.bench.WorkloadCommand;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.StateFile;
+import io.turnstile.runtime.UnsupportedClusterVersionException;
 import io.turnstile.server.StartupException;
 import io.turnstile.transport.Address;
 import io.turnstile.workload.WorkloadException;
@@ -45,6 +47,7 @@ public final class TurnstileCommand {
           NodeCommand.class,
           VerifyCommand.class,
           RecoverCommand.class,
+          UpgradeCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           LogCommand.class,
@@ -56,9 +59,7 @@ public final class TurnstileCommand {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {
-        "turnstile " + TurnstileCommand.class.getPackage().getImplementationVersion()
-      };
+      return new String[] {"turnstile " + Release.CURRENT.name()};
     }
   }
 
@@ -134,6 +135,7 @@ public final class TurnstileCommand {
     if (exception instanceof WorkloadException
         || exception instanceof MalformedDataException
         || exception instanceof StartupException
+        || exception instanceof UnsupportedClusterVersionException
         || exception instanceof StateFile.UnsupportedVersionException) {
       commandLine.getErr().println("error: " + exception.getMessage());
       return ExitCode.FAILURE;

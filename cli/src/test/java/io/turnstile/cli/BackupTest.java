@@ -460,8 +460,10 @@ class BackupTest {
     assertRestoreFails(target, ExitCode.MISMATCH, "not a plain file name");
     Files.writeString(manifest, json.substring(0, json.length() / 2));
     assertRestoreFails(target, ExitCode.MISMATCH, "is damaged");
-    Files.writeString(manifest, "{\"formatVersion\": 2}");
-    assertRestoreFails(target, ExitCode.FAILURE, "formatVersion=2");
+    Files.writeString(manifest, "{\"formatVersion\": 3}");
+    assertRestoreFails(target, ExitCode.FAILURE, "formatVersion=3");
+    Files.writeString(manifest, "{\"formatVersion\": 2, \"clusterVersion\": 99}");
+    assertRestoreFails(target, ExitCode.FAILURE, "clusterVersion=99");
     Files.delete(manifest);
     assertRestoreFails(target, ExitCode.INVALID_ARGUMENTS, "not a complete backup");
 

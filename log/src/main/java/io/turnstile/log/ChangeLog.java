@@ -19,7 +19,9 @@ public interface ChangeLog {
     DUPLICATE,
     GAP,
     DIVERGED,
-    DISK_FULL
+    DISK_FULL,
+    /** See {@link io.turnstile.runtime.VersionGate#tryAdmitVersion}. */
+    VERSION_REFUSED
   }
 
   /** The outcome of {@link #read}. */

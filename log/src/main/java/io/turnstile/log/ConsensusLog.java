@@ -27,7 +27,8 @@ public interface ConsensusLog extends ChangeLog {
   /**
    * Makes {@code batch} part of the log, and removes any uncommitted batches that conflict with it.
    * Returns false, and changes nothing, unless the log already has the batch, or has its previous
-   * cursor at or after the committed watermark.
+   * cursor at or after the committed watermark. A batch that raises the cluster version blocks, and
+   * is refused unless {@link io.turnstile.runtime.VersionGate#tryAdmitVersion} succeeds.
    */
   boolean appendUncommitted(Batch batch);
 

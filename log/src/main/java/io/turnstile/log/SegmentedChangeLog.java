@@ -6,6 +6,7 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.Registration;
+import io.turnstile.runtime.VersionGate;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +63,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private final SegmentWriter writer;
   private final RetentionPolicy retention;
   private final Clock clock;
+  private final VersionGate versionGate;
   private final List<Consumer<Batch>> listeners = new CopyOnWriteArrayList<>();
   private final Object appendLock = new Object();
   private final Object maintenanceLock = new Object();
@@ -101,6 +103,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       LogRecovery.Result recovered) {
     disk = environment.getDisk();
     clock = environment.getClock();
+    versionGate = environment.getVersionGate();
     this.directory = directory;
     maxUnwrittenBytes = configuration.cacheBytes() / 2;
     eventLoop = environment.createEventLoop("change-log");
@@ -225,6 +228,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   /** A crash leaves the old log, or that of {@code firstManifest}, or the new one. */
   private void replaceLog(CommitPoint point, LogManifest firstManifest) {
+    point.membership().map(Membership::clusterVersion).ifPresent(versionGate::admitVersion);
     synchronized (appendLock) {
       synchronized (maintenanceLock) {
         getBounds().ifPresent(bounds -> boundsBeforeReset = bounds);
@@ -260,6 +264,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
           && !cache.contains(batch.getEndCursor())) {
         // After a restart, the uncommitted suffix can hold acknowledged commits.
         return AppendResult.DIVERGED;
+      }
+      if (!tryAdmitVersion(batch)) {
+        return AppendResult.VERSION_REFUSED;
       }
       if (!hasSpaceForAppend() && !cache.contains(batch.getEndCursor())) {
         return AppendResult.DISK_FULL;
@@ -310,8 +317,16 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   public boolean appendUncommitted(Batch batch) {
     synchronized (appendLock) {
       appendedBytes.addAndGet(batch.getBytes().length);
-      return !isClosed && cache.append(batch);
+      return !isClosed && tryAdmitVersion(batch) && cache.append(batch);
     }
+  }
+
+  /** An earlier release would cut this log at the first batch of a later format. */
+  private boolean tryAdmitVersion(Batch batch) {
+    return batch
+        .findLastMembership()
+        .map(view -> versionGate.tryAdmitVersion(view.clusterVersion()))
+        .orElse(true);
   }
 
   @Override

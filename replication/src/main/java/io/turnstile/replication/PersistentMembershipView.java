@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The newest of three views: the one in its own file, the one in the change log, which survives a
  * crash with the log's end, and those that peers or callers offer. The log overrides a view that it
- * contradicts.
+ * contradicts. It opens the {@link io.turnstile.runtime.VersionGate}, and ignores a view whose
+ * cluster version that refuses.
  */
 public final class PersistentMembershipView implements MembershipView {
   private static final Logger logger = LoggerFactory.getLogger(PersistentMembershipView.class);
@@ -98,7 +99,8 @@ public final class PersistentMembershipView implements MembershipView {
       List<Address> seeds) {
     var view = new PersistentMembershipView(environment, network, changeLog, path, seeds);
     try {
-      view.current = view.file.read();
+      view.current = view.file.read().filter(view::tryAdmitVersion);
+      view.current.ifPresent(view::activateVersion);
     } catch (MalformedDataException e) {
       logger.warn("Ignoring the stored membership view: {}", e.getMessage());
     }
@@ -220,6 +222,9 @@ public final class PersistentMembershipView implements MembershipView {
         }
         return false;
       }
+      if (!tryAdmitVersion(membership)) {
+        return false;
+      }
       Membership merged =
           findCorrection()
               .or(() -> current)
@@ -228,11 +233,20 @@ public final class PersistentMembershipView implements MembershipView {
       if (current.equals(Optional.of(merged))) {
         return false;
       }
+      activateVersion(merged);
       current = Optional.of(merged);
       eventLoop.execute(() -> listeners.forEach(listener -> listener.accept(merged)));
     }
     var _ = eventLoop.schedule(PERSIST_DELAY, this::persistIfPossible);
     return true;
+  }
+
+  private boolean tryAdmitVersion(Membership view) {
+    return environment.getVersionGate().tryAdmitVersion(view.clusterVersion());
+  }
+
+  private void activateVersion(Membership view) {
+    environment.getVersionGate().activateVersion(view.clusterVersion());
   }
 
   private boolean isOtherCluster(Membership membership) {

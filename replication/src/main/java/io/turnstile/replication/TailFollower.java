@@ -139,7 +139,7 @@ final class TailFollower implements Subscription.Listener {
       case DIVERGED ->
           Objects.requireNonNull(subscription)
               .fail(Refusal.DIVERGED, "its batch contradicts this node's log");
-      case DISK_FULL -> {
+      case DISK_FULL, VERSION_REFUSED -> {
         closeSubscription();
         nextSearchTick = tickCount + DISK_FULL_RETRY_TICKS;
       }

@@ -8,6 +8,10 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** Release 0.4.0. The data of earlier releases counts as this version. */
   public static final ClusterVersion FIRST = new ClusterVersion(1);
 
+  public static ClusterVersion max(ClusterVersion first, ClusterVersion second) {
+    return first.isAtLeast(second) ? first : second;
+  }
+
   public boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }

@@ -14,6 +14,8 @@ public interface Environment {
 
   Disk getDisk();
 
+  VersionGate getVersionGate();
+
   EventLoop createEventLoop(String name);
 
   /** Creates a pool for disk I/O and computation. Its tasks run concurrently, in any order. */

@@ -32,7 +32,13 @@ public final class SystemEnvironment implements Environment, Clock, AutoCloseabl
   private final Disk disk = new SystemDisk();
   private final Random random = new Random(UUID.randomUUID().getLeastSignificantBits());
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
+  private final VersionGate versionGate = new VersionGate(Release.CURRENT);
   private volatile boolean isClosed;
+
+  @Override
+  public VersionGate getVersionGate() {
+    return versionGate;
+  }
 
   @Override
   public Clock getClock() {

@@ -4,6 +4,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.util.List;
@@ -30,6 +31,8 @@ final class ControlProtocol {
     record StartRepair(int nodeId, LogPosition incarnation) implements Command {}
 
     record ChangeSlots(List<SlotChange> changes) implements Command {}
+
+    record FinalizeUpgrade(ClusterVersion version) implements Command {}
   }
 
   /**

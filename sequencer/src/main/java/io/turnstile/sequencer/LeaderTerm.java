@@ -8,6 +8,7 @@ import io.turnstile.log.LogRecord;
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.VersionGate;
 import io.turnstile.sequencer.conflict.ConflictChecker;
 import io.turnstile.sequencer.lock.LockUse;
 import io.turnstile.sequencer.protocol.CommitProtocol;
@@ -34,6 +35,7 @@ final class LeaderTerm {
       Consensus consensus,
       EventLoop eventLoop,
       Clock clock,
+      VersionGate versionGate,
       SequencerConfiguration configuration,
       SequencerStatistics statistics) {}
 
@@ -83,7 +85,14 @@ final class LeaderTerm {
             flowControl,
             dependencies.statistics());
     membershipEditor =
-        new MembershipEditor(term, nodeId, membership, consensus, eventLoop, groupCommit);
+        new MembershipEditor(
+            term,
+            nodeId,
+            membership,
+            consensus,
+            eventLoop,
+            groupCommit,
+            dependencies.versionGate());
     groupCommit.append(new LogRecord.TermStart(term, nodeId), 0);
   }
 

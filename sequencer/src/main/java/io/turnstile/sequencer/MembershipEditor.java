@@ -9,7 +9,9 @@ import io.turnstile.log.Member.Liveness;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.VoterEligibility;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.VersionGate;
 import io.turnstile.sequencer.ControlProtocol.Command;
 import io.turnstile.sequencer.ControlProtocol.Request;
 import io.turnstile.sequencer.ControlProtocol.Response;
@@ -34,6 +36,7 @@ final class MembershipEditor {
   private final Consensus consensus;
   private final EventLoop eventLoop;
   private final GroupCommit groupCommit;
+  private final VersionGate versionGate;
   private final NavigableMap<Integer, Member> members = new TreeMap<>();
   private final Map<Integer, LogPosition> changePositions = new HashMap<>();
   private final PendingResponses<Response> openResponses = new PendingResponses<>();
@@ -47,6 +50,10 @@ final class MembershipEditor {
   private LogPosition idlePosition = LogPosition.MAX;
 
   private int nextNodeId;
+
+  /** The release of each of {@code members} supports it. */
+  private ClusterVersion clusterVersion;
+
   private boolean isChanged = true;
   private boolean isClosed;
 
@@ -56,13 +63,16 @@ final class MembershipEditor {
       Membership membership,
       Consensus consensus,
       EventLoop eventLoop,
-      GroupCommit groupCommit) {
+      GroupCommit groupCommit,
+      VersionGate versionGate) {
     this.term = term;
     this.sequencerNodeId = sequencerNodeId;
     this.membership = membership;
     this.consensus = consensus;
     this.eventLoop = eventLoop;
     this.groupCommit = groupCommit;
+    this.versionGate = versionGate;
+    clusterVersion = membership.clusterVersion();
     inheritedViewPosition = membership.position();
     nextNodeId = membership.nextNodeId();
     slots = new SlotTable(membership.slots());
@@ -110,6 +120,8 @@ final class MembershipEditor {
       case Command.SetLiveness change -> enqueueEdit(() -> setLiveness(change, response));
       case Command.ChangeSlots change -> enqueueEdit(() -> changeSlots(change, response));
       case Command.RemoveNode removal -> enqueueEdit(() -> removeNode(removal, response));
+      case Command.FinalizeUpgrade upgrade ->
+          enqueueEdit(() -> finalizeUpgrade(upgrade.version(), response));
     }
     return response;
   }
@@ -146,7 +158,7 @@ final class MembershipEditor {
               nextNodeId,
               List.copyOf(members.values()),
               membership.history(),
-              membership.clusterVersion(),
+              clusterVersion,
               slots.listSlots());
       groupCommit.append(new LogRecord.MembershipChange(membership), 0);
     }
@@ -176,7 +188,12 @@ final class MembershipEditor {
       }
     }
     Integer expectedNodeId = start.expectedNodeId().orElse(null);
-    if (expectedNodeId != null && (previous == null || previous.nodeId() != expectedNodeId)) {
+    Optional<String> versionMismatch =
+        descriptor.release().findMismatch("the cluster", clusterVersion);
+    if (versionMismatch.isPresent()) {
+      reject(response, versionMismatch.get());
+    } else if (expectedNodeId != null
+        && (previous == null || previous.nodeId() != expectedNodeId)) {
       reject(response, "nodeId=" + expectedNodeId + " was removed from the cluster");
     } else if (previous != null && previous.descriptor().supersedes(descriptor)) {
       reject(
@@ -214,6 +231,33 @@ final class MembershipEditor {
         (cursor, view) ->
             groupCommit.runAfterConfirmation(
                 () -> response.complete(new Response.Committed(cursor, Optional.of(view)))));
+  }
+
+  /** Registrations are edits too, so no node of an earlier release enters beside this one. */
+  private void finalizeUpgrade(ClusterVersion version, CompletableFuture<Response> response) {
+    if (clusterVersion.isAtLeast(version)) {
+      respondAfterCommit(response);
+      return;
+    }
+    // A voter can lead before it has registered its release.
+    List<Integer> blockingNodeIds =
+        members.values().stream()
+            .filter(
+                member ->
+                    !member.descriptor().release().supports(version)
+                        || (member.nodeId() == sequencerNodeId
+                            && !versionGate.getRelease().supports(version)))
+            .map(Member::nodeId)
+            .toList();
+    if (!blockingNodeIds.isEmpty()) {
+      reject(response, "nodeIds=" + blockingNodeIds + " do not support clusterVersion=" + version);
+    } else if (!versionGate.tryAdmitVersion(version)) {
+      reject(response, "the sequencer cannot record clusterVersion=" + version + " on its disk");
+    } else {
+      clusterVersion = version;
+      isChanged = true;
+      respondAfterCommit(response);
+    }
   }
 
   private void setLiveness(Command.SetLiveness change, CompletableFuture<Response> response) {

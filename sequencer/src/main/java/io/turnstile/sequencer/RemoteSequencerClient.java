@@ -6,6 +6,7 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.replication.MembershipView;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.ControlProtocol.Command;
@@ -94,6 +95,11 @@ public final class RemoteSequencerClient implements SequencerClient {
   @Override
   public CompletableFuture<Void> leaveCluster(int nodeId) {
     return execute(new Command.RemoveNode(nodeId, /* isDrained= */ true));
+  }
+
+  @Override
+  public CompletableFuture<Void> finalizeUpgrade(ClusterVersion version) {
+    return execute(new Command.FinalizeUpgrade(version));
   }
 
   @SuppressWarnings("NullAway") // Null is the only value of Void.

@@ -54,7 +54,12 @@ public final class Sequencer implements Consensus.Listener {
     random = environment.getRandom();
     dependencies =
         new LeaderTerm.Dependencies(
-            consensus, eventLoop, environment.getClock(), configuration, new SequencerStatistics());
+            consensus,
+            eventLoop,
+            environment.getClock(),
+            environment.getVersionGate(),
+            configuration,
+            new SequencerStatistics());
     registerHandler(
         network,
         CommitProtocol.OPEN_SESSION,

@@ -4,6 +4,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.runtime.ClusterVersion;
 import java.io.Serial;
 import java.util.List;
 import java.util.OptionalInt;
@@ -34,7 +35,8 @@ public interface SequencerClient {
   /**
    * Starts a new incarnation, which is not serving. A new disk ID gets a new node ID. The caller
    * must have checked that its peer address reaches it; any other member there becomes displaced.
-   * Cancelling the result ends the retries.
+   * Rejected if its release does not support the cluster version. Cancelling the result ends the
+   * retries.
    *
    * @param expectedNodeId the ID from an earlier start, which is rejected if it was removed
    */
@@ -74,6 +76,12 @@ public interface SequencerClient {
    * includes them and was current after this call. Cancelling the result ends the retries.
    */
   CompletableFuture<Membership> changeSlots(List<SlotChange> changes);
+
+  /**
+   * Raises the cluster version to {@code version}, unless it is that high already. Rejected unless
+   * the release with which each member last registered supports it.
+   */
+  CompletableFuture<Void> finalizeUpgrade(ClusterVersion version);
 
   /** Removes the calling node, which has drained its clients. */
   CompletableFuture<Void> leaveCluster(int nodeId);

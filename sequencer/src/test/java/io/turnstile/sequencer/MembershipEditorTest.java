@@ -10,7 +10,10 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Member.Liveness;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Release;
+import io.turnstile.runtime.VersionGate;
 import io.turnstile.sequencer.ControlProtocol.Command;
 import io.turnstile.sequencer.ControlProtocol.Response;
 import io.turnstile.testing.SimulatedDisk;
@@ -25,6 +28,9 @@ import org.junit.jupiter.api.Test;
 
 /** Node 1 is the sequencer and the only voter. Node 2 is a serving replica. */
 final class MembershipEditorTest {
+  private static final ClusterVersion NEXT_VERSION = new ClusterVersion(2);
+  private static final Release NEXT_RELEASE =
+      new Release("next", ClusterVersion.FIRST, NEXT_VERSION);
   private static final long TERM = 5;
   private static final Cursor START = Cursor.createInitial(new UUID(1, 1));
 
@@ -52,7 +58,8 @@ final class MembershipEditorTest {
           new Pacing(),
           () -> this.editor.appendChanges());
   private final MembershipEditor editor =
-      new MembershipEditor(TERM, 1, view, consensus, loop, groupCommit);
+      new MembershipEditor(
+          TERM, 1, view, consensus, loop, groupCommit, new VersionGate(NEXT_RELEASE));
 
   @Test
   void livenessReportOfAnEarlierTermOrIncarnationHasNoEffect() {
@@ -101,6 +108,48 @@ final class MembershipEditorTest {
 
     assertThat(execute(new Command.RemoveNode(2, false))).isInstanceOf(Response.Rejected.class);
     assertThat(getMember(2).isLeaving()).isFalse();
+  }
+
+  @Test
+  void finalizesOnlyWhileEveryMemberSupportsTheVersion() {
+    var finalize = new Command.FinalizeUpgrade(NEXT_VERSION);
+    startNode(1, NEXT_RELEASE);
+    startNode(2, NEXT_RELEASE);
+    startNode(2, Release.UNKNOWN);
+    execute(new Command.SetLiveness(TERM, 2, getMember(2).incarnation(), false));
+    assertThat(execute(finalize))
+        .isInstanceOfSatisfying(
+            Response.Rejected.class,
+            rejected -> assertThat(rejected.reason()).contains("nodeIds=[2]"));
+    assertThat(view.clusterVersion()).isEqualTo(ClusterVersion.FIRST);
+
+    startNode(2, NEXT_RELEASE);
+    assertThat(execute(finalize)).isInstanceOf(Response.Committed.class);
+    assertThat(execute(new Command.FinalizeUpgrade(ClusterVersion.FIRST)))
+        .isInstanceOf(Response.Committed.class);
+    assertThat(view.clusterVersion()).isEqualTo(NEXT_VERSION);
+    assertThat(startNode(2, Release.UNKNOWN)).isInstanceOf(Response.Rejected.class);
+    assertThat(startNode(3, Release.UNKNOWN)).isInstanceOf(Response.Rejected.class);
+    assertThat(view.members())
+        .allMatch(member -> member.descriptor().release().equals(NEXT_RELEASE));
+  }
+
+  @Test
+  void sequencerThatHasNotRegisteredItsRollbackRefusesToFinalize() {
+    var release = new Release("later", ClusterVersion.FIRST, new ClusterVersion(3));
+    startNode(1, release);
+    startNode(2, release);
+
+    assertThat(execute(new Command.FinalizeUpgrade(release.maxVersion())))
+        .isInstanceOfSatisfying(
+            Response.Rejected.class,
+            rejected -> assertThat(rejected.reason()).contains("nodeIds=[1]"));
+  }
+
+  private Response startNode(int number, Release release) {
+    return execute(
+        new Command.StartNode(
+            createDescriptor(number, number).withRelease(release), Optional.empty()));
   }
 
   private Response execute(Command command) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problems sentences for the operator; empty if the cluster is healthy
  */
-public record ClusterStatus(String clusterId, List<String> problems, List<Entry> nodes) {
+public record ClusterStatus(
+    String clusterId, int clusterVersion, List<String> problems, List<Entry> nodes) {
   /** Supplies a field that the JSON of 0.1.0 lacks. */
   public ClusterStatus {
     problems = Objects.requireNonNullElse(problems, List.of());

@@ -1,6 +1,9 @@
 package io.turnstile.server;
 
+import io.turnstile.membership.identity.OfflineIdentity;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.runtime.UnsupportedClusterVersionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -10,7 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Keeps other users, and a second process, out of a data directory. */
+/** Keeps other users, a second process and an unsuitable release out of a data directory. */
 public final class DataDirectoryLock {
   /** The first entry that {@code turnstile restore} creates, and the last that it deletes. */
   public static final String RESTORE_MARKER_FILE_NAME = "restore-incomplete";
@@ -56,7 +59,10 @@ public final class DataDirectoryLock {
         throw new StartupException("--data-dir " + directory + " is in use by another node");
       }
       lockedChannels.add(channel);
+      OfflineIdentity.checkVersion(disk, directory, Release.CURRENT);
       restrictAndSyncEntries(disk, directory);
+    } catch (UnsupportedClusterVersionException e) {
+      throw new StartupException(String.valueOf(e.getMessage()));
     } catch (IOException | UncheckedIOException | OverlappingFileLockException e) {
       throw new StartupException("--data-dir " + directory + " is not usable", e);
     }

@@ -11,7 +11,6 @@ import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.pgwire.PgServerConfiguration;
 import io.turnstile.runtime.MemoryBudget;
-import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.backup.ArchiveMonitor;
@@ -91,6 +90,7 @@ public final class Node {
             engineFactory,
             createCoreConfiguration(configuration, memory, budgets.transactions()),
             writeStatistics::record);
+    ClusterVersionQuery.registerHandler(network, core);
     archives = BackupSource.registerHandlers(environment, network, core);
     removalGuard =
         new RemovalGuard(
@@ -285,8 +285,7 @@ public final class Node {
             new VoterProfile(
                 configuration.canVote(),
                 configuration.memoryBytes(),
-                Runtime.getRuntime().availableProcessors()),
-            Release.CURRENT);
+                Runtime.getRuntime().availableProcessors()));
     return new NodeCore.Configuration(
         new JoinConfiguration(
             configuration.dataDirectory(),

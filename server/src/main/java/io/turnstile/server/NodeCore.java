@@ -16,6 +16,7 @@ import io.turnstile.log.PeerPositions;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
+import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.replication.PersistentMembershipView;
@@ -25,6 +26,8 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.runtime.VersionGate;
+import io.turnstile.runtime.VersionMarker;
 import io.turnstile.sequencer.RemoteSequencerClient;
 import io.turnstile.sequencer.Sequencer;
 import io.turnstile.sequencer.SequencerClient;
@@ -79,7 +82,8 @@ public final class NodeCore {
   private volatile Supplier<CompletableFuture<Void>> clientDrain = CompletableFuture::allOf;
 
   /**
-   * Opens the files and registers the RPC handlers.
+   * Opens the files and registers the RPC handlers. Changes no file if the directory has a cluster
+   * version that this release does not support.
    *
    * @param onCommitLatency receives the latency, in nanoseconds, of each write that commits here
    */
@@ -90,6 +94,9 @@ public final class NodeCore {
       Configuration configuration,
       LongConsumer onCommitLatency) {
     Path directory = configuration.join().dataDirectory();
+    VersionGate versionGate = environment.getVersionGate();
+    OfflineIdentity.checkVersion(environment.getDisk(), directory, versionGate.getRelease());
+    versionGate.attachMarker(new VersionMarker(environment.getDisk(), directory));
     changeLog =
         SegmentedChangeLog.open(environment, directory.resolve("log"), configuration.changeLog());
     changeLog.enableManifestCopy();

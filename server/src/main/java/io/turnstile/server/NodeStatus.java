@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId empty until the node has created or contacted a cluster
  * @param version the release that the node runs
+ * @param clusterVersion 0 until the node has created or contacted a cluster
+ * @param minClusterVersion the lowest that the release supports
+ * @param maxClusterVersion the highest that the release supports
  * @param lagPositions records that are known to be committed and are not applied here
  * @param lagMillis how long the oldest of those records has been known
  * @param writesPerSecond write transactions that this node originated, over the last seconds
@@ -25,6 +28,9 @@ public record NodeStatus(
     int nodeId,
     String clusterId,
     String version,
+    int clusterVersion,
+    int minClusterVersion,
+    int maxClusterVersion,
     State state,
     Phase phase,
     boolean voter,
@@ -71,6 +77,7 @@ public record NodeStatus(
    * @param joining whether the member has yet to finish its copy or start, even if it is down
    * @param sequencer false once the reporting node has lost contact with the sequencer
    * @param voteRestriction why the member is not made a voter; otherwise empty
+   * @param version the release with which the member last registered; empty if unknown
    */
   public record MemberStatus(
       int nodeId,
@@ -84,9 +91,13 @@ public record NodeStatus(
       String voteRestriction,
       String peerAddress,
       String sqlAddress,
-      String httpAddress) {
-    /** Supplies a field that the JSON of 0.1.0 lacks. */
+      String httpAddress,
+      String version,
+      int minClusterVersion,
+      int maxClusterVersion) {
+    /** Supplies the fields that the JSON of earlier releases lacks. */
     public MemberStatus {
+      version = Objects.requireNonNullElse(version, "");
       voteRestriction = Objects.requireNonNullElse(voteRestriction, "");
     }
   }

@@ -9,6 +9,7 @@ import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
+import io.turnstile.runtime.Release;
 import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.transport.Address;
@@ -144,7 +145,10 @@ public final class StatusService {
     return new NodeStatus(
         join.nodeId(),
         membership.map(view -> view.clusterId().toString()).orElse(""),
-        StatusService.class.getPackage().getImplementationVersion(),
+        Release.CURRENT.name(),
+        getClusterVersion(membership),
+        Release.CURRENT.minVersion().number(),
+        Release.CURRENT.maxVersion().number(),
         join.state(),
         join.phase(),
         membership
@@ -204,8 +208,13 @@ public final class StatusService {
             nodes ->
                 new ClusterStatus(
                     membership.map(view -> view.clusterId().toString()).orElse(""),
+                    getClusterVersion(membership),
                     ClusterHealth.listProblems(nodes),
                     nodes));
+  }
+
+  private static int getClusterVersion(Optional<Membership> membership) {
+    return membership.map(view -> view.clusterVersion().number()).orElse(0);
   }
 
   private CompletableFuture<ClusterStatus.Entry> fetchEntry(MemberStatus member) {
@@ -285,7 +294,10 @@ public final class StatusService {
                     VoterEligibility.findRestriction(view, member).orElse(""),
                     member.getPeerAddress().toString(),
                     member.descriptor().sqlAddress().toString(),
-                    member.descriptor().httpAddress().toString()))
+                    member.descriptor().httpAddress().toString(),
+                    member.descriptor().release().name(),
+                    member.descriptor().release().minVersion().number(),
+                    member.descriptor().release().maxVersion().number()))
         .toList();
   }
 

@@ -6,6 +6,8 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
+import io.turnstile.runtime.Release;
+import io.turnstile.runtime.VersionGate;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.Freshness;
@@ -157,6 +159,11 @@ public final class InMemoryTransactionManager implements TransactionManager {
   @Override
   public long getRecoveryCount() {
     return recoveryCount.get();
+  }
+
+  @Override
+  public VersionGate getVersionGate() {
+    return new VersionGate(Release.CURRENT);
   }
 
   @Override

@@ -4,6 +4,8 @@ import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Registration;
+import io.turnstile.runtime.Release;
+import io.turnstile.runtime.VersionGate;
 import java.io.Serial;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,11 +36,16 @@ public final class SimulatedProcess implements Environment, Clock {
     }
   }
 
+  /** Has a fixed name, because the sizes of messages affect a simulation. */
+  public static final Release RELEASE =
+      new Release("current", Release.CURRENT.minVersion(), Release.CURRENT.maxVersion());
+
   private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
   private final Simulation simulation;
   private final String name;
   private final SimulatedDisk disk;
+  private final VersionGate versionGate;
   private final long monotonicOffsetNanos;
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final List<SimulatedThread> threads = new ArrayList<>();
@@ -56,6 +63,11 @@ public final class SimulatedProcess implements Environment, Clock {
   private Registration stallTimer = () -> {};
 
   public SimulatedProcess(Simulation simulation, String name, SimulatedDisk disk) {
+    this(simulation, name, disk, RELEASE);
+  }
+
+  public SimulatedProcess(Simulation simulation, String name, SimulatedDisk disk, Release release) {
+    versionGate = new VersionGate(release);
     this.simulation = simulation;
     this.name = name;
     this.disk = disk;
@@ -172,6 +184,11 @@ public final class SimulatedProcess implements Environment, Clock {
         stepDepth--;
       }
     }
+  }
+
+  @Override
+  public VersionGate getVersionGate() {
+    return versionGate;
   }
 
   @Override

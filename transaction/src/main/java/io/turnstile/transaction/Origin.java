@@ -8,6 +8,7 @@ import io.turnstile.log.Terms;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.runtime.VersionGate;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.storage.Store;
@@ -180,6 +181,11 @@ public final class Origin implements TransactionManager {
   @Override
   public Duration getConnectedDuration() {
     return getServices().client().getConnectedDuration();
+  }
+
+  @Override
+  public VersionGate getVersionGate() {
+    return environment.getVersionGate();
   }
 
   @Override

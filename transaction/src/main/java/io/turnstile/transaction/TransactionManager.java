@@ -1,5 +1,6 @@
 package io.turnstile.transaction;
 
+import io.turnstile.runtime.VersionGate;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,4 +38,7 @@ public interface TransactionManager {
    * while the node serves.
    */
   long getSessionTerm();
+
+  /** Returns the gate for new catalog formats and new results of expressions. */
+  VersionGate getVersionGate();
 }

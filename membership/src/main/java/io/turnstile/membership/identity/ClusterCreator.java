@@ -6,6 +6,8 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.membership.JoinDependencies;
+import io.turnstile.runtime.ClusterVersion;
+import io.turnstile.runtime.VersionGate;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,15 +28,21 @@ record ClusterCreator(JoinDependencies node, IdentityResolver.Listener listener,
     logger.info("Creating clusterId={} with shardCount={}", identity.clusterId(), shardCount);
     Cursor cursor = Cursor.createInitial(identity.clusterId());
     var member = new Member(FIRST_NODE_ID, descriptor, LogPosition.ZERO, Optional.empty(), true);
+    VersionGate gate = node.environment().getVersionGate();
+    // A restored cluster keeps its backup's version, so it can still be rolled back.
+    ClusterVersion version =
+        isRestored ? gate.getAdmittedVersion() : gate.getRelease().maxVersion();
+    gate.admitVersion(version);
     var membership =
         new Membership(
-            identity.clusterId(),
-            LogPosition.ZERO,
-            shardCount,
-            0,
-            FIRST_NODE_ID,
-            FIRST_NODE_ID + 1,
-            List.of(member));
+                identity.clusterId(),
+                LogPosition.ZERO,
+                shardCount,
+                0,
+                FIRST_NODE_ID,
+                FIRST_NODE_ID + 1,
+                List.of(member))
+            .withClusterVersion(version);
     node.changeLog().reset(cursor);
     CompletableFuture<Void> shardsCreated =
         isRestored ? CompletableFuture.allOf() : node.store().createShards(shardCount, cursor);

@@ -19,6 +19,7 @@ import io.turnstile.membership.identity.SurveyProtocol.Description;
 import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
 import io.turnstile.transport.Address;
@@ -174,6 +175,7 @@ public final class IdentityResolver {
           "it has a change log but no intact identity file; start with an empty directory to join as a new node");
       return;
     }
+    var _ = node.environment().getVersionGate().getRefusal().thenAcceptAsync(this::refuse, loop);
     store.find().ifPresent(identity -> node.network().bindCluster(identity.clusterId()));
     discovery.startAnswering(this::describeProcess);
     var _ = loop.schedule(LivenessMonitor.MAX_PING_GAP, () -> hasPingTimeoutElapsed = true);
@@ -261,9 +263,15 @@ public final class IdentityResolver {
 
   /** Returns the configured descriptor with the stored disk ID and move count. */
   public NodeDescriptor createDescriptor() {
-    return configuration
-        .descriptor()
-        .withIdentity(store.get().diskId(), store.get().getMoveCount());
+    return createDescriptor(store.get().diskId(), store.get().getMoveCount());
+  }
+
+  private NodeDescriptor createDescriptor(UUID diskId, int moveCount) {
+    return configuration.descriptor().withIdentity(diskId, moveCount).withRelease(getRelease());
+  }
+
+  private Release getRelease() {
+    return node.environment().getVersionGate().getRelease();
   }
 
   /**
@@ -383,6 +391,11 @@ public final class IdentityResolver {
     }
     roundNumber++;
     knownView = policy.findNewestView(survey);
+    Optional<String> versionMismatch =
+        knownView.flatMap(view -> getRelease().findMismatch("the cluster", view.clusterVersion()));
+    if (versionMismatch.isPresent()) {
+      decision = new Decision.Refuse(versionMismatch.get());
+    }
     formerCluster = policy.describeFormerCluster(survey);
     // A candidate that is about to create the cluster names no seed, so that no other precedes it.
     seedProcessIds =
@@ -451,7 +464,12 @@ public final class IdentityResolver {
     node.network().bindCluster(view.clusterId());
     Identity identity =
         locate(Identity.createForReplica(diskId, view.clusterId(), hasUnverifiedShards), 0);
-    return CompletableFuture.runAsync(listener::onVoterStateObsolete, worker)
+    return CompletableFuture.runAsync(
+            () -> {
+              admitVersion(view);
+              listener.onVoterStateObsolete();
+            },
+            worker)
         .thenComposeAsync(_ -> store.write(identity), loop)
         .thenRunAsync(() -> node.membershipView().offer(view), worker);
   }
@@ -482,6 +500,7 @@ public final class IdentityResolver {
    * Blocks.
    */
   private void adoptView(Membership view, int nodeId) {
+    admitVersion(view);
     node.membershipView().offer(view);
     LogState log = node.changeLog().getState();
     List<Voter> voters = view.members().stream().filter(Member::isVoter).map(Voter::of).toList();
@@ -499,6 +518,11 @@ public final class IdentityResolver {
     }
   }
 
+  /** Fails where an offer would be ignored. Blocks. */
+  private void admitVersion(Membership view) {
+    node.environment().getVersionGate().admitVersion(view.clusterVersion());
+  }
+
   /**
    * The old identity and voter state stay until the new node ID has committed. That commit needs no
    * vote of this disk, so it puts all that this disk has acknowledged on a majority without it. If
@@ -507,8 +531,7 @@ public final class IdentityResolver {
   private void registerAsReplica(Membership view) {
     node.membershipView().offer(view);
     CompletableFuture<NodeStart> registration =
-        node.sequencerClient()
-            .startNode(configuration.descriptor().withIdentity(newDiskId, 0), OptionalInt.empty());
+        node.sequencerClient().startNode(createDescriptor(newDiskId, 0), OptionalInt.empty());
     replicaRegistration = registration;
     var _ = loop.schedule(REGISTRATION_TIMEOUT, () -> registration.cancel(false));
     loop.onCompletion(

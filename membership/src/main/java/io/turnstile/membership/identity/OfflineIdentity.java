@@ -1,7 +1,10 @@
 package io.turnstile.membership.identity;
 
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.Release;
+import io.turnstile.runtime.VersionMarker;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +22,20 @@ public final class OfflineIdentity {
 
   public static boolean exists(Disk disk, Path dataDirectory) {
     return new IdentityFile(disk, dataDirectory).exists();
+  }
+
+  /**
+   * Throws {@link io.turnstile.runtime.UnsupportedClusterVersionException} unless {@code release}
+   * can run on the directory. One without an identity belongs to no cluster, so it is never too
+   * old.
+   */
+  public static void checkVersion(Disk disk, Path dataDirectory, Release release) {
+    String subject = "--data-dir " + dataDirectory;
+    ClusterVersion version = new VersionMarker(disk, dataDirectory).readVersion();
+    release.checkReads(subject, version);
+    if (!release.supports(version) && exists(disk, dataDirectory)) {
+      release.checkSupports(subject, version);
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.turnstile.log.LogPosition;
@@ -50,6 +51,7 @@ final class Metrics {
       int sqlConnectionCount) {
     var metrics = new Metrics();
     metrics.addNodeMetrics(status);
+    metrics.addVersionMetrics(status);
     metrics.addMemberAddresses(status);
     metrics.addJoinMetrics(status);
     metrics.addDiskMetrics(core);
@@ -127,6 +129,24 @@ final class Metrics {
         "process_heap_used_bytes",
         "Java heap in use.",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+  }
+
+  private void addVersionMetrics(NodeStatus status) {
+    snapshots.metricSnapshot(
+        InfoSnapshot.builder()
+            .name(PREFIX + "build")
+            .help("1 for the release that this node runs.")
+            .dataPoint(
+                new InfoSnapshot.InfoDataPointSnapshot(Labels.of("version", status.version())))
+            .build());
+    addGauge(
+        "cluster_version",
+        "The finalized cluster version; 0 before the node knows a cluster.",
+        status.clusterVersion());
+    addGauge(
+        "node_max_cluster_version",
+        "The highest cluster version that this node's release supports.",
+        status.maxClusterVersion());
   }
 
   private void addMemberAddresses(NodeStatus status) {

@@ -3,8 +3,10 @@ package io.turnstile.server.http;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.server.NodeCore;
 import io.turnstile.server.StatusService;
+import io.turnstile.server.UpgradeStatus;
 import io.turnstile.server.WriteStatistics;
 import io.turnstile.server.backup.ArchiveMonitor;
 import io.turnstile.server.backup.RemovalGuard;
@@ -40,7 +42,7 @@ public record NodeRoutes(
     RemovalGuard removalGuard,
     Optional<NodeSecrets> secrets,
     IntSupplier sqlConnectionCount) {
-  private static final Duration REMOVE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
   /** The body of {@code POST /verify}; see {@link VerifyService.Request}. */
   public record VerifyRequest(
@@ -68,6 +70,9 @@ public record NodeRoutes(
   /** The body of {@code POST /recover}. Without a position, the node only returns the plan. */
   public record RecoverRequest(@Nullable Long acceptedPosition, @Nullable Boolean skipTableCheck) {}
 
+  /** The body of {@code POST /finalize-upgrade}, and its response. */
+  public record FinalizeRequest(int clusterVersion) {}
+
   Map<String, Route> createRoutes() {
     var routes = new HashMap<String, Route>();
     routes.put(
@@ -89,6 +94,9 @@ public record NodeRoutes(
             Access.USER,
             _ -> statusService.collectClusterStatus().thenApply(Response::createJson)));
     routes.put(
+        "/upgrade",
+        new Route(Access.USER, _ -> collectUpgradeStatus().thenApply(Response::createJson)));
+    routes.put(
         "/archives",
         Route.createImmediate(Access.USER, () -> Response.createJson(archives.getRetainedLog())));
     routes.put("/metrics", Route.createImmediate(Access.USER, this::renderMetrics));
@@ -109,6 +117,7 @@ public record NodeRoutes(
                     .confirmDisks()
                     .thenApply(nodeIds -> Response.createJson(new ConfirmedDisks(nodeIds)))));
     routes.put("/recover", createAdminRoute(RecoverRequest.class, this::recoverCluster));
+    routes.put("/finalize-upgrade", createAdminRoute(FinalizeRequest.class, this::finalizeUpgrade));
     return routes;
   }
 
@@ -186,7 +195,7 @@ public record NodeRoutes(
             _ ->
                 core.getSequencerClient()
                     .removeNode(request.nodeId())
-                    .orTimeout(REMOVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                    .orTimeout(COMMAND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
         .thenApply(_ -> request);
   }
 
@@ -216,6 +225,23 @@ public record NodeRoutes(
     return acceptedPosition == null
         ? consensus.planRecovery(shouldVerifyTables)
         : consensus.executeRecovery(acceptedPosition, shouldVerifyTables);
+  }
+
+  private CompletableFuture<UpgradeStatus> collectUpgradeStatus() {
+    return statusService.collectClusterStatus().thenApply(UpgradeStatus::create);
+  }
+
+  private CompletableFuture<?> finalizeUpgrade(FinalizeRequest request) {
+    if (request.clusterVersion() < ClusterVersion.FIRST.number()) {
+      throw new IllegalArgumentException(
+          "clusterVersion=" + request.clusterVersion() + " is less than " + ClusterVersion.FIRST);
+    }
+    checkServing();
+    CompletableFuture<Void> result =
+        core.getSequencerClient().finalizeUpgrade(new ClusterVersion(request.clusterVersion()));
+    return result
+        .orTimeout(COMMAND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(_ -> request);
   }
 
   private void checkServing() {

@@ -5,6 +5,8 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.ExecutorEventLoop;
+import io.turnstile.runtime.Release;
+import io.turnstile.runtime.VersionGate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -20,6 +22,7 @@ final class ScratchEnvironment implements Environment, AutoCloseable {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name(CodeWarmer.SCRATCH_THREAD_NAME).daemon().factory());
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private final VersionGate versionGate = new VersionGate(Release.CURRENT);
 
   ScratchEnvironment(Environment process) {
     this.process = process;
@@ -30,6 +33,11 @@ final class ScratchEnvironment implements Environment, AutoCloseable {
   /** Completes exceptionally at the first halt, and never normally. */
   CompletableFuture<Void> getFailure() {
     return failure;
+  }
+
+  @Override
+  public VersionGate getVersionGate() {
+    return versionGate;
   }
 
   @Override
