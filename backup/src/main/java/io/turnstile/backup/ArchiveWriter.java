@@ -110,6 +110,7 @@ public final class ArchiveWriter implements AutoCloseable {
     this.environment = environment;
     Disk disk = environment.getDisk();
     this.cluster = cluster;
+    admitVersion(cluster.status());
     network = cluster.network();
     archive = new LogArchive(disk, directory);
     sources = new ArchiveSources(network, cluster.listMemberAddresses());
@@ -290,6 +291,13 @@ public final class ArchiveWriter implements AutoCloseable {
     }
   }
 
+  /** Marks the archive with the cluster's version, or throws if this release cannot read that. */
+  private void admitVersion(NodeStatus status) {
+    if (status.clusterId().equals(cluster.status().clusterId())) {
+      environment.getVersionGate().admitVersion(ClusterConnection.getClusterVersion(status));
+    }
+  }
+
   private CompletableFuture<Void> reportProgress() {
     nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     syncAndVerifyPart();
@@ -443,6 +451,8 @@ public final class ArchiveWriter implements AutoCloseable {
       }
       handleRefusal(source, describeRefusal(source, getEnd().position(), result), shouldWait);
     } catch (CompletionException e) {
+      // A response with a batch of a later cluster version is malformed as a whole.
+      endpointPoller.takeStatuses().forEach(this::admitVersion);
       handleReadFailure(source, String.valueOf(Futures.unwrapFailure(e).getMessage()), shouldWait);
     }
     sources.skipSource(source);

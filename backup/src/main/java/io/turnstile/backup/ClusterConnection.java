@@ -3,6 +3,8 @@ package io.turnstile.backup;
 import io.turnstile.backup.BackupException.Kind;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Cursor;
+import io.turnstile.runtime.ClusterVersion;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.Futures;
 import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.NodeStatus;
@@ -41,6 +43,7 @@ public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network
     if (status.members().isEmpty()) {
       throw createNotServingError(status);
     }
+    Release.CURRENT.checkSupports("the cluster", getClusterVersion(status));
     NettyNetwork network;
     try {
       network = NettyNetwork.createClient(endpoints.getSecrets().map(SecretsDirectory::getPeerTls));
@@ -54,6 +57,11 @@ public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network
 
   UUID getClusterId() {
     return UUID.fromString(status.clusterId());
+  }
+
+  /** A release before cluster versions reports none, and then refuses the connection itself. */
+  static ClusterVersion getClusterVersion(NodeStatus status) {
+    return ClusterVersion.max(new ClusterVersion(status.clusterVersion()), ClusterVersion.FIRST);
   }
 
   public List<Address> listMemberAddresses() {

@@ -14,8 +14,10 @@ import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.Release;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.runtime.VersionMarker;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -45,9 +47,11 @@ public record LogArchive(Disk disk, Path directory) {
   private static final String PART_NAME_PATTERN = "log-\\d{6}";
   private static final String PRUNED_PART_NAME = "log-pruned";
 
-  /** Fails unless {@code directory} has a log. */
+  /** Fails unless {@code directory} has a log that this release reads. */
   public static LogArchive openExisting(String optionName, Path directory) {
     var archive = new LogArchive(new SystemDisk(), directory);
+    Release.CURRENT.checkReads(
+        optionName + " " + directory, new VersionMarker(archive.disk, directory).readVersion());
     if (archive.listParts().isEmpty()) {
       throw BackupException.createInvalidValueError(optionName, directory + " has no change log");
     }

@@ -8,6 +8,7 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
+import io.turnstile.runtime.VersionMarker;
 import io.turnstile.server.DataDirectoryLock;
 import io.turnstile.storage.ShardException;
 import io.turnstile.transport.RpcException;
@@ -114,7 +115,13 @@ final class OutputDirectory {
       checkEmpty(disk, optionName, directory);
     }
     disk.createDirectories(directory);
-    return runLocked(optionName, directory, lockFile, () -> runWriter(disk, directory, writer));
+    Function<Environment, T> markingWriter =
+        environment -> {
+          environment.getVersionGate().attachMarker(new VersionMarker(disk, directory));
+          return writer.apply(environment);
+        };
+    return runLocked(
+        optionName, directory, lockFile, () -> runWriter(disk, directory, markingWriter));
   }
 
   private static <T> T runLocked(

@@ -42,14 +42,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 final class LoadBalancerTest {
 
-  private static final int LISTED_NODE_COUNT = 4;
   private static final int BUYER_COUNT = 32;
 
   @RegisterExtension final TestCluster testCluster = new TestCluster();
   @TempDir Path directory;
 
-  private final int proxyPort = LocalCluster.findFreeBasePort(1);
-  private final LoopbackDnsServer dns = new LoopbackDnsServer();
+  private final HaProxy haProxy = new HaProxy();
+  private final int proxyPort = haProxy.getPort();
   private final AtomicLong purchaseCount = new AtomicLong();
   private final Queue<SQLException> failures = new ConcurrentLinkedQueue<>();
   private final List<Thread> buyers = new ArrayList<>();
@@ -63,7 +62,7 @@ final class LoadBalancerTest {
   @AfterEach
   void stopProxies() {
     isSelling = false;
-    dns.close();
+    haProxy.close();
     proxies.forEach(proxy -> proxy.destroyForcibly().onExit().join());
   }
 
@@ -71,7 +70,7 @@ final class LoadBalancerTest {
   void replicaThatDidNotResolveTakesItsShareOfARunningPool() throws Exception {
     startCluster(2);
     try (HikariDataSource pool = startSale()) {
-      dns.addLabel("db3");
+      haProxy.resolveNode(2);
       List<LocalNode> added = cluster.addNodes(1, NodeOptions.NONE);
       cluster.waitUntilServing(added, TIMEOUT);
       long startNanos = System.nanoTime();
@@ -165,27 +164,7 @@ final class LoadBalancerTest {
     try (Connection connection = testCluster.connect(cluster.getNode(0))) {
       Queries.execute(connection, "CREATE TABLE purchase (id bigserial PRIMARY KEY)");
     }
-    // All nodes have one IP address here, and no name may reach the machine's resolver.
-    String configuration =
-        Files.readString(DEPLOY_DIRECTORY.resolve("haproxy.cfg"))
-            .replace("parse-resolv-conf", "nameserver test 127.0.0.1:" + dns.getPort())
-            .replace("init-addr last,libc,none", "init-addr none resolve-opts allow-dup-ip")
-            .replace("maxconn 20000", "maxconn 200")
-            .replace("bind :5432", "bind 127.0.0.1:" + proxyPort);
-    for (int index = 0; index < LISTED_NODE_COUNT; index++) {
-      LocalNode node = cluster.planNode(index);
-      String label = "db" + (index + 1);
-      configuration =
-          configuration.replace(
-              label + ".example.com:5432 port 8432",
-              "%s.test:%d port %d agent-port %<d"
-                  .formatted(label, node.getSqlAddress().port(), node.getHttpAddress().port()));
-      if (index < nodeCount) {
-        dns.addLabel(label);
-      }
-    }
-    Path file = Files.writeString(directory.resolve("haproxy.cfg"), configuration);
-    startProxy(List.of("haproxy", "-db", "-f", file.toString()));
+    haProxy.start(cluster, directory);
   }
 
   private HikariConfig startPgBouncer() throws IOException {

@@ -24,8 +24,8 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The ticket sale and the list-append workload, running together and recording their histories. */
-final class ClientLoad implements AutoCloseable {
-  static final int DEFAULT_WRITES_PER_SECOND = 100;
+public final class ClientLoad implements AutoCloseable {
+  public static final int DEFAULT_WRITES_PER_SECOND = 100;
 
   /** A closed loop, which saturates the nodes. */
   static final int UNLIMITED_RATE = 0;
@@ -39,7 +39,7 @@ final class ClientLoad implements AutoCloseable {
   private final ListAppendWorkload lists;
   private final LoadGenerator generator;
 
-  ClientLoad(List<SqlEndpoint> endpoints, int writesPerSecond) {
+  public ClientLoad(List<SqlEndpoint> endpoints, int writesPerSecond) {
     this.endpoints = endpoints;
     sale = SaleWorkload.create(endpoints.getFirst(), SaleOptions.createSale(writesPerSecond, 10));
     lists = ListAppendWorkload.create(endpoints.getFirst(), 30, 5);
@@ -59,7 +59,7 @@ final class ClientLoad implements AutoCloseable {
   }
 
   /** Waits until clients have received acknowledgments after this call. */
-  void waitUntilWritesCommit() throws Exception {
+  public void waitUntilWritesCommit() throws Exception {
     long startSecond = EpochClock.getSeconds() + 1;
     waitUntil(
         "writes commit",
@@ -86,7 +86,7 @@ final class ClientLoad implements AutoCloseable {
   }
 
   /** Stops the clients, and checks both histories on each of {@code checkedEndpoints}. */
-  LoadSummary stopAndCheck(List<SqlEndpoint> checkedEndpoints) {
+  public LoadSummary stopAndCheck(List<SqlEndpoint> checkedEndpoints) {
     generator.close();
     assertPassed(sale.check(checkedEndpoints));
     assertPassed(lists.check(checkedEndpoints));

@@ -18,7 +18,10 @@ import java.util.TreeMap;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 
-/** The classes that a {@link Defect} changes, compiled into a directory outside the product. */
+/**
+ * The classes that a {@link Defect} or the {@link NextRelease} changes, compiled into a directory
+ * outside the product.
+ */
 public final class DefectiveBuild {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
@@ -30,18 +33,22 @@ public final class DefectiveBuild {
 
   /** Edits the classes that are on this JVM's class path, and writes below {@code directory}. */
   public static DefectiveBuild compile(Defect defect, Path directory) {
+    return compile(defect.listEdits(), directory);
+  }
+
+  static DefectiveBuild compile(List<SourceEdit> edits, Path directory) {
     Path classDirectory = directory.resolve("classes");
     var arguments =
         new ArrayList<>(List.of("-g", "-proc:none", "-cp", CLASS_PATH, "-d", "" + classDirectory));
     try {
       Files.createDirectories(classDirectory);
-      for (Map.Entry<String, String> source : editSources(defect).entrySet()) {
+      for (Map.Entry<String, String> source : editSources(edits).entrySet()) {
         if (isOnClassPath(source.getKey())) {
           Path file = directory.resolve(Path.of(source.getKey()).getFileName());
           arguments.add(Files.writeString(file, source.getValue()).toString());
         }
       }
-      if (defect.listEdits().stream().anyMatch(e -> e.newText().contains(Defect.APPLY_FILTER))) {
+      if (edits.stream().anyMatch(e -> e.newText().contains(Defect.APPLY_FILTER))) {
         String name = "DefectiveApplyFilter.java";
         arguments.add(Files.write(directory.resolve(name), readResource(name)).toString());
       }
@@ -96,9 +103,9 @@ public final class DefectiveBuild {
   }
 
   /** Returns the edited sources, by their paths below a module's source directory. */
-  static Map<String, String> editSources(Defect defect) throws IOException {
+  static Map<String, String> editSources(List<SourceEdit> edits) throws IOException {
     var sources = new TreeMap<String, String>();
-    for (SourceEdit edit : defect.listEdits()) {
+    for (SourceEdit edit : edits) {
       Path file = findSource(edit.className());
       String path = file.toString().substring(file.toString().lastIndexOf("io/turnstile/"));
       sources.put(path, edit.applyTo(sources.getOrDefault(path, Files.readString(file))));

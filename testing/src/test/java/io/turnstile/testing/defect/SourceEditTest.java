@@ -12,7 +12,12 @@ final class SourceEditTest {
   @ParameterizedTest
   @EnumSource
   void matchesTheCurrentSources(Defect defect) throws IOException {
-    assertThat(DefectiveBuild.editSources(defect)).isNotEmpty();
+    assertThat(DefectiveBuild.editSources(defect.listEdits())).isNotEmpty();
+  }
+
+  @Test
+  void nextReleaseMatchesTheCurrentSources() throws IOException {
+    assertThat(DefectiveBuild.editSources(NextRelease.EDITS)).isNotEmpty();
   }
 
   @Test
