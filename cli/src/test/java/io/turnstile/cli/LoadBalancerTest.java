@@ -139,7 +139,7 @@ final class LoadBalancerTest {
     // As a second voter, the replica would take the majority with it.
     cluster.waitUntilServing(
         cluster.addNodes(1, new NodeOptions(List.of("--never-vote"), List.of())), TIMEOUT);
-    dns.addLabel("db2");
+    haProxy.resolveNode(1);
     purchaseInterval = Duration.ZERO;
     try (HikariDataSource pool = startSale(startPgBouncer())) {
       LocalNode replica = cluster.getNode(1);

@@ -39,7 +39,7 @@ final class SeedRunner {
     if (focus == Scenario.Focus.MINORITY) {
       runner.runMinorityFaultPhase();
     } else {
-      runner.runFaultPhase();
+      runner.runFaultPhase(/* hasUpgrades= */ focus != Scenario.Focus.JOINERS && seed % 3 == 2);
     }
     runner.runLivenessPhase();
     runner.cluster.getNodes().forEach(SimulatedNode::killProcess);
@@ -72,7 +72,7 @@ final class SeedRunner {
     new MinorityFaults(cluster, operator).runScenario();
   }
 
-  private void runFaultPhase() {
+  private void runFaultPhase(boolean hasUpgrades) {
     RandomGenerator random = simulation.getRandom();
     boolean isConsensus = cluster.getScenario().focus() == Scenario.Focus.CONSENSUS;
 
@@ -93,6 +93,8 @@ final class SeedRunner {
       if (cluster.getNodes().size() + addedCount <= SimulatedCluster.MAX_NODE_COUNT
           && simulation.drawChance(isConsensus ? 0.03 : 0.25)) {
         cluster.addNodes(addedCount, 1);
+      } else if (hasUpgrades && simulation.drawChance(0.3)) {
+        cluster.getUpgrades().injectFault();
       } else {
         faults.injectFault();
       }
@@ -121,6 +123,7 @@ final class SeedRunner {
                     .equals(model.getCommittedPosition()),
         "apply the whole log");
     cluster.getNodes().forEach(SimulatedNode::checkContents);
+    cluster.getUpgrades().checkFinalState();
     simulation.runFor(Duration.ZERO);
   }
 

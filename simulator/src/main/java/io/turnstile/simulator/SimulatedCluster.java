@@ -26,6 +26,7 @@ final class SimulatedCluster {
   private final ReferenceModel model;
   private final RaftChecker raftChecker;
   private final SimulatedClient.Sale sale;
+  private final Upgrades upgrades;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Set<Integer> removedNodeIds = new HashSet<>();
   private int hostCount;
@@ -39,6 +40,7 @@ final class SimulatedCluster {
     links = new NetworkLinks(simulation);
     model = new ReferenceModel(simulation, WritePrograms.SEAT_RANGE);
     raftChecker = new RaftChecker(simulation, model);
+    upgrades = new Upgrades(this);
     sale =
         new SimulatedClient.Sale(
             simulation.drawElement(List.of(1, 4, 16)),
@@ -77,6 +79,10 @@ final class SimulatedCluster {
 
   RaftChecker getRaftChecker() {
     return raftChecker;
+  }
+
+  Upgrades getUpgrades() {
+    return upgrades;
   }
 
   SimulatedClient.Sale getSale() {

@@ -372,11 +372,15 @@ final class SimulatedNode {
     if (instance != null || !cluster.getNodes().contains(this)) {
       return;
     }
-    var process = new SimulatedProcess(simulation, host, disk);
+    var process =
+        new SimulatedProcess(simulation, host, disk, cluster.getUpgrades().getRelease(this));
     long errorCountAtStart = disk.getErrorCount();
     SimulatedDisk usedDisk = disk;
     process.setHaltHandler(
         (reason, cause) -> {
+          if (cluster.getUpgrades().tryHandleRefusal(this, process, reason + ": " + cause)) {
+            return;
+          }
           logger.info("Halting: {}", reason, cause);
           simulation.countEvent("halts");
           if (usedDisk.getErrorCount() == errorCountAtStart) {
@@ -489,7 +493,13 @@ final class SimulatedNode {
             clients,
             configuration.transactionMemory(),
             seedAddresses);
-    process.setAfterEachStep(checker::checkInvariants);
+    Runnable checkVersions =
+        cluster.getUpgrades().observeProcess(this, process.getVersionGate(), core);
+    process.setAfterEachStep(
+        () -> {
+          checker.checkInvariants();
+          checkVersions.run();
+        });
     var _ =
         core.getLifecycle()
             .getFailure()

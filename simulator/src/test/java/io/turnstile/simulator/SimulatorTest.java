@@ -27,6 +27,9 @@ class SimulatorTest {
             "rebootsBesideDeadNodes",
             "discardedSuffixes",
             "removedNodes",
+            "finalizations",
+            "refusedFinalizations",
+            "refusedOldReleases",
             "halts",
             "ioErrors.SYNC",
             "triggeredFaults.ELECTION",
@@ -192,6 +195,24 @@ class SimulatorTest {
   @WithDefect(Defect.CONCURRENT_VOTER_CHANGES)
   void detectsConcurrentVoterChanges() {
     checkThatASeedViolates("leader completeness", "state machine safety");
+  }
+
+  @Test
+  @WithDefect(Defect.FINALIZE_WITHOUT_SUPPORT)
+  void detectsAFinalizationBesideAnOldRelease() {
+    checkThatASeedViolates("version");
+  }
+
+  @Test
+  @WithDefect(Defect.NO_VERSION_MARKER)
+  void detectsARollbackOfAFinalizedDirectory() {
+    checkThatASeedViolates("version");
+  }
+
+  @Test
+  @WithDefect(Defect.UNCHECKED_BATCH_VERSION)
+  void detectsAnOldReleaseThatLogsTheFinalization() {
+    checkThatASeedViolates("version");
   }
 
   @Test

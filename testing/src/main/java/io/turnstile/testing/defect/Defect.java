@@ -69,6 +69,12 @@ public enum Defect {
   UNCOUNTED_PREDECESSOR,
   /** One member that cannot open connections fails the address check of every starting node. */
   ADDRESS_CHECK_BY_HOLDERS_ONLY,
+  /** The sequencer finalizes an upgrade although a member runs the old release. */
+  FINALIZE_WITHOUT_SUPPORT,
+  /** A node does not record the cluster version in its directory. */
+  NO_VERSION_MARKER,
+  /** A log takes a batch that raises the cluster version beyond the node's release. */
+  UNCHECKED_BATCH_VERSION,
   /** Voters acknowledge appends without fsync. */
   NO_FSYNC,
   /** A restarted voter votes immediately. */
@@ -255,6 +261,18 @@ public enum Defect {
           List.of(replace("Leader", "changeHolderNodeId = predecessorNodeId;", ""));
       case ADDRESS_CHECK_BY_HOLDERS_ONLY ->
           List.of(replace("AddressCheck", "listsMemberAt(holder, address)", "false"));
+      case FINALIZE_WITHOUT_SUPPORT ->
+          List.of(
+              replace(
+                  "MembershipEditor", "!member.descriptor().release().supports(version)", "false"));
+      case NO_VERSION_MARKER ->
+          List.of(replace("VersionGate", "marker.writeVersion(version);", ""));
+      case UNCHECKED_BATCH_VERSION ->
+          List.of(
+              insertAfter(
+                  "SegmentedChangeLog",
+                  "boolean tryAdmitVersion(Batch batch) {",
+                  "if (true) return true;"));
       case NO_FSYNC ->
           List.of(
               insertAfter(
