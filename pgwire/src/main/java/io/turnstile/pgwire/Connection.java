@@ -128,6 +128,11 @@ final class Connection implements Runnable {
     }
   }
 
+  /** Thread-safe. */
+  boolean isLoggedIn() {
+    return queries != null;
+  }
+
   /** Returns whether the client will close the connection itself during the drain. Thread-safe. */
   boolean isRetiring() {
     long deadlineNanos = server.getRetirementDeadlineNanos();

@@ -5,7 +5,11 @@ import io.turnstile.sql.session.SessionFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.StandardSocketOptions;
+import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +31,10 @@ public final class PgServer implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** How long a drain waits for the logins of accepted clients, before it refuses them. */
+  private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
+
   private static final int LISTEN_BACKLOG = 4096;
 
   /** Sockets beyond the connection limit, for authentication, refusals and cancel requests. */
@@ -42,6 +50,7 @@ public final class PgServer implements AutoCloseable {
   private final int maxSocketCount;
   private final DescriptorReserve descriptors = DescriptorReserve.createForProcess();
   private final ServerSocketChannel listener = ServerSocketChannel.open();
+  private final Selector acceptSelector = Selector.open();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final ThreadFactory connectionThreads =
       Thread.ofPlatform().name("sql-", 0).stackSize(CONNECTION_STACK_BYTES).daemon().factory();
@@ -58,7 +67,9 @@ public final class PgServer implements AutoCloseable {
     try {
       listener.setOption(StandardSocketOptions.SO_REUSEADDR, true);
       listener.bind(configuration.address(), LISTEN_BACKLOG);
+      listener.configureBlocking(false).register(acceptSelector, SelectionKey.OP_ACCEPT);
     } catch (IOException e) {
+      acceptSelector.close();
       listener.close();
       throw new IOException(
           "cannot listen on " + configuration.address() + ": " + e.getMessage(), e);
@@ -98,12 +109,16 @@ public final class PgServer implements AutoCloseable {
   }
 
   /**
-   * Stops accepting, and keeps serving the connections whose declared lifetime ends within {@link
-   * #RETIREMENT_TIMEOUT}, until their pools close them. Ends each other connection with {@code
-   * 57P01} once it has no open transaction, and closes the rest after a further {@code timeout}.
+   * Stops accepting, lets the clients that have connected log in, and keeps serving the connections
+   * whose declared lifetime ends within {@link #RETIREMENT_TIMEOUT}, until their pools close them.
+   * Ends each other connection with {@code 57P01} once it has no open transaction, and closes the
+   * rest after a further {@code timeout}.
    */
   public void drain(Duration timeout) {
-    closeListener();
+    stopAccepting();
+    waitUntil(
+        () -> !acceptor.isAlive() && connections.stream().allMatch(Connection::isLoggedIn),
+        LOGIN_TIMEOUT);
     context.startDraining(RETIREMENT_TIMEOUT);
     waitUntil(() -> connections.stream().noneMatch(Connection::isRetiring), RETIREMENT_TIMEOUT);
     waitUntil(connections::isEmpty, timeout);
@@ -113,7 +128,7 @@ public final class PgServer implements AutoCloseable {
   /** Closes the listener and all connections, which rolls back their transactions. */
   @Override
   public void close() {
-    closeListener();
+    stopAccepting();
     // Repeated, because a connection can still be accepted while the listener closes.
     waitUntil(
         () -> {
@@ -152,17 +167,40 @@ public final class PgServer implements AutoCloseable {
   }
 
   private void acceptConnections() {
-    while (listener.isOpen()) {
-      try {
-        startConnection(
-            new Connection(context, new ClientSocket(listener.accept(), context.getBudget())));
-      } catch (IOException e) {
-        if (listener.isOpen()) {
-          // Without a free file descriptor, the same client would fail again at once.
-          LOGGER.warn("Cannot accept a SQL connection: {}", e.toString());
-          LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
-        }
+    try (listener) {
+      while (waitForConnection()) {
+        acceptPendingConnections();
       }
+      // Closing resets the backlog, whose clients a load balancer does not redirect any more.
+      acceptPendingConnections();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns false after {@link #stopAccepting}. */
+  private boolean waitForConnection() throws IOException {
+    try {
+      acceptSelector.select(_ -> {});
+      return true;
+    } catch (ClosedSelectorException _) {
+      return false;
+    }
+  }
+
+  private void acceptPendingConnections() {
+    try {
+      for (int count = 0; count < LISTEN_BACKLOG; count++) {
+        SocketChannel channel = listener.accept();
+        if (channel == null) {
+          return;
+        }
+        startConnection(new Connection(context, new ClientSocket(channel, context.getBudget())));
+      }
+    } catch (IOException e) {
+      // Without a free file descriptor, the same client would fail again at once.
+      LOGGER.warn("Cannot accept a SQL connection: {}", e.toString());
+      LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
     }
   }
 
@@ -197,9 +235,10 @@ public final class PgServer implements AutoCloseable {
     }
   }
 
-  private void closeListener() {
+  /** Makes the acceptor take the backlog and close the listener. */
+  private void stopAccepting() {
     try {
-      listener.close();
+      acceptSelector.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

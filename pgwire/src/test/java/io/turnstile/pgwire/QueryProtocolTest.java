@@ -3,6 +3,7 @@ package io.turnstile.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
@@ -218,6 +219,28 @@ final class QueryProtocolTest extends ServerTestBase {
     assertThat(pooled.query("DELETE FROM items")).isEqualTo("C:DELETE 1 Z:I");
     pooled.close();
     drainer.join();
+  }
+
+  @Test
+  void drainLetsAClientThatHasConnectedLogIn() throws Exception {
+    WireClient pooled = openSocket();
+    int port = server.getPort();
+    Thread drainer = Thread.startVirtualThread(() -> server.drain(Duration.ZERO));
+    while (isListening(port)) {
+      Thread.sleep(1);
+    }
+    assertThat(logInWithLifetime(pooled, "30s")).isEqualTo("R Z:I");
+    assertThat(pooled.query("DELETE FROM items")).isEqualTo("C:DELETE 1 Z:I");
+    pooled.close();
+    drainer.join();
+  }
+
+  private static boolean isListening(int port) throws IOException {
+    try (var _ = new WireClient(port)) {
+      return true;
+    } catch (SocketException _) {
+      return false;
+    }
   }
 
   @Test
