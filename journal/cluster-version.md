@@ -49,6 +49,13 @@ unreadable batch makes the whole response malformed. After a failed read it ther
 
 `finalize` does not wait for archivers. An old one exits, and the nodes keep its log.
 
+## What the real-process test found
+
+Its first run lost nothing, but 4 connection attempts failed over 14 restarts. A drain refused the clients that had connected and not yet logged
+in, and closing the listener reset its backlog. HAProxy redirects only a connection that it could not open. `LoadBalancerTest` had missed both, because
+HikariCP connects in the background and retries. A drain now takes the backlog, and waits up to 2 s for those logins. Waiting for the load
+balancer's next check instead would have added a fixed delay to every stop.
+
 ## Left open
 
 A joiner can install a snapshot from after the finalization before its own log or view has that version. If it is then rolled back, against
