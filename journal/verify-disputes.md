@@ -15,6 +15,8 @@ The second entry shows that no rule can finish the job: a wrong earliest copy an
 | How to find keys | A stored Merkle tree, which blind writes cannot maintain. Splitting differing ranges | **Up to 256 parts for each level**, down to 1,024 entries, on one node for each distinct shard. Three keys among 600,000 cost two further scans of the shard. 3 million differing keys cost at most five, in pages of 65,536 |
 | How to check an index | A lookup for each row. One sum of hashes | **4,096 sums**, so that a second scan looks up only the entries of the few that differ |
 
+On two real nodes of a heavily loaded machine, a million wrong rows were located and repaired from the log in 105 s, in about 1,000 commits.
+
 ## Wrong guesses
 
 - **"A log that starts at position 0 proves that an unwritten key is absent."** A cluster that is restored from a backup also starts at 0, with rows. A key that no log has written therefore goes to the operator.
@@ -32,3 +34,4 @@ The first version of that rule let a coordinator that was cut off for a moment s
 ## Tests
 
 `VerifySimulationTest` makes each proper subset of three nodes wrong. `VerifyTest` runs real nodes through the log, an archive and a choice. `DifferenceFinderTest` counts the reads.
+The first test of a concurrent write, one write at each of 20 delays, still passed without the conflict check. It now writes throughout the repair, and reads past the refusal.

@@ -39,6 +39,7 @@ final class VerifyTest {
     executeSql(
         founder,
         "INSERT INTO account SELECT n, 'right-' || n || ';' FROM generate_series(1, 100) n");
+    executeSql(founder, "CREATE TABLE draft (note text); INSERT INTO draft VALUES ('right-draft')");
     List<LocalNode> nodes = addNodes(cluster, 3);
     // Only the founder's directory, which serves as the archive, keeps the log of those rows.
     testCluster.runClientCommand("node", "remove", "1").assertSuccess();
@@ -49,6 +50,7 @@ final class VerifyTest {
       assertThat(countRightRows(node, "true")).isEqualTo(102);
     }
     cluster.stopAll();
+    changeValue(nodes.get(2), "right-draft", "wrong-draft");
     changeValue(nodes.get(2), "right-201;", "wrong-201;");
     for (LocalNode node : nodes.subList(0, 2)) {
       changeValue(node, "right-202;", "wrong-202;");
@@ -66,17 +68,19 @@ final class VerifyTest {
       reader.setAutoCommit(false);
       writer.setAutoCommit(false);
       assertThat(countRightRows(reader, "id = 2")).isOne();
-      assertThat(countRightRows(writer, "id = 202")).isZero();
+      assertThat(countRightRows(writer, "id = 50")).isZero();
       Queries.execute(writer, "UPDATE account SET note = 'derived' WHERE id = 1");
       assertThat(runVerify(nodes, ExitCode.MISMATCH))
           .contains(
-              "Keys that differed: 4. Repaired from the log: 2.",
+              "Keys that differed: 5. Repaired from the log: 2.",
               "No log has the last write of table account (50)",
               ": (50, wrong-50;)",
               ": (50, right-50;)");
       assertSqlState("40001", () -> countRightRows(reader, "id = 202"));
-      assertSqlState("40001", writer::commit);
+      assertSqlState("XX001", writer::commit);
     }
+    assertSqlState("XX001", () -> executeSql(cluster.getNode(1), "SELECT * FROM draft"));
+    executeSql(nodes.getFirst(), "DROP TABLE draft");
     cluster.stopAll();
     startNodes(cluster, nodes);
     addNodes(cluster, 1);

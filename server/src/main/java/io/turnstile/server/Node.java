@@ -24,7 +24,6 @@ import io.turnstile.server.warmup.CodeWarmer;
 import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.advisory.LeaseMonitor;
-import io.turnstile.sql.ddl.IndexChecker;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import io.turnstile.transaction.TransactionLimits;
@@ -213,9 +212,9 @@ public final class Node {
   }
 
   private void startListeners(Optional<NodeSecrets> security) {
+    var sqlEngine = new SqlEngine(core.getOrigin(), budgets.queries());
     var verifyService =
-        new VerifyService(
-            environment, network, core, new IndexChecker(core.getOrigin(), budgets.queries()));
+        new VerifyService(environment, network, core, sqlEngine.createIndexChecker());
     verifyService.start();
     var statusService =
         new StatusService(
@@ -223,7 +222,7 @@ public final class Node {
     statusService.start();
     core.setReadinessCheck(() -> statusService.findNotReadyReason().isEmpty());
     // SQL listens first, so that a node that reports ready over HTTP accepts connections.
-    PgServer server = listenForSql(security);
+    PgServer server = listenForSql(security, sqlEngine);
     sqlServer = server;
     security.ifPresent(secrets -> secrets.setUsersListener(server::terminateUnauthorizedSessions));
     var routes =
@@ -250,7 +249,7 @@ public final class Node {
         configuration.dataDirectory());
   }
 
-  private PgServer listenForSql(Optional<NodeSecrets> security) {
+  private PgServer listenForSql(Optional<NodeSecrets> security, SqlEngine sqlEngine) {
     var leaseMonitor = new LeaseMonitor(core.getOrigin(), System::nanoTime);
     leaseMonitor.startScanning();
     try {
@@ -261,7 +260,7 @@ public final class Node {
               maxSqlConnectionCount,
               budgets.messages()),
           new SessionFactory(
-              new SqlEngine(core.getOrigin(), budgets.queries()),
+              sqlEngine,
               core.getOrigin(),
               RemoteSessions.createRegistry(network, core),
               configuration.minLoggedDuration(),

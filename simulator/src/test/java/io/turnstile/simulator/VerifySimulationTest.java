@@ -15,7 +15,7 @@ import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyReport.NodeResult;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyService;
-import io.turnstile.sql.ddl.IndexChecker;
+import io.turnstile.sql.SqlEngine;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException;
@@ -23,6 +23,7 @@ import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,13 +224,23 @@ final class VerifySimulationTest {
   void repairUndoesNoConcurrentWrite() {
     byte[] key = createKey(1);
     commitValue(key, RIGHT_VALUE);
-    for (int delayMillis = 0; delayMillis < 60; delayMillis += 3) {
+    for (int round = 0; round < 5; round++) {
       alterRows(nodes.getLast(), List.of(key), new byte[] {-1});
       CompletableFuture<VerifyReport> report = startVerify(Optional.empty());
-      simulation.runFor(Duration.ofMillis(delayMillis));
-      commitValue(key, new byte[] {(byte) delayMillis});
-      waitUntil(report::isDone);
-      assertThat(readEverywhere(key)).containsOnly(Integer.toString(delayMillis));
+      simulation.runUntil(services.get(nodes.getFirst())::hasMismatch, TIMEOUT);
+      for (int writeCount = 0; !report.isDone(); writeCount++) {
+        byte[] value = {(byte) (writeCount % 100)};
+        commitValue(key, value);
+        String stored =
+            readSnapshot(
+                nodes.getFirst(),
+                snapshot -> {
+                  snapshot.ignoreDisputes();
+                  return Arrays.toString(snapshot.get(key));
+                });
+        assertThat(stored).isEqualTo(Arrays.toString(value));
+      }
+      assertThat(report.join().keys().repairedCount()).isOne();
     }
   }
 
@@ -341,7 +352,8 @@ final class VerifySimulationTest {
             node.getProcess(),
             node.getNetwork(),
             node.getCore(),
-            new IndexChecker(node.getCore().getOrigin(), new MemoryBudget(1 << 20)));
+            new SqlEngine(node.getCore().getOrigin(), new MemoryBudget(1 << 20))
+                .createIndexChecker());
     service.start();
     services.put(node, service);
   }

@@ -4,6 +4,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
+import io.turnstile.sql.ddl.IndexChecker;
 import io.turnstile.sql.executor.ForeignKeyEnforcer;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
@@ -39,6 +40,10 @@ public final class SqlEngine {
 
   public ClusterTimeZones getTimeZones() {
     return services.timeZones();
+  }
+
+  public IndexChecker createIndexChecker() {
+    return new IndexChecker(services);
   }
 
   public MemoryPool getMemoryPool() {

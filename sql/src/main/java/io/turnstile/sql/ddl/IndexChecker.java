@@ -3,10 +3,7 @@ package io.turnstile.sql.ddl;
 import io.turnstile.log.Hashes;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.catalog.Catalog;
-import io.turnstile.sql.catalog.ClusterTimeZones;
-import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -15,13 +12,11 @@ import io.turnstile.sql.executor.TableWriter.BoundIndex;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
-import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
-import io.turnstile.transaction.TransactionManager;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,16 +51,8 @@ public final class IndexChecker {
 
   private final EngineServices services;
 
-  public IndexChecker(TransactionManager transactionManager, MemoryBudget memoryBudget) {
-    services =
-        new EngineServices(
-            transactionManager,
-            new CounterAllocator(transactionManager),
-            new ClusterTimeZones(transactionManager),
-            new MemoryPool(memoryBudget),
-            (_, text, _, _) -> {
-              throw new IllegalStateException("an index expression has run statement=" + text);
-            });
+  public IndexChecker(EngineServices services) {
+    this.services = services;
   }
 
   /**
