@@ -51,6 +51,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Seeing each test fail on release 0.1.0](release-faults.md)
 - [Liveness, readiness and scale-down](membership-liveness.md)
 - [Two nodes are two voters](two-voters.md)
+- [Keeping the voters spread over zones](zone-balance.md)
 - [Chunk scheduling: a chain or many peers](chunk-scheduling.md)
 - [Who uploads: the load on each link](relay-load.md)
 - [Rate control on a source](copy-rate-control.md)
@@ -219,7 +220,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
 - [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
 - [`/readyz` stayed 200 while the only voter's fsync hung](bug-ready-while-fsync-hangs.md)
-- [`recover` commits transactions whose clients got `40001` (open)](bug-recover-commits-refused-transaction.md)
+- [`recover` commits transactions whose clients got `40001`](bug-recover-commits-refused-transaction.md)
 - [`recover` promised transactions that it did not keep](bug-recover-overstates-kept-commits.md)
 - [`recover` preferred a stale replica to one that was restarting](bug-recover-skips-restarted-survivor.md)
 - [`COMMIT` succeeded after `recover` had discarded the transaction](bug-commit-succeeds-after-recover.md)

@@ -51,7 +51,7 @@ Four replicas in new zones took two votes from three original nodes in one zone,
 |---|---|
 | Never move a vote from a healthy node | A cluster that is started zone by zone keeps four voters in its first zone for good. |
 | Move votes only while a zone holds a majority | That is exactly the failing case. |
-| **Move a vote only to a node that has served for a day** | Chosen. Sale replicas are gone by then, or have `--never-vote`. The day restarts with each sequencer, which errs toward no change. |
+| **Move a vote only to a node that has served for a day** | Chosen. Sale replicas are gone by then, or have `--never-vote`. The day restarted with each sequencer, which [proved wrong](zone-balance.md). |
 
 To make that rare, growth waits while a member from a zone with fewer voters is still joining; a replacement never waits.
 

@@ -27,8 +27,12 @@ final class ClientCluster {
     var settings =
         new LocalCluster.Settings(LocalCluster.findFreeBasePort(NODE_COUNT + 1), false, flags);
     cluster = LocalCluster.create(directory, settings);
-    cluster.waitUntilServing(
-        cluster.addNodes(NODE_COUNT, LocalCluster.NodeOptions.NONE), TestCluster.TIMEOUT);
+    var _ = cluster.addNodes(1, LocalCluster.NodeOptions.NONE);
+    // Tests pause the second node, which as a voter would stop the first.
+    var _ =
+        cluster.addNodes(
+            NODE_COUNT - 1, new LocalCluster.NodeOptions(List.of("--never-vote"), List.of()));
+    cluster.waitUntilServing(cluster.getNodes(), TestCluster.TIMEOUT);
     secrets = cluster.getSecrets().orElseThrow();
   }
 

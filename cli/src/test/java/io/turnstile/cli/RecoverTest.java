@@ -47,7 +47,9 @@ final class RecoverTest {
         .isEqualTo(ExitCode.FAILURE);
     assertThat(
             testCluster
-                .runClientCommand("recover", "--accept-loss-after", position.group(1))
+                // The kill can precede the survivor's record that the insert is committed.
+                .runClientCommand(
+                    "recover", "--accept-loss-after", position.group(1), "--in-doubt=commit")
                 .output())
         .contains("Recovered");
 

@@ -192,7 +192,7 @@ public final class TestCluster implements AfterEachCallback {
         .toArray(String[]::new);
   }
 
-  /** Runs {@code recover} until it succeeds, and accepts its loss. */
+  /** Runs {@code recover} until it succeeds, accepts its loss, and commits what is in doubt. */
   void recoverCluster() throws Exception {
     Pattern command = Pattern.compile("--accept-loss-after (\\d+)");
     waitUntil(
@@ -200,7 +200,8 @@ public final class TestCluster implements AfterEachCallback {
         () -> {
           Matcher position = command.matcher(runClientCommand("recover").output());
           return position.find()
-              && runClientCommand("recover", "--accept-loss-after", position.group(1))
+              && runClientCommand(
+                      "recover", "--accept-loss-after", position.group(1), "--in-doubt=commit")
                   .output()
                   .contains("Recovered");
         });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.consensus.driver.RaftConsensus;
+import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -11,6 +12,7 @@ import io.turnstile.log.Terms;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +45,8 @@ final class ForcedRecoveryTest {
                 keptPosition,
                 lostIds,
                 lostIds,
-                false));
+                false,
+                List.of()));
     assertThatThrownBy(() -> cluster.simulation.await(replica.executeRecovery(keptPosition + 7)))
         .hasMessageContaining("the plan has changed");
     cluster.forgetCommitsAfter(keptPosition);
@@ -91,7 +94,13 @@ final class ForcedRecoveryTest {
     assertThat(cluster.getNode(survivorId).getEndCursor().position()).isLessThan(end.position());
     RecoveryPlan plan =
         cluster.simulation.await(
-            cluster.getNode(survivorId).consensus.executeRecovery(end.position().value()));
+            cluster
+                .getNode(survivorId)
+                .consensus
+                .executeRecovery(
+                    end.position().value(),
+                    Optional.of(InDoubtAction.COMMIT),
+                    /* shouldVerifyTables= */ true));
     assertThat(plan.missingVoterNodeIds())
         .containsExactlyInAnyOrder(leaderId, followerIds.getLast());
     cluster.stopNode(survivorId);
@@ -114,7 +123,13 @@ final class ForcedRecoveryTest {
     assertThat(cluster.simulation.await(replica.consensus.planRecovery()))
         .isEqualTo(
             new RecoveryPlan(
-                2, keptPosition, barrier.position().value(), List.of(1), List.of(1), false));
+                2,
+                keptPosition,
+                barrier.position().value(),
+                List.of(1),
+                List.of(1),
+                false,
+                List.of()));
   }
 
   @Test
@@ -167,7 +182,8 @@ final class ForcedRecoveryTest {
     cluster.viewPosition = new LogPosition(keptPosition + 8);
     assertThat(cluster.simulation.await(replica.consensus.executeRecovery(keptPosition)))
         .isEqualTo(
-            new RecoveryPlan(2, keptPosition, keptPosition + 8, List.of(1), List.of(1), false));
+            new RecoveryPlan(
+                2, keptPosition, keptPosition + 8, List.of(1), List.of(1), false, List.of()));
     assertThat(cluster.commitValue(100).position()).isGreaterThan(cluster.viewPosition);
     assertThat(replica.log.getLatestMembership().orElseThrow().position())
         .isEqualTo(cluster.viewPosition);

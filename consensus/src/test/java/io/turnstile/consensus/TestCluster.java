@@ -62,6 +62,7 @@ final class TestCluster {
   RequestFilter requestFilter = (_, _, _) -> false;
 
   private final Map<Integer, String> zones = new TreeMap<>();
+  private final Map<Integer, Long> newSinceMicrosByNodeId = new HashMap<>();
   private final Map<Integer, SimulatedDisk> disks = new HashMap<>();
   private final Map<Integer, TestNode> nodes = new TreeMap<>();
   private final Map<Integer, Membership> frozenViews = new HashMap<>();
@@ -117,6 +118,8 @@ final class TestCluster {
     int nodeId = zones.size() + 1;
     zones.put(nodeId, zone);
     startNode(nodeId);
+    newSinceMicrosByNodeId.put(nodeId, getNode(nodeId).process.getClock().getEpochMicros());
+    view = createView();
     return nodeId;
   }
 
@@ -337,7 +340,10 @@ final class TestCluster {
                   new NodeDescriptor(new UUID(0, nodeId), address, address, address, zone),
                   LogPosition.ZERO,
                   joinerNodeIds.contains(nodeId) ? Optional.empty() : Optional.of(LogPosition.ZERO),
-                  voterNodeIds.contains(nodeId)));
+                  voterNodeIds.contains(nodeId),
+                  Member.Liveness.LIVE,
+                  /* isLeaving= */ false,
+                  Optional.ofNullable(newSinceMicrosByNodeId.get(nodeId))));
         });
     return new Membership(
         INITIAL_CURSOR.clusterId(), viewPosition, 1, 0, 1, members.size() + 1, members);

@@ -72,6 +72,11 @@ final class GroupCommit {
     nextProposalNanos = clock.getMonotonicNanos();
   }
 
+  /** Returns the time that a batch would get now. */
+  long getEpochMicros() {
+    return clock.getEpochMicros();
+  }
+
   /** Returns the position of the last appended record. */
   long getAppendedPosition() {
     return getProposedPosition() + openBatch.getRecordCount();

@@ -209,12 +209,16 @@ final class MembershipEditor {
       int nodeId = previous == null ? nextNodeId++ : previous.nodeId();
       putMember(
           new Member(
-                  nodeId,
-                  descriptor,
-                  getNextPosition(),
-                  Optional.empty(),
-                  previous != null && previous.isVoter())
-              .withLeaving(previous != null && previous.isLeaving()));
+              nodeId,
+              descriptor,
+              getNextPosition(),
+              Optional.empty(),
+              previous != null && previous.isVoter(),
+              Liveness.LIVE,
+              previous != null && previous.isLeaving(),
+              previous == null
+                  ? chooseNewSince(displacedMembers)
+                  : previous.newSinceEpochMicros()));
       changePositions.put(nodeId, getNextPosition());
       respondAfterCommit(response);
     }
@@ -258,6 +262,13 @@ final class MembershipEditor {
       isChanged = true;
       respondAfterCommit(response);
     }
+  }
+
+  /** A machine that returns with an empty disk is as established as the member that it was. */
+  private Optional<Long> chooseNewSince(List<Member> displacedMembers) {
+    return displacedMembers.stream().anyMatch(member -> member.newSinceEpochMicros().isEmpty())
+        ? Optional.empty()
+        : Optional.of(groupCommit.getEpochMicros());
   }
 
   private void setLiveness(Command.SetLiveness change, CompletableFuture<Response> response) {

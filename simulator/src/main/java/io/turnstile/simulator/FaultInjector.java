@@ -53,6 +53,9 @@ final class FaultInjector {
     LEADERSHIP_TRANSFER,
     DEMOTION,
     NODE_REMOVAL,
+    /** All nodes of the node's zone are cut off together, or lose power. */
+    ZONE_ISOLATION,
+    ZONE_POWER_LOSS,
     CLUSTER_POWER_LOSS,
     CLUSTER_ADDRESS_CHANGE,
     /** Reads of table files fail on all nodes at once, as when their shared storage fails over. */
@@ -160,6 +163,10 @@ final class FaultInjector {
   }
 
   private boolean isApplicable(Fault fault) {
+    if ((fault == Fault.ZONE_ISOLATION || fault == Fault.ZONE_POWER_LOSS)
+        && cluster.getNodes().getFirst().getZone().isEmpty()) {
+      return false;
+    }
     return ((fault != Fault.PAUSE_BEYOND_RETENTION && fault != Fault.PURGED_MAJORITY)
             || cluster.getScenario().changeLog().retentionBytes() <= SHORT_RETENTION_BYTES)
         && switch (focus) {
@@ -286,6 +293,11 @@ final class FaultInjector {
           operator.removeNode(node);
         }
       }
+      case ZONE_ISOLATION -> {
+        cluster.separateNodes(cluster.listZoneNodes(node.getZone()));
+        scheduleHealing(simulation.drawDuration(1000, 20_000));
+      }
+      case ZONE_POWER_LOSS -> cluster.listZoneNodes(node.getZone()).forEach(repairs::cutPower);
       case CLUSTER_POWER_LOSS -> cluster.getNodes().forEach(repairs::cutPower);
       case CLUSTER_ADDRESS_CHANGE -> {
         diskFaults.changeAllAddresses();

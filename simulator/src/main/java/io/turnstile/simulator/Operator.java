@@ -1,6 +1,7 @@
 package io.turnstile.simulator;
 
 import io.turnstile.consensus.driver.RaftConsensus;
+import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.InvariantViolation;
 import io.turnstile.testing.Simulation;
@@ -170,12 +171,25 @@ final class Operator {
             plan -> {
               logger.info("Recovering with plan={} and isLossAccepted={}", plan, isLossAccepted);
               cluster.getNodes().forEach(SimulatedNode::deleteImage);
+              // Without a loss of disks, only the commit keeps every acknowledged transaction.
+              InDoubtAction action =
+                  isLossAccepted && simulation.drawChance(0.5)
+                      ? InDoubtAction.DISCARD
+                      : InDoubtAction.COMMIT;
+              if (!plan.inDoubtTransactions().isEmpty()) {
+                simulation.countEvent("inDoubt." + action);
+              }
               if (isLossAccepted) {
                 cluster.getModel().allowDiscardAfter(findHighestSurvivingPosition());
               }
               awaitCommand(
                       node.runCommand(
-                          core -> core.getConsensus().executeRecovery(plan.keptPosition())))
+                          core ->
+                              core.getConsensus()
+                                  .executeRecovery(
+                                      plan.getKeptPosition(action),
+                                      Optional.of(action),
+                                      /* shouldVerifyTables= */ true)))
                   .ifPresent(_ -> simulation.countEvent("forcedRecoveries"));
             });
   }

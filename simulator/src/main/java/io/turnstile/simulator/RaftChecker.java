@@ -246,6 +246,7 @@ final class RaftChecker {
         simulation.checkInvariant(
             member.nodeId() == lastVoterNodeId
                 || member.isLeaving()
+                || !member.descriptor().voterProfile().canVote()
                 || !committedVoterNodeIds.contains(member.nodeId()),
             () ->
                 "durability: nodeId=%d is the only voter, although no operator has removed nodeId=%d"

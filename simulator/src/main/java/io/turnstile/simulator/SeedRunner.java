@@ -2,15 +2,20 @@ package io.turnstile.simulator;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
+import io.turnstile.log.VoterEligibility;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.sequencer.lock.LockUse;
 import io.turnstile.testing.InvariantViolation;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** One simulation. It is a pure function of its seed, and throws if an invariant does not hold. */
 final class SeedRunner {
@@ -39,6 +44,9 @@ final class SeedRunner {
     if (focus == Scenario.Focus.MINORITY) {
       runner.runMinorityFaultPhase();
     } else {
+      if (simulation.drawChance(0.4)) {
+        runner.cluster.setZones(List.of("a", "b", "c"));
+      }
       runner.runFaultPhase(/* hasUpgrades= */ focus != Scenario.Focus.JOINERS && seed % 3 == 2);
     }
     runner.runLivenessPhase();
@@ -108,6 +116,7 @@ final class SeedRunner {
     ReferenceModel model = cluster.getModel();
     operator.restoreWrites();
     operator.waitForAll(SimulatedNode::isServing, "serve");
+    operator.waitUntil(this::areZonesBalanced, () -> "the voters are not balanced over the zones");
     cluster.getSale().close();
     operator.waitForAll(node -> !node.hasRunningTransactions(), "finish their transactions");
     checkResourcesAreReleased();
@@ -125,6 +134,36 @@ final class SeedRunner {
     cluster.getNodes().forEach(SimulatedNode::checkContents);
     cluster.getUpgrades().checkFinalState();
     simulation.runFor(Duration.ZERO);
+  }
+
+  /** No zone may have a majority of the voters while an established candidate could end that. */
+  private boolean areZonesBalanced() {
+    return cluster
+        .findLeader()
+        .flatMap(leader -> leader.getCore().getMembershipView().getMembership())
+        .filter(view -> !hasAvoidableZoneMajority(view))
+        .isPresent();
+  }
+
+  private static boolean hasAvoidableZoneMajority(Membership view) {
+    List<String> voterZones =
+        view.members().stream()
+            .filter(Member::isVoter)
+            .map(member -> member.descriptor().zone())
+            .toList();
+    Map<String, Long> usableCountsByZone =
+        view.members().stream()
+            .filter(member -> VoterEligibility.isCandidate(view, member))
+            .filter(member -> member.newSinceEpochMicros().isEmpty())
+            .collect(
+                Collectors.groupingBy(member -> member.descriptor().zone(), Collectors.counting()));
+    int maxZoneCount = (voterZones.size() - 1) / 2;
+    return usableCountsByZone.values().stream()
+                .mapToLong(count -> Math.min(count, maxZoneCount))
+                .sum()
+            >= voterZones.size()
+        && voterZones.stream()
+            .anyMatch(zone -> Collections.frequency(voterZones, zone) > maxZoneCount);
   }
 
   /** Requires that no lock and no reserved memory outlives the transactions. */

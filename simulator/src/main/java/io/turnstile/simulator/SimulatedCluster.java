@@ -29,6 +29,7 @@ final class SimulatedCluster {
   private final Upgrades upgrades;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Set<Integer> removedNodeIds = new HashSet<>();
+  private List<String> zones = List.of();
   private int hostCount;
   private long probedElectionCount;
   private boolean hasFaultedEstablishedNode;
@@ -142,7 +143,7 @@ final class SimulatedCluster {
    */
   void addNodes(int nodeCount, int clientsPerNode) {
     for (int i = 0; i < nodeCount; i++) {
-      addNode(new SimulatedNode(this, clientsPerNode, nodes.isEmpty()));
+      addZoneNode(zones.isEmpty() ? "" : simulation.drawElement(zones), clientsPerNode);
     }
   }
 
@@ -153,6 +154,22 @@ final class SimulatedCluster {
       node.setCanVote(false);
       addNode(node);
     }
+  }
+
+  /** Makes {@link #addNodes} draw each node's zone from {@code zones}. */
+  void setZones(List<String> zones) {
+    this.zones = zones;
+  }
+
+  /** Starts a node with an empty disk in {@code zone}. */
+  void addZoneNode(String zone, int clientCount) {
+    var node = new SimulatedNode(this, clientCount, nodes.isEmpty());
+    node.setZone(zone);
+    addNode(node);
+  }
+
+  List<SimulatedNode> listZoneNodes(String zone) {
+    return nodes.stream().filter(node -> node.getZone().equals(zone)).toList();
   }
 
   void addCopy(SimulatedNode original, boolean isMemoryClone) {

@@ -8,10 +8,7 @@ import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
-import io.turnstile.transaction.ClientHistory;
-import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.TransactionLimits;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,7 +37,7 @@ final class FailoverTest {
 
   private Simulation simulation;
   private SimulatedCluster cluster;
-  private int writeCount;
+  private TimedWrites writes;
 
   @ParameterizedTest
   @EnumSource
@@ -107,6 +104,7 @@ final class FailoverTest {
                 ConsensusTuning.DEFAULT,
                 new SequencerConfiguration(1024),
                 TransactionLimits.DEFAULT));
+    writes = new TimedWrites(cluster);
     cluster.getLinks().setLatencyRange(1, 3);
     var operator = new Operator(cluster);
     for (int nodeCount : List.of(1, 6)) {
@@ -128,7 +126,7 @@ final class FailoverTest {
       if (i == 50) {
         injectFault(faulty, fault, others);
       }
-      latencies.add(startWrite(others.get(i % others.size())));
+      latencies.add(writes.startWrite(others.get(i % others.size())));
       simulation.runFor(Duration.ofMillis(2));
     }
     return latencies.stream().map(simulation::await).max(Comparator.naturalOrder()).orElseThrow();
@@ -148,29 +146,6 @@ final class FailoverTest {
       case NO_INBOUND_CONNECTIONS -> links.blockConnectionsTo(host);
       case NO_OUTBOUND_CONNECTIONS -> links.blockConnectionsFrom(host);
     }
-  }
-
-  /** A strict snapshot makes the write wait for the node's tail too. */
-  private CompletableFuture<Duration> startWrite(SimulatedNode node) {
-    long startNanos = simulation.getNowNanos();
-    byte[] prefix = WritePrograms.SEAT_RANGE.start();
-    byte[] key =
-        ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(writeCount++).array();
-    return node.runCommand(
-        core ->
-            core.getOrigin()
-                .begin(new Freshness.Strict(), ClientHistory.create(_ -> true))
-                .thenCompose(
-                    transaction -> {
-                      var recorded = new RecordedTransaction(transaction);
-                      var _ = recorded.get(key);
-                      recorded.put(key, new byte[] {1});
-                      cluster
-                          .getModel()
-                          .recordSubmission(transaction.getLogKey(), recorded.getAccesses());
-                      return transaction.commit().whenComplete((_, _) -> transaction.close());
-                    })
-                .thenApply(_ -> Duration.ofNanos(simulation.getNowNanos() - startNanos)));
   }
 
   private void pauseLeader(Duration duration) {

@@ -1,16 +1,18 @@
 package io.turnstile.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.consensus.recovery.RecoveryPlan;
+import io.turnstile.consensus.recovery.SuffixTransaction;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk.Operation;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.Freshness;
@@ -19,6 +21,7 @@ import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HistorySimulationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
+  private static final byte[] SEAT_KEY = WritePrograms.SEAT_RANGE.start();
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
@@ -493,49 +497,142 @@ final class HistorySimulationTest {
     assertThat(getEnd(returning).position().isBefore(acknowledged.position())).isFalse();
   }
 
-  /** The former leader has the first submission of a commit, which the next leader has refused. */
   @Test
   void recoveryFromAFormerLeaderCommitsNoRefusedTransaction() {
+    SimulatedNode formerLeader = loseVotersThatRefusedACommit(/* keepsOrigin= */ false);
+    RecoveryPlan plan = planRecovery(formerLeader);
+    assertThat(plan.inDoubtTransactions())
+        .singleElement()
+        .satisfies(
+            transaction -> assertThat(transaction.changes().getFirst()).endsWith("value=refused"));
+    assertThatThrownBy(() -> recoverFrom(formerLeader)).hasMessageContaining("--in-doubt");
+
+    recoverFrom(formerLeader, InDoubtAction.DISCARD);
+
+    assertThat(readSeat(formerLeader)).isEqualTo("free");
+  }
+
+  @Test
+  void recoveryCommitsATransactionInDoubtOnRequest() {
+    SimulatedNode formerLeader = loseVotersThatRefusedACommit(/* keepsOrigin= */ false);
+
+    recoverFrom(formerLeader, InDoubtAction.COMMIT);
+
+    assertThat(readSeat(formerLeader)).isEqualTo("refused");
+  }
+
+  /** Only the origin's memory had the later term. */
+  @Test
+  void transactionOfARestartedOriginStaysInDoubt() {
+    SimulatedNode formerLeader = loseVotersThatRefusedACommit(/* keepsOrigin= */ true);
+
+    assertThat(planRecovery(formerLeader).inDoubtTransactions())
+        .extracting(SuffixTransaction::originNodeId)
+        .containsExactly(nodes.getLast().getLastNodeId());
+  }
+
+  @Test
+  void transactionOfAWaitingOriginIsNotInDoubt() {
+    startNodes(3);
+    SimulatedNode leader = cluster.findLeader().orElseThrow();
+    simulation.await(writeSeat(leader, "free"));
+    simulation.runFor(SETTLING_TIME);
+    Transaction purchase = beginStrict(leader);
+    purchase.put(SEAT_KEY, "sold".getBytes(UTF_8));
+    nodes.stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::killProcess);
+    CompletableFuture<LogPosition> commit = purchase.commit();
+    simulation.runFor(SETTLING_TIME);
+    RecoveryPlan plan = planRecovery(leader);
+    assertThat(plan.keptPosition()).isGreaterThan(plan.knownCommittedPosition());
+
+    recoverFrom(leader);
+
+    simulation.await(commit);
+    assertThat(readSeat(leader)).isEqualTo("sold");
+  }
+
+  /** No leader can have been elected without the survivor. */
+  @Test
+  void noTransactionIsInDoubtAfterTheLossOfOneOfTwoVoters() {
+    cluster.markEstablishedNodeFaulted();
+    cluster.addNodes(2, 0);
+    nodes.forEach(this::waitUntilServing);
+    simulation.runFor(SETTLING_TIME);
+    SimulatedNode leader = nodes.getFirst();
+    SimulatedNode origin = nodes.getLast();
+    simulation.await(writeSeat(origin, "free"));
+    simulation.runFor(SETTLING_TIME);
+    Transaction purchase = beginStrict(origin);
+    purchase.put(SEAT_KEY, "sold".getBytes(UTF_8));
+    cluster.getLinks().blockDirection(leader.getHost(), origin.getHost());
+    var _ = purchase.commit();
+    simulation.runFor(Duration.ofMillis(100));
+    origin.killProcess();
+
+    recoverFrom(leader);
+
+    assertThat(readSeat(leader)).isEqualTo("sold");
+  }
+
+  /**
+   * Returns a former leader that has the first submission of a commit, which the next leader has
+   * refused. If {@code keepsOrigin}, that commit's origin is a replica, which restarts from an
+   * earlier disk; otherwise it is one of the lost voters.
+   */
+  private SimulatedNode loseVotersThatRefusedACommit(boolean keepsOrigin) {
     startNodes(3);
     SimulatedNode formerLeader = cluster.findLeader().orElseThrow();
-    List<SimulatedNode> others = nodes.stream().filter(node -> !node.equals(formerLeader)).toList();
-    byte[] key = WritePrograms.SEAT_RANGE.start();
-    byte[] refusedValue = {1};
+    List<SimulatedNode> voters = nodes.stream().filter(node -> !node.equals(formerLeader)).toList();
+    if (keepsOrigin) {
+      cluster.addNonVoters(1, 0);
+    }
+    SimulatedNode origin = keepsOrigin ? nodes.getLast() : voters.getFirst();
+    waitUntilServing(origin);
     // The first commit opens the origin's session, which needs a record of its own.
-    Transaction first = beginStrict(others.getFirst());
-    first.put(WritePrograms.SEAT_RANGE.start(), new byte[] {0});
-    simulation.await(first.commit());
+    simulation.await(writeSeat(origin, "free"));
     simulation.runFor(SETTLING_TIME);
-    Transaction loser = beginStrict(others.getFirst());
-    assertThat(loser.get(key)).containsExactly(0);
-    loser.put(key, refusedValue);
-    others.forEach(
-        node -> cluster.getLinks().blockDirection(formerLeader.getHost(), node.getHost()));
+    origin.saveImage();
+    Transaction loser = beginStrict(origin);
+    assertThat(loser.get(SEAT_KEY)).asString(UTF_8).isEqualTo("free");
+    loser.put(SEAT_KEY, "refused".getBytes(UTF_8));
+    nodes.stream()
+        .filter(node -> !node.equals(formerLeader))
+        .forEach(node -> cluster.getLinks().blockDirection(formerLeader.getHost(), node.getHost()));
     CompletableFuture<LogPosition> refusedCommit = loser.commit();
     simulation.runFor(Duration.ofMillis(100));
     cluster.separateNodes(List.of(formerLeader));
     // The loser's origin sends its commit again only after the winner has committed.
-    others.getFirst().getProcess().hangThread("origin");
-    Transaction winner = beginStrict(others.getLast());
-    winner.put(key, new byte[] {2});
-    simulation.await(winner.commit());
-    others.getFirst().getProcess().resumeThreads();
+    origin.getProcess().hangThread("origin");
+    simulation.await(writeSeat(voters.getLast(), "sold"));
+    origin.getProcess().resumeThreads();
     assertThatThrownBy(() -> simulation.await(refusedCommit))
         .isInstanceOfSatisfying(
             TransactionException.class,
             failure ->
                 assertThat(failure.getReason()).isEqualTo(TransactionException.Reason.CONFLICT));
-    others.forEach(SimulatedNode::killProcess);
+    voters.forEach(SimulatedNode::killProcess);
+    if (keepsOrigin) {
+      origin.killProcess();
+      origin.restoreImage(/* isWholeMachine= */ true);
+      origin.startProcess();
+    }
     cluster.getLinks().unblockAll();
-
     cluster.getRaftChecker().allowFork();
     cluster.getModel().allowDiscardAfter(getEnd(formerLeader).position());
-    recoverFrom(formerLeader);
-    waitUntilServing(formerLeader);
     simulation.runFor(SETTLING_TIME);
+    return formerLeader;
+  }
 
-    byte[] value = beginStrict(formerLeader).get(key);
-    KnownIssue.expectFailure(() -> assertThat(value).isNotEqualTo(refusedValue));
+  private CompletableFuture<LogPosition> writeSeat(SimulatedNode node, String value) {
+    Transaction transaction = beginStrict(node);
+    transaction.put(SEAT_KEY, value.getBytes(UTF_8));
+    return transaction.commit();
+  }
+
+  private String readSeat(SimulatedNode node) {
+    waitUntilServing(node);
+    simulation.runFor(SETTLING_TIME);
+    return new String(beginStrict(node).get(SEAT_KEY), UTF_8);
   }
 
   private Transaction beginStrict(SimulatedNode node) {
@@ -652,6 +749,16 @@ final class HistorySimulationTest {
     long keptPosition = planRecovery(node).keptPosition();
     cluster.getModel().allowDiscardAfter(new LogPosition(keptPosition));
     simulation.await(node.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+  }
+
+  private void recoverFrom(SimulatedNode node, InDoubtAction action) {
+    long keptPosition = planRecovery(node).getKeptPosition(action);
+    simulation.await(
+        node.runCommand(
+            core ->
+                core.getConsensus()
+                    .executeRecovery(
+                        keptPosition, Optional.of(action), /* shouldVerifyTables= */ true)));
   }
 
   private Cursor commitBarriers(SimulatedNode node, int barrierCount) {

@@ -19,6 +19,8 @@ class SimulatorTest {
         .containsKeys(
             "faultInPhase.COPYING",
             "faultInPhase.SERVING",
+            "fault.ZONE_ISOLATION",
+            "fault.ZONE_POWER_LOSS",
             "destructiveFaults",
             "restoredImages",
             "forcedRecoveries",

@@ -21,6 +21,7 @@ final class AdaptiveTimeout {
   private long maxGapTicks;
   private long previousMaxGapTicks;
   private long backoffEndTick;
+  private boolean isLeaderNew;
 
   AdaptiveTimeout(ConsensusTuning tuning) {
     maxTimeoutTicks = ConsensusTuning.toTicks(tuning.election());
@@ -30,15 +31,31 @@ final class AdaptiveTimeout {
   long getTimeoutTicks(long tick) {
     long ticks =
         Math.max(MIN_GAP_MULTIPLE * lastGapTicks, 2 * Math.max(maxGapTicks, previousMaxGapTicks));
-    return tick < backoffEndTick ? maxTimeoutTicks : Math.min(ticks, maxTimeoutTicks);
+    return isLeaderNew || tick < backoffEndTick
+        ? maxTimeoutTicks
+        : Math.min(ticks, maxTimeoutTicks);
   }
 
-  void recordNewLeader(long tick) {
-    startWindow(tick, maxTimeoutTicks);
+  void setLeaderNew(boolean isLeaderNew) {
+    this.isLeaderNew = isLeaderNew;
+  }
+
+  /**
+   * Starts at half the longest timeout, so that a voter which has just been promoted, or has just
+   * returned, does not delay an election by the full one.
+   */
+  void restartMeasurement(long tick) {
+    lastGapTicks = 0;
+    startWindow(tick, maxTimeoutTicks / 4);
   }
 
   /** The lower bound excludes {@code quorumSilenceTicks}, which can be the start of a failure. */
   void recordGap(long tick, long gapTicks, long quorumSilenceTicks) {
+    if (gapTicks > 2 * maxTimeoutTicks) {
+      // The leader would have stepped down after such a silence, so this node was cut off.
+      restartMeasurement(tick);
+      return;
+    }
     if (tick - windowStartTick >= windowTicks) {
       startWindow(tick, maxGapTicks);
     }

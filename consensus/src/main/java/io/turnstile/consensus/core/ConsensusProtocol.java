@@ -100,6 +100,7 @@ public final class ConsensusProtocol {
    *
    * @param fragment part of the one batch after {@code previous}, if it is too large for a request
    * @param quorumSilenceTicks how long the leader has waited for a majority's responses or probes
+   * @param isLeaderNew whether the term began within {@link ConsensusTuning#gapWindow}
    */
   public record AppendRequest(
       int targetNodeId,
@@ -109,7 +110,8 @@ public final class ConsensusProtocol {
       LogPosition commitPosition,
       List<Batch> batches,
       Optional<Fragment> fragment,
-      long quorumSilenceTicks)
+      long quorumSilenceTicks,
+      boolean isLeaderNew)
       implements Request {}
 
   /** The {@code bytes} at {@code offset} of an encoded batch of {@code totalBytes}. */

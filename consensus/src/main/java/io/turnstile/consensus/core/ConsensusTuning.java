@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param gapWindow for how long, at least, a gap between its messages lengthens a leader's timeout
  * @param pollGracePeriod how long the recovery gate waits for all voters before a quorum suffices
  * @param voterReplacement how long a voter may be down or stalled before it is replaced
- * @param zoneRebalancing how long a node serves, in one term, before it can replace a healthy voter
+ * @param zoneRebalancing the age at which a member that has never voted can replace a healthy voter
  * @param maxRequestBytes the batch bytes in one append. A larger batch goes in fragments, so that
  *     no heartbeat waits behind more than a few times this much
  */

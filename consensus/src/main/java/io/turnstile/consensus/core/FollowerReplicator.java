@@ -270,7 +270,8 @@ final class FollowerReplicator {
                 commitPosition,
                 batches,
                 fragment,
-                leader.getQuorumSilenceTicks()),
+                leader.getQuorumSilenceTicks(),
+                node.getLeaderMonitor().isLeaderNew()),
             APPEND_TIMEOUT,
             response -> {
               addInFlightRequests(current, sizeBytes, -1);

@@ -61,21 +61,27 @@ public final class LeaderMonitor {
             || hasTimedOut());
   }
 
-  /** See {@link ConsensusProtocol.AppendRequest#quorumSilenceTicks}. */
-  void recordContact(int nodeId, long quorumSilenceTicks) {
+  /** On the leader, returns {@link ConsensusProtocol.AppendRequest#isLeaderNew}. */
+  boolean isLeaderNew() {
+    return !node.hasElapsed(lastLeaderChangeTick, node.getTuning().gapWindow());
+  }
+
+  /** The parameters are those of {@link ConsensusProtocol.AppendRequest}. */
+  void recordContact(int nodeId, long quorumSilenceTicks, boolean isLeaderNew) {
     long contactTick = node.getTick() - quorumSilenceTicks;
-    boolean isNewLeader = leaderTerm != node.getTerm();
-    if (isNewLeader) {
-      timeout.recordNewLeader(node.getTick());
+    boolean isFirstContact = leaderTerm != node.getTerm();
+    if (isFirstContact) {
+      timeout.restartMeasurement(node.getTick());
       lastLeaderChangeTick = node.getTick();
       detectFalseElection();
     } else if (contactTick > lastContactTick) {
       timeout.recordGap(node.getTick(), contactTick - lastContactTick, quorumSilenceTicks);
     }
-    if (isNewLeader || contactTick > lastContactTick) {
+    if (isFirstContact || contactTick > lastContactTick) {
       lastContactTick = contactTick;
       hasLeaderExited = false;
     }
+    timeout.setLeaderNew(isLeaderNew);
     leaderNodeId = nodeId;
     leaderTerm = node.getTerm();
     isProbeDue = true;
@@ -87,7 +93,7 @@ public final class LeaderMonitor {
 
   void onTick() {
     if (node.getLeader().isPresent()) {
-      recordContact(node.getNodeId(), 0);
+      recordContact(node.getNodeId(), 0, isLeaderNew());
     } else if (leaderNodeId != node.getNodeId()
         && (isProbeDue || !(hasContactWithin(MIN_SILENCE_AFTER_EXIT) || hasLostLeader()))) {
       isProbeDue = false;

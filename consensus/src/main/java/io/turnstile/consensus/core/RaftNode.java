@@ -225,7 +225,8 @@ public final class RaftNode {
           "nodeId=%d and nodeId=%d both lead term=%d"
               .formatted(nodeId, request.leaderNodeId(), request.term()));
     }
-    recordLeaderContact(request.leaderNodeId(), request.quorumSilenceTicks());
+    recordLeaderContact(
+        request.leaderNodeId(), request.quorumSilenceTicks(), request.isLeaderNew());
     follower.handleAppend(request, respond);
     if (acknowledgedEntry != null) {
       commitAcknowledged(acknowledgedEntry);
@@ -422,7 +423,7 @@ public final class RaftNode {
     // A term's first batch changes no voters, so the predecessor also counts after a re-election.
     follower.recordProposal(elected.getFirstBatchEnd(), predecessorNodeId);
     leader = elected;
-    recordLeaderContact(nodeId, 0);
+    recordLeaderContact(nodeId, 0, /* isLeaderNew= */ true);
     elected.start();
   }
 
@@ -469,8 +470,8 @@ public final class RaftNode {
     }
   }
 
-  private void recordLeaderContact(int leaderNodeId, long quorumSilenceTicks) {
-    leaderMonitor.recordContact(leaderNodeId, quorumSilenceTicks);
+  private void recordLeaderContact(int leaderNodeId, long quorumSilenceTicks, boolean isLeaderNew) {
+    leaderMonitor.recordContact(leaderNodeId, quorumSilenceTicks, isLeaderNew);
     if (!leaderMonitor.hasLostLeader()) {
       election.recordLeaderContact();
     }

@@ -22,11 +22,14 @@ import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.consensus.recovery.DiskConfirmation;
 import io.turnstile.consensus.recovery.ForcedRecovery;
 import io.turnstile.consensus.recovery.GateOpener;
+import io.turnstile.consensus.recovery.InDoubtAction;
+import io.turnstile.consensus.recovery.InDoubtProtocol;
 import io.turnstile.consensus.recovery.LogVerifier;
 import io.turnstile.consensus.recovery.MarkVerifier;
 import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.consensus.recovery.StopDeposit;
 import io.turnstile.consensus.recovery.SuffixFetcher;
+import io.turnstile.consensus.recovery.SuffixReader;
 import io.turnstile.consensus.voters.LatencyProber;
 import io.turnstile.consensus.voters.LeaderSelector;
 import io.turnstile.consensus.voters.VoterManager;
@@ -369,20 +372,23 @@ public final class RaftConsensus implements Consensus {
         view -> ForcedRecovery.planRecovery(getParts().node(), view, shouldVerifyTables));
   }
 
-  /** Forces a recovery, unless it would keep another position than the plan that was accepted. */
+  /** Forces a recovery, unless it would keep another position, or any transaction in doubt. */
   public CompletableFuture<RecoveryPlan> executeRecovery(long expectedKeptPosition) {
-    return executeRecovery(expectedKeptPosition, /* shouldVerifyTables= */ true);
+    return executeRecovery(expectedKeptPosition, Optional.empty(), /* shouldVerifyTables= */ true);
   }
 
   /** {@code shouldVerifyTables} is as in {@link #planRecovery(boolean)}. */
   public CompletableFuture<RecoveryPlan> executeRecovery(
-      long expectedKeptPosition, boolean shouldVerifyTables) {
+      long expectedKeptPosition,
+      Optional<InDoubtAction> inDoubtAction,
+      boolean shouldVerifyTables) {
     return runWithCurrentView(
         view ->
             ForcedRecovery.executeRecovery(
                 getParts().node(),
                 view,
                 expectedKeptPosition,
+                inDoubtAction,
                 shouldVerifyTables,
                 environment.getClock()));
   }
@@ -501,6 +507,9 @@ public final class RaftConsensus implements Consensus {
                     node.findDiskProblem().or(log::findAppendPause).isEmpty())));
     network.register(
         ConsensusProtocol.VERIFY_LOG, loop, new LogVerifier(environment, network, log)::verifyLog);
+    registerHandler(
+        InDoubtProtocol.READ_SUFFIX,
+        _ -> CompletableFuture.completedFuture(SuffixReader.readSuffix(log)));
     registerHandler(ConsensusProtocol.RECOVER, request -> handleRecover(node, request));
   }
 
@@ -780,7 +789,7 @@ public final class RaftConsensus implements Consensus {
     }
     Leader leader = node.getLeader().orElse(null);
     if (voterManager == null && leader != null && leader.isAccepting()) {
-      voterManager = new VoterManager(node, leader);
+      voterManager = new VoterManager(node, leader, environment.getClock());
     }
     return Optional.ofNullable(voterManager);
   }

@@ -9,7 +9,6 @@ import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.log.Batch;
-import io.turnstile.log.ChangeLog;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -58,19 +57,32 @@ public final class ForcedRecovery {
     return makeDecision(node, membership, shouldVerifyTables).thenApply(Decision::plan);
   }
 
-  /** Plans again, and recovers unless the plan keeps another position than the accepted one. */
+  /**
+   * Plans again, and recovers unless the plan keeps another position than the accepted one, or has
+   * transactions in doubt and {@code inDoubtAction} is empty.
+   */
   public static CompletableFuture<RecoveryPlan> executeRecovery(
       RaftNode node,
       Membership membership,
       long expectedKeptPosition,
+      Optional<InDoubtAction> inDoubtAction,
       boolean shouldVerifyTables,
       Clock clock) {
     return makeDecision(node, membership, shouldVerifyTables)
         .thenCompose(
             decision -> {
               RecoveryPlan plan = decision.plan();
-              if (plan.keptPosition() != expectedKeptPosition) {
-                throw createPlanChangedException(plan.keptPosition(), expectedKeptPosition);
+              if (inDoubtAction.isEmpty() && !plan.inDoubtTransactions().isEmpty()) {
+                throw new RefusedException(
+                    "transactionCount=%d from position=%d on may have been either acknowledged or refused. Nothing has changed. Run the command without --accept-loss-after to list them, and decide with --in-doubt"
+                        .formatted(
+                            plan.inDoubtTransactions().size(),
+                            plan.inDoubtTransactions().getFirst().position()));
+              }
+              long keptPosition =
+                  inDoubtAction.map(plan::getKeptPosition).orElse(plan.keptPosition());
+              if (keptPosition != expectedKeptPosition) {
+                throw createPlanChangedException(keptPosition, expectedKeptPosition);
               }
               // The new log is ahead of every log of the lost voters, so that none can be elected.
               long term =
@@ -82,10 +94,7 @@ public final class ForcedRecovery {
                       Voter.of(membership.findMember(plan.sourceNodeId()).orElseThrow()),
                       ConsensusProtocol.RECOVER,
                       new RecoverRequest(
-                          plan.sourceNodeId(),
-                          term,
-                          new LogPosition(plan.keptPosition()),
-                          membership),
+                          plan.sourceNodeId(), term, new LogPosition(keptPosition), membership),
                       TIMEOUT,
                       _ -> result.complete(plan),
                       result::completeExceptionally);
@@ -100,12 +109,15 @@ public final class ForcedRecovery {
    */
   public static LogPosition becomeOnlyVoter(RaftNode node, RecoverRequest request) {
     LogState state = node.checkLog();
-    Cursor kept =
-        state.last().position().equals(request.keptPosition()) ? state.last() : state.committed();
+    List<Batch> keptSuffix =
+        SuffixReader.readBatches(node.getLog(), state).stream()
+            .filter(batch -> !batch.getEndCursor().position().isAfter(request.keptPosition()))
+            .toList();
+    Cursor kept = keptSuffix.isEmpty() ? state.committed() : keptSuffix.getLast().getEndCursor();
     if (!kept.position().equals(request.keptPosition()) || request.term() <= node.getTerm()) {
       throw createPlanChangedException(kept.position().value(), request.keptPosition().value());
     }
-    Membership view = createRecoveredView(node, request, kept);
+    Membership view = createRecoveredView(node, request, kept, keptSuffix);
     Voter self = Voter.of(request.membership().findMember(node.getNodeId()).orElseThrow());
     List<Batch> batches = new ArrayList<>();
     Cursor previous = kept;
@@ -142,16 +154,12 @@ public final class ForcedRecovery {
 
   /** Returns the newest known view, with the history of the kept log and of this recovery. */
   private static Membership createRecoveredView(
-      RaftNode node, RecoverRequest request, Cursor kept) {
+      RaftNode node, RecoverRequest request, Cursor kept, List<Batch> keptSuffix) {
     Membership known = request.membership();
     CommitPoint point = node.getLog().getCommitPoint();
     Optional<Membership> logView = point.membership();
-    if (!kept.equals(point.cursor())
-        && node.getLog().readCachedWithSuffix(point.cursor(), Integer.MAX_VALUE).orElse(null)
-            instanceof ChangeLog.ReadResult.Batches(List<Batch> suffix)) {
-      for (Batch batch : suffix) {
-        logView = Optional.ofNullable(batch.findLastMembership().orElse(logView.orElse(null)));
-      }
+    for (Batch batch : keptSuffix) {
+      logView = Optional.ofNullable(batch.findLastMembership().orElse(logView.orElse(null)));
     }
     // A later term can have replaced the kept suffix, and the recovery then discards that term.
     var recovery =
@@ -215,12 +223,17 @@ public final class ForcedRecovery {
       List<Source> sources,
       boolean shouldVerifyTables) {
     Decision decision = chooseSource(membership, responses, sources);
-    return new ReplayCheck(node.getIo(), membership, sources, decision.plan(), shouldVerifyTables)
+    var replayCheck =
+        new ReplayCheck(node.getIo(), membership, sources, decision.plan(), shouldVerifyTables);
+    return replayCheck
         .findProblem()
         .thenCompose(
             problem ->
                 problem.isEmpty()
-                    ? CompletableFuture.completedFuture(decision)
+                    ? new InDoubtCheck(node.getIo(), membership, responses)
+                        .findTransactions(decision.plan(), replayCheck.getAppliedPosition().value())
+                        .thenApply(decision.plan()::withInDoubtTransactions)
+                        .thenApply(plan -> new Decision(plan, decision.highestKnownTerm()))
                     : describeAlternative(
                             node,
                             membership,
@@ -382,7 +395,8 @@ public final class ForcedRecovery {
             PollResult.findCommittedPosition(responses, history).value(),
             missingVoterNodeIds,
             unreachableNodeIds,
-            history != newestHistory);
+            history != newestHistory,
+            /* inDoubtTransactions= */ List.of());
     long maxTerm = sources.stream().mapToLong(other -> other.state().term()).max().orElseThrow();
     return new Decision(plan, Math.max(viewTerm, maxTerm));
   }

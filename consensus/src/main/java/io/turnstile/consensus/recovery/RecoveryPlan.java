@@ -16,6 +16,8 @@ import java.util.List;
  *     data
  * @param discardsEarlierRecovery whether the source's log precedes a known recovery, so that all
  *     commits since that recovery are lost, whatever their positions
+ * @param inDoubtTransactions the kept transactions that a later leader may have refused, in log
+ *     order. Unless there are none, the recovery needs an {@link InDoubtAction}
  */
 public record RecoveryPlan(
     int sourceNodeId,
@@ -23,4 +25,23 @@ public record RecoveryPlan(
     long knownCommittedPosition,
     List<Integer> missingVoterNodeIds,
     List<Integer> unreachableNodeIds,
-    boolean discardsEarlierRecovery) {}
+    boolean discardsEarlierRecovery,
+    List<SuffixTransaction> inDoubtTransactions) {
+  /** Returns the end of the log that a recovery with {@code action} keeps. */
+  public long getKeptPosition(InDoubtAction action) {
+    return action == InDoubtAction.DISCARD && !inDoubtTransactions.isEmpty()
+        ? inDoubtTransactions.getFirst().previousBatchEnd()
+        : keptPosition;
+  }
+
+  RecoveryPlan withInDoubtTransactions(List<SuffixTransaction> transactions) {
+    return new RecoveryPlan(
+        sourceNodeId,
+        keptPosition,
+        knownCommittedPosition,
+        missingVoterNodeIds,
+        unreachableNodeIds,
+        discardsEarlierRecovery,
+        transactions);
+  }
+}

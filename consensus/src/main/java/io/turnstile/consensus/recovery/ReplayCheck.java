@@ -15,6 +15,7 @@ import io.turnstile.runtime.Futures;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,9 @@ final class ReplayCheck {
   /** The shards without a usable copy so far, each with the reasons by node ID. */
   private final TreeMap<Integer, Map<Integer, String>> reasonsByShard = new TreeMap<>();
 
+  /** The position of each shard's last copy that was read. */
+  private final Map<Integer, LogPosition> positionsByShard = new TreeMap<>();
+
   ReplayCheck(
       RaftIo io,
       Membership membership,
@@ -78,6 +82,14 @@ final class ReplayCheck {
       checked = checked.thenCompose(_ -> checkHolder(holder));
     }
     return checked.thenApply(_ -> describeProblem());
+  }
+
+  /**
+   * Returns the highest position of the accepted copies, which is committed although no log need
+   * say so after a crash. Requires that {@link #findProblem} has found none.
+   */
+  LogPosition getAppliedPosition() {
+    return Collections.max(positionsByShard.values());
   }
 
   private Optional<String> describeProblem() {
@@ -120,7 +132,12 @@ final class ReplayCheck {
     return callNode(
             ConsensusProtocol.READ_SHARD_CURSOR,
             new ShardCursorRequest(nodeId, shardIndex, membership.shardCount(), shouldVerifyTables))
-        .thenApply(check -> recordCheck(nodeId, shardIndex, check, "the shard is"));
+        .thenApply(
+            check -> {
+              Optional<Requirement> shard = recordCheck(nodeId, shardIndex, check, "the shard is");
+              shard.ifPresent(found -> positionsByShard.put(shardIndex, found.cursor().position()));
+              return shard;
+            });
   }
 
   /**

@@ -13,6 +13,7 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
 import io.turnstile.log.VoterEligibility;
+import io.turnstile.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,6 +48,7 @@ public final class VoterManager {
 
   private final RaftNode node;
   private final Leader leader;
+  private final Clock clock;
   private final Map<Integer, CompletableFuture<Void>> pendingDemotions = new TreeMap<>();
 
   /** The pending demotions that end without a change if none is possible. */
@@ -63,9 +65,6 @@ public final class VoterManager {
   /** When a node was demoted or failed its promotion. It is then no candidate for a while. */
   private final Map<Integer, Long> exclusionTicks = new TreeMap<>();
 
-  /** Since when each candidate has been one. */
-  private final Map<Integer, Long> candidateTicks = new TreeMap<>();
-
   /** How often each learner has timed out since no change was due, ordered by last timeout. */
   private final SequencedMap<Integer, Integer> learnerTimeoutCounts = new LinkedHashMap<>();
 
@@ -80,9 +79,10 @@ public final class VoterManager {
   private @Nullable RemovalCheck removalCheck;
   private @Nullable Membership lastMembership;
 
-  public VoterManager(RaftNode node, Leader leader) {
+  public VoterManager(RaftNode node, Leader leader, Clock clock) {
     this.node = node;
     this.leader = leader;
+    this.clock = clock;
     leader.setChangeListener(this::completeReplacement);
   }
 
@@ -270,6 +270,7 @@ public final class VoterManager {
 
   private Pool createPool(Membership membership, List<Voter> voters) {
     List<Node> candidates = new ArrayList<>();
+    Set<Integer> establishedNodeIds = new TreeSet<>();
     Set<String> joiningZones = new TreeSet<>();
     for (Member member : membership.members()) {
       boolean isAvailable =
@@ -278,24 +279,15 @@ public final class VoterManager {
       if (isAvailable && VoterEligibility.isCandidate(membership, member)) {
         candidates.add(
             new Node(member.nodeId(), member.descriptor().zone(), Condition.HEALTHY, true));
-        candidateTicks.putIfAbsent(member.nodeId(), node.getTick());
-      } else {
-        candidateTicks.remove(member.nodeId());
-        if (isAvailable
-            && member.isJoining()
-            && VoterEligibility.findRestriction(membership, member).isEmpty()) {
-          joiningZones.add(member.descriptor().zone());
+        if (member.isEstablished(clock.getEpochMicros(), node.getTuning().zoneRebalancing())) {
+          establishedNodeIds.add(member.nodeId());
         }
+      } else if (isAvailable
+          && member.isJoining()
+          && VoterEligibility.findRestriction(membership, member).isEmpty()) {
+        joiningZones.add(member.descriptor().zone());
       }
     }
-    candidateTicks.keySet().removeIf(membership::wasRemoved);
-    Set<Integer> establishedNodeIds = new TreeSet<>();
-    candidateTicks.forEach(
-        (nodeId, tick) -> {
-          if (node.hasElapsed(tick, node.getTuning().zoneRebalancing())) {
-            establishedNodeIds.add(nodeId);
-          }
-        });
     learnerTimeoutCounts.keySet().removeIf(membership::wasRemoved);
     return new Pool(
         candidates, establishedNodeIds, joiningZones, List.copyOf(learnerTimeoutCounts.keySet()));

@@ -1,6 +1,7 @@
 package io.turnstile.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.ClusterVersion;
@@ -68,7 +69,10 @@ public record NodeRoutes(
   public record ConfirmedDisks(List<Integer> confirmedNodeIds) {}
 
   /** The body of {@code POST /recover}. Without a position, the node only returns the plan. */
-  public record RecoverRequest(@Nullable Long acceptedPosition, @Nullable Boolean skipTableCheck) {}
+  public record RecoverRequest(
+      @Nullable Long acceptedPosition,
+      @Nullable InDoubtAction inDoubt,
+      @Nullable Boolean skipTableCheck) {}
 
   /** The body of {@code POST /finalize-upgrade}, and its response. */
   public record FinalizeRequest(int clusterVersion) {}
@@ -224,7 +228,8 @@ public record NodeRoutes(
     boolean shouldVerifyTables = !Objects.requireNonNullElse(request.skipTableCheck(), false);
     return acceptedPosition == null
         ? consensus.planRecovery(shouldVerifyTables)
-        : consensus.executeRecovery(acceptedPosition, shouldVerifyTables);
+        : consensus.executeRecovery(
+            acceptedPosition, Optional.ofNullable(request.inDoubt()), shouldVerifyTables);
   }
 
   private CompletableFuture<UpgradeStatus> collectUpgradeStatus() {

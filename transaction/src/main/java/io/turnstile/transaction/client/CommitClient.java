@@ -1,5 +1,6 @@
 package io.turnstile.transaction.client;
 
+import io.turnstile.consensus.recovery.InDoubtProtocol;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
@@ -128,6 +129,18 @@ public final class CommitClient implements SessionClient.Listener {
   }
 
   public void start() {
+    context
+        .network()
+        .register(
+            InDoubtProtocol.ASK_ORIGIN,
+            context.eventLoop(),
+            _ ->
+                CompletableFuture.completedFuture(
+                    new InDoubtProtocol.OriginState(
+                        nodeStart.nodeId(),
+                        nodeStart.incarnation(),
+                        sessionTerm,
+                        quorumCommits.getCommittedPosition())));
     context.eventLoop().execute(sessionClient::start);
     context.eventLoop().scheduleRepeatedly(Duration.ofSeconds(1), this::expireOperations);
   }

@@ -65,6 +65,10 @@ final class QuorumCommits {
   private long term;
   private long committedPosition;
   private long earlyPosition;
+
+  /** The end of what this node has counted on a majority in the session's term. */
+  private long acknowledgedPosition;
+
   private int decisionCount;
   private int fallbackCount;
 
@@ -77,12 +81,18 @@ final class QuorumCommits {
   void startSession(long sessionTerm) {
     term = sessionTerm;
     committedPosition = 0;
+    acknowledgedPosition = 0;
     setFollowers(List.of());
   }
 
   /** Positions ascend within a session. {@link #handleProgress} of the same response follows. */
   void addCommit(PendingOperation pending, long position) {
     commits.addLast(new SyncedCommit(pending, position));
+  }
+
+  /** Returns a committed position that covers each commit acknowledged in this session. */
+  LogPosition getCommittedPosition() {
+    return new LogPosition(Math.max(committedPosition, acknowledgedPosition));
   }
 
   boolean isEmpty() {
@@ -128,6 +138,7 @@ final class QuorumCommits {
     long endPosition = Math.max(committedPosition, quorumPosition);
     // A follower then publishes the batches without waiting for the leader's next append.
     long countedPosition = Math.min(quorumPosition, earlyPosition);
+    acknowledgedPosition = Math.max(acknowledgedPosition, countedPosition);
     if (countedPosition >= commits.getFirst().position() && followerNodeIds.contains(nodeId)) {
       context.onQuorumCommit().accept(new EntryId(term, new LogPosition(countedPosition)));
     }
