@@ -98,6 +98,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Traffic for new replicas, and a drain without errors](load-balancing.md)
 - [Reloading users and certificates](secrets-reload.md)
 - [The dashboard's health line and stale figures](dashboard.md)
+- [One streaming operator for row locks](streaming-locks.md)
+- [Validating the end of a `SKIP LOCKED` result](skip-locked-phantoms.md)
 - [Advisory locks](advisory-locks.md)
 - [A lost explicit lock fails the commit](lock-epochs.md)
 - [Time zone rules are cluster data](time-zone-rules.md)

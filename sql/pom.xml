@@ -40,7 +40,7 @@
   </dependencies>
   <build>
     <plugins>
-      <!-- The protocol's tests use the same in-memory transactions. -->
+      <!-- The protocol's tests use the same in-process node. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
@@ -53,7 +53,9 @@
               <!-- Maven resolves the jar even if it skips the tests. -->
               <skip>false</skip>
               <includes>
-                <include>**/InMemoryTransactionManager*</include>
+                <include>**/LoopbackNode*</include>
+                <include>**/MemoryReplica*</include>
+                <include>**/TestTransactionManager*</include>
               </includes>
             </configuration>
           </execution>

@@ -2,9 +2,7 @@ package io.turnstile.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import io.turnstile.workload.Tasks;
 import java.io.StringReader;
@@ -86,7 +84,7 @@ final class MemoryLimitTest {
   }
 
   @Test
-  void stagesLargeTransactionBesideLockingCursorsWithALimit() throws Exception {
+  void stagesLargeTransactionBesideExhaustedLockingCursors() throws Exception {
     try (Connection connection = testCluster.connect(testCluster.start(1).getNode(0))) {
       Queries.execute(connection, "CREATE TABLE document (id int PRIMARY KEY, body text)");
       Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY)");
@@ -96,11 +94,10 @@ final class MemoryLimitTest {
         Queries.execute(
             connection,
             "DECLARE c" + id + " CURSOR FOR SELECT id FROM seat ORDER BY id LIMIT 2 FOR UPDATE");
-        assertThat(Queries.queryLong(connection, "FETCH 1 c" + id)).isOne();
+        Queries.execute(connection, (id == 11 ? "MOVE 1 c" : "MOVE ALL c") + id);
         Queries.execute(
             connection, "INSERT INTO document VALUES (" + id + ", repeat('x', 500000))");
       }
-      assertThat(Queries.queryLong(connection, "FETCH 1 c10")).isEqualTo(2);
 
       Queries.execute(connection, "DELETE FROM seat WHERE id = 2");
       assertThat(Queries.queryLong(connection, "FETCH 1 c11")).isEqualTo(3);
@@ -108,7 +105,7 @@ final class MemoryLimitTest {
   }
 
   @Test
-  void lockingCursorWithoutItsSavepointReplacesOnlyItsSpareRows() throws Exception {
+  void lockingCursorReplacesChangedRowsBesideLargeWrites() throws Exception {
     try (Connection connection = testCluster.connect(testCluster.start(1).getNode(0))) {
       Queries.execute(connection, "CREATE TABLE document (id int PRIMARY KEY, body text)");
       Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY)");
@@ -127,10 +124,7 @@ final class MemoryLimitTest {
 
       Queries.execute(connection, "DELETE FROM seat WHERE id < 2000");
       assertThat(Queries.queryLong(connection, "FETCH ALL c10")).isEqualTo(2000);
-      KnownIssue.expectFailure(
-          () ->
-              assertThatCode(() -> Queries.queryLong(connection, "FETCH 1 c11"))
-                  .doesNotThrowAnyException());
+      assertThat(Queries.queryLong(connection, "FETCH 1 c11")).isEqualTo(2000);
     }
   }
 

@@ -5,7 +5,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.StatementDescription;
-import io.turnstile.sql.WriteBoundary;
+import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
@@ -45,7 +45,6 @@ final class ExtendedQueryHandler {
     final FormatCodes resultFormats;
     final long savepointNumber;
     @Nullable Portal portal;
-    @Nullable WriteBoundary writeBoundary;
     boolean isStarting;
     boolean isComplete;
 
@@ -66,13 +65,6 @@ final class ExtendedQueryHandler {
     @Override
     void onReleased() {
       statements.release(statement);
-    }
-
-    void releaseWriteBoundary() {
-      if (writeBoundary != null) {
-        writeBoundary.release();
-        writeBoundary = null;
-      }
     }
   }
 
@@ -196,29 +188,17 @@ final class ExtendedQueryHandler {
   void startBoundQueries() {
     for (String name : portals.getNames()) {
       BoundStatement bound = portals.get(name, SqlState.INVALID_CURSOR_NAME);
-      if (bound.portal != null || bound.isStarting) {
-        continue;
-      }
-      if (bound.command.isPlainQuery()) {
-        bound.portal = session.startWithoutRows(bound.command, bound.parameters);
-      } else if (bound.command.isQuery() && bound.writeBoundary == null) {
-        bound.writeBoundary = session.createWriteBoundary();
+      if (bound.portal == null && !bound.isStarting && bound.command.isQuery()) {
+        startPortal(bound, () -> session.startWithoutRows(bound.command, bound.parameters));
       }
     }
   }
 
-  private Portal startPortal(BoundStatement bound, boolean hasRowLimit, Supplier<Portal> start) {
+  private Portal startPortal(BoundStatement bound, Supplier<Portal> start) {
     bound.isStarting = true;
     try {
-      Portal portal =
-          session.startBoundPortal(
-              bound.savepointNumber,
-              () ->
-                  session.startWithinBoundary(
-                      bound.writeBoundary,
-                      hasRowLimit ? () -> session.startForFetching(start) : start));
-      bound.releaseWriteBoundary();
-      return portal;
+      bound.portal = session.startBoundPortal(bound.savepointNumber, start);
+      return bound.portal;
     } finally {
       bound.isStarting = false;
     }
@@ -233,7 +213,8 @@ final class ExtendedQueryHandler {
     if (bound.portal == null) {
       bound.portal =
           startPortal(
-              bound, true, () -> session.startPortal(bound.command, bound.parameters, false));
+              bound,
+              () -> session.startPortal(bound.command, bound.parameters, false, maxRowCount));
     }
     bound.portal.prepareFetch(maxRowCount);
     long rowCount = 0;
@@ -253,20 +234,19 @@ final class ExtendedQueryHandler {
     BoundStatement bound = portals.get(reader.readString(), SqlState.INVALID_CURSOR_NAME);
     int maxRowCount = reader.readInt();
     reader.expectEnd();
+    long rowLimit = maxRowCount > 0 ? maxRowCount : StatementResult.ALL_ROWS;
     Portal portal = bound.portal;
     boolean isResumed = portal != null;
     if (portal == null) {
-      Supplier<Portal> start = () -> session.execute(bound.command, bound.parameters, isSyncNext);
-      portal = startPortal(bound, maxRowCount > 0, start);
-      bound.portal = portal;
+      portal =
+          startPortal(
+              bound, () -> session.execute(bound.command, bound.parameters, isSyncNext, rowLimit));
     } else {
       session.enterTransaction(bound.command);
     }
     long rowCount = 0;
     if (!bound.isComplete || !bound.command.returnsRows()) {
-      rowCount =
-          rowSender.sendRows(
-              portal, bound.resultFormats, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
+      rowCount = rowSender.sendRows(portal, bound.resultFormats, rowLimit);
     }
     if (maxRowCount > 0 && rowCount == maxRowCount) {
       portal.suspend();
@@ -431,7 +411,7 @@ final class ExtendedQueryHandler {
     if (removed == null) {
       return;
     }
-    removed.releaseWriteBoundary();
+
     if (removed.portal != null) {
       removed.portal.close();
     }

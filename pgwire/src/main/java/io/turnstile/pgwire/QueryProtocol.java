@@ -4,6 +4,7 @@ import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.session.ClientConnection;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
@@ -224,10 +225,11 @@ final class QueryProtocol implements ClientConnection {
   private void executeSimpleStatement(PreparedCommand command, boolean isLast) {
     extendedQueries.removeUnnamedObjects();
     String commandTag;
-    try (Portal portal = session.execute(command, NO_PARAMETERS, isLast)) {
+    try (Portal portal =
+        session.execute(command, NO_PARAMETERS, isLast, StatementResult.ALL_ROWS)) {
       if (command.returnsRows()) {
         writer.writeRowDescription(portal.getColumns(), FormatCodes.ALL_TEXT);
-        rowSender.sendRows(portal, FormatCodes.ALL_TEXT, Long.MAX_VALUE);
+        rowSender.sendRows(portal, FormatCodes.ALL_TEXT, StatementResult.ALL_ROWS);
       }
       commandTag = portal.getCommandTag();
     }

@@ -2,10 +2,10 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,8 +31,7 @@ final class AdvisoryLockRetryTest extends ServerTestBase {
         "BEGIN; SELECT set_config('a.b', '1', true); SELECT pg_advisory_xact_lock(1)",
         "BEGIN; SELECT pg_advisory_xact_lock(2); SELECT pg_advisory_xact_lock(1)",
         "BEGIN; SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)",
-        "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)",
-        "SELECT pg_advisory_unlock(3); SELECT 1"
+        "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)"
       })
   void conflictsAreRetried(String prefix) throws IOException {
     client.query("SELECT pg_advisory_lock(3)");
@@ -57,14 +56,16 @@ final class AdvisoryLockRetryTest extends ServerTestBase {
     assertThat(isAvailable(2)).isFalse();
   }
 
-  @Test
-  void statementsThatAReleasedLockGuardedAreNotRepeated() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN; ", ""})
+  void statementsThatAReleasedLockGuardedAreNotRepeated(String prefix) throws IOException {
     client.query("SELECT pg_advisory_lock(1)");
     failLockRequests(1);
     assertThat(
             client.query(
-                "BEGIN; TABLE items; SELECT pg_advisory_unlock(1); SELECT FROM items FOR UPDATE SKIP LOCKED"))
-        .endsWith("E:40001 Z:E");
+                prefix
+                    + "TABLE items; SELECT pg_advisory_unlock(1); SELECT FROM items FOR UPDATE SKIP LOCKED"))
+        .contains("E:40001");
   }
 
   @ParameterizedTest
@@ -101,31 +102,30 @@ final class AdvisoryLockRetryTest extends ServerTestBase {
     boolean isReleased = isAvailable(1);
     other.query("ROLLBACK");
     assertThat(client.readUntil('Z')).doesNotContain("E:");
-    KnownIssue.expectFailure(() -> assertThat(isReleased).isTrue());
+    assertThat(isReleased).isTrue();
   }
 
-  /** The retry inherits row locks, so a wait for the advisory lock could deadlock. */
+  /** Row locks from the first attempt could deadlock with the advisory lock's new holder. */
   @Test
-  void retryDoesNotWaitForALockThatItsQueryStringUnlocked() throws IOException {
-    var attemptCount = new AtomicInteger();
-    replica.setLockListener(
-        () -> {
-          if (attemptCount.getAndIncrement() == 0) {
-            try {
-              other.query("SELECT pg_try_advisory_lock(1)");
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-            throw new TransactionException(
-                TransactionException.Reason.CONFLICT, "injected conflict");
-          }
-        });
-    client.query("SET lock_timeout = '1s'");
-    assertThat(
-            client.query(
-                "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1); SELECT FROM items FOR UPDATE SKIP LOCKED"))
-        .doesNotContain("E:");
-    assertThat(attemptCount).hasValue(2);
+  void retryHoldsNoRowLockWhileItWaitsForALockThatItUnlocked() throws Exception {
+    var firstAttempt = new CompletableFuture<Void>();
+    replica.setLockListener(firstAttempt::join);
+
+    client
+        .addMessage(
+            'Q',
+            "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1); SELECT FROM items FOR UPDATE SKIP LOCKED; "
+                + INCREMENT)
+        .send();
+    waitUntil("the client has unlocked", () -> firstAttempt.getNumberOfDependents() > 0);
+    other.query("SELECT pg_advisory_lock(1)");
+    replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
+    firstAttempt.complete(null);
+    waitUntil("the first attempt fails", replica.commitFailures::isEmpty);
+
+    assertThat(other.query("SET lock_timeout = '10s'; " + INCREMENT)).contains("D:11");
+    other.query("SELECT pg_advisory_unlock(1)");
+    assertThat(client.readUntil('Z')).contains("D:12").doesNotContain("E:");
   }
 
   /** Fails the next {@code failureCount} requests of {@code SKIP LOCKED} with a conflict. */

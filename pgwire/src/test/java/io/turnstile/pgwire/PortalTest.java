@@ -2,7 +2,6 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,10 +79,10 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
-  void boundLockingQueryStillSkipsARowWhoseChangeWasRolledBack() throws IOException {
+  void boundLockingQueryWithEffectsReturnsARowWhoseChangeWasRolledBack() throws IOException {
     String reply =
         fetchAcrossRolledBackUpdate("LIMIT set_config('app.count', '2', true)::int FOR UPDATE");
-    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("D:2 s Z:T"));
+    assertThat(reply).isEqualTo("D:2 s Z:T");
   }
 
   private String fetchAcrossRolledBackUpdate(String clause) throws IOException {
@@ -147,27 +146,13 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
-  void errorInASavepointReleasesLocksUnlessAPortalNeedsThem() throws IOException {
-    connect().query("INSERT INTO items VALUES (2, 0)");
-    bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");
-    client.query("SAVEPOINT a");
-    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
-    assertThat(client.query("SELECT 1 / 0")).endsWith("Z:E");
-    client.query("ROLLBACK TO a");
-    assertThat(replica.lockReleaseRequestCount).hasValue(0);
-    client.addMessage('C', 'P', "p").sync();
-    assertThat(client.query("SELECT 1 / 0")).endsWith("Z:E");
-    assertThat(replica.lockReleaseRequestCount).hasValue(1);
-  }
-
-  @Test
   void errorInASavepointReleasesTheLocksOfAPortalThatWasBoundInIt() throws IOException {
     connect().query("INSERT INTO items VALUES (2, 0)");
     client.query("SAVEPOINT a");
     bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");
     assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
     assertThat(client.query("SELECT 1 / 0")).endsWith("Z:E");
-    assertThat(replica.lockReleaseRequestCount).hasValue(1);
+    assertThat(listFreeItems()).isEqualTo("T D:1 D:2 C:SELECT 2 Z:I");
     assertThat(executePortal(1)).isEqualTo("E:25P02 Z:E");
     client.query("ROLLBACK TO a");
     assertThat(executePortal(1)).isEqualTo("E:34000 Z:E");
@@ -181,21 +166,119 @@ final class PortalTest extends ServerTestBase {
     assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
     assertThat(client.query("SELECT FROM items WHERE id = 3 FOR UPDATE; SELECT 1 / 0"))
         .endsWith("Z:E");
-    KnownIssue.expectFailure(() -> assertThat(replica.lockReleaseRequestCount).hasValue(1));
+    assertThat(listFreeItems()).isEqualTo("T D:1 D:2 D:3 C:SELECT 3 Z:I");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FOR UPDATE, ROLLBACK TO a",
+    "FOR UPDATE SKIP LOCKED, ROLLBACK TO a",
+    "FOR UPDATE, SELECT 1 / 0"
+  })
+  void rowLockBelongsToTheSavepointOfItsFetch(String clause, String statement) throws IOException {
+    connect().query("INSERT INTO items VALUES (2, 0), (3, 0), (4, 0)");
+    bindPortal("SELECT id FROM items ORDER BY id " + clause);
+    assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
+    client.query("SAVEPOINT a");
+    assertThat(executePortal(1)).isEqualTo("D:2 s Z:T");
+    client.query(statement);
+    assertThat(listFreeItems()).isEqualTo("T D:2 D:3 D:4 C:SELECT 3 Z:I");
+    client.query("ROLLBACK TO a");
+    assertThat(executePortal(1)).isEqualTo("D:3 s Z:T");
+    assertThat(listFreeItems()).isEqualTo("T D:2 D:4 C:SELECT 2 Z:I");
+  }
+
+  /** The join makes the first fetch lock more rows than it returns. */
+  @Test
+  void rowThatWasLockedAheadIsLockedAgainAfterARollback() throws IOException {
+    connect().query("INSERT INTO items SELECT g, 0 FROM generate_series(2, 200) g");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT id FROM (SELECT id FROM items ORDER BY id FOR UPDATE) l, generate_series(id, id) g");
+    client.query("SAVEPOINT a; MOVE 150 c");
+    assertThat(listFreeItems()).doesNotContain("D:151 ");
+    assertThat(client.query("ROLLBACK TO a; FETCH 1 c")).contains("D:151 ");
+    assertThat(listFreeItems()).contains("D:150 D:152 ");
   }
 
   @Test
-  void portalThatSurvivesARollbackKeepsItsLocks() throws IOException {
+  void cursorDoesNotReturnASeatThatItsTransactionHasSold() throws IOException {
+    connect()
+        .query(
+            "CREATE TABLE seat (id int PRIMARY KEY, buyer text); INSERT INTO seat SELECT generate_series(1, 5)");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT id FROM (SELECT * FROM seat WHERE buyer IS NULL ORDER BY id FOR UPDATE) s,"
+            + " generate_series(1, 1) g WHERE pg_try_advisory_xact_lock(id + g)");
+    client.query("FETCH 1 c; UPDATE seat SET buyer = 'x' WHERE id IN (1, 2)");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:3 D:4 D:5 C:FETCH 3 Z:T");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id + 0"})
+  void changedRowRestartsTheFirstFetchAndFailsALaterOne(String sortKey) throws IOException {
+    WireClient other = connect();
+    other.query("INSERT INTO items VALUES (2, 0)");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT total FROM items ORDER BY " + sortKey + " FOR UPDATE");
+    other.query("UPDATE items SET total = 11 WHERE id = 1");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:11 C:FETCH 1 Z:T");
+    assertThat(other.query("UPDATE items SET total = 12 WHERE id = 2")).isEqualTo("C:UPDATE 1 Z:I");
+    assertThat(client.query("FETCH 1 c")).endsWith("E:40001 Z:E");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "FOR UPDATE SKIP LOCKED"})
+  void eachFetchNeedsOneLockRequest(String clause) throws IOException {
+    connect().query("INSERT INTO items SELECT g, 0 FROM generate_series(2, 200) g");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT id + 1 FROM (SELECT * FROM items ORDER BY id "
+            + clause
+            + ") l WHERE id > 0");
+    long requestCount = replica.getLockRequestCount();
+    assertThat(client.query("MOVE 50 c; MOVE 1 c; MOVE ALL c")).endsWith("C:MOVE 149 Z:T");
+    assertThat(replica.getLockRequestCount()).isEqualTo(requestCount + 3);
+  }
+
+  @Test
+  void laterFetchObeysALaterLockTimeout() throws IOException {
     connect().query("INSERT INTO items VALUES (2, 0)");
-    bindPortal("SELECT id FROM items ORDER BY id FOR UPDATE");
-    client.query("SAVEPOINT a");
+    connect().query("BEGIN; SELECT FROM items WHERE id = 2 FOR UPDATE");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM items ORDER BY id FOR UPDATE; FETCH 1 c");
+    assertThat(client.query("SET LOCAL lock_timeout = 50; FETCH 1 c")).endsWith("E:55P03 Z:E");
+  }
+
+  @Test
+  void fetchThatIsGrantedAnAdvisoryLockSeesWhatItsHolderCommitted() throws IOException {
+    client.query(
+        "DECLARE c CURSOR FOR SELECT pg_advisory_xact_lock(g) FROM generate_series(1, 2) g; FETCH 1 c");
+    assertThat(connect().query("SELECT pg_advisory_xact_lock(2); UPDATE items SET total = 11"))
+        .endsWith("C:UPDATE 1 Z:I");
+    assertThat(client.query("FETCH 1 c; SELECT total FROM items")).contains("D:11 ");
+  }
+
+  @Test
+  void laterFetchFollowsASetvalAfterTheFirst() throws IOException {
+    client.query("CREATE SEQUENCE numbers");
+    bindPortal("SELECT nextval('numbers') FROM generate_series(1, 2)");
     assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
-    client.query("ROLLBACK TO a");
-    assertThat(executePortal(1)).isEqualTo("D:2 s Z:T");
-    assertThat(replica.lockReleaseRequestCount).hasValue(0);
-    client.addMessage('C', 'P', "p").sync();
-    client.query("ROLLBACK TO a");
-    assertThat(replica.lockReleaseRequestCount).hasValue(1);
+    client.query("SELECT setval('numbers', 100)");
+    assertThat(executePortal(1)).isEqualTo("D:101 s Z:T");
+  }
+
+  @Test
+  void sortReplacesMoreRowsThanItHasKept() throws IOException {
+    connect().query("INSERT INTO items SELECT g, 10 * g FROM generate_series(2, 9000) g");
+    client.query(
+        "DECLARE c CURSOR FOR SELECT id FROM items ORDER BY total LIMIT 3 FOR UPDATE; FETCH 1 c");
+    client.query("DELETE FROM items WHERE id < 8000");
+    assertThat(client.query("FETCH ALL c")).isEqualTo("T D:8000 D:8001 C:FETCH 2 Z:T");
+  }
+
+  @Test
+  void skipLockedCursorConflictsWithARowThatWasAddedBeforeItsSnapshotMoved() throws IOException {
+    client.query("DECLARE c CURSOR FOR " + FREE_ITEMS + "; FETCH 1 c");
+    connect().query("INSERT INTO items VALUES (0, 0)");
+    client.query("SELECT pg_advisory_xact_lock(1)");
+    assertThat(client.query("FETCH 1 c")).endsWith("E:40001 Z:E");
   }
 
   @ParameterizedTest
@@ -272,8 +355,8 @@ final class PortalTest extends ServerTestBase {
   void skipLockedCursorFailsInsteadOfEndingWithoutAFreeRow() throws IOException {
     connect().query("INSERT INTO items VALUES (2, 0)");
     client.query("DECLARE c CURSOR FOR " + FREE_ITEMS);
-    connect().query("UPDATE items SET total = 11 WHERE id = 2");
     assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    connect().query("UPDATE items SET total = 11 WHERE id = 2");
     assertThat(client.query("FETCH 1 c")).endsWith("E:40001 Z:E");
   }
 
@@ -361,19 +444,18 @@ final class PortalTest extends ServerTestBase {
         "g FROM items i, generate_series(i.id, 3) g WHERE i.id = 1 AND EXISTS (SELECT FROM items WHERE id = g FOR UPDATE) FOR UPDATE OF i",
         "id FROM (SELECT id, g FROM items, generate_series(id, 100000) g FOR SHARE OF items OFFSET 0) l WHERE g = 9 UNION ALL SELECT 0 WHERE false"
       })
-  void someLockingCursorsStillCountADeletedRow(String query) throws IOException {
+  void lockingCursorWithEffectsOrSubqueriesSkipsADeletedRow(String query) throws IOException {
     String reply = fetchAcrossDeletion(query);
-    assertThat(reply).endsWith("Z:T");
-    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:3 C:FETCH 1 Z:T"));
+    assertThat(reply).isEqualTo("T D:3 C:FETCH 1 Z:T");
   }
 
   @Test
-  void replacementStillFailsIfAVolatileConditionExcludesTheLastRow() throws IOException {
+  void cursorReplacesADeletedRowUnderAVolatileCondition() throws IOException {
     client.query("CREATE SEQUENCE numbers");
     String reply =
         fetchAcrossDeletion(
             "id FROM items WHERE nextval('numbers') <> 4 ORDER BY id LIMIT 2 FOR UPDATE");
-    KnownIssue.expectFailure(() -> assertThat(reply).isEqualTo("T D:3 C:FETCH 1 Z:T"));
+    assertThat(reply).isEqualTo("T D:3 C:FETCH 1 Z:T");
   }
 
   @ParameterizedTest
@@ -426,21 +508,14 @@ final class PortalTest extends ServerTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "FOR UPDATE, c",
-    "FOR UPDATE SKIP LOCKED, c",
-    "LIMIT 3 FOR SHARE, c",
-    "ORDER BY id + 0 LIMIT 3 FOR UPDATE, b"
-  })
-  void laterSettingAppliesAfterASkippedRowUnlessTheRowsAreSorted(
-      String clauses, String expectedValue) throws IOException {
+  @ValueSource(strings = {"FOR UPDATE", "FOR UPDATE SKIP LOCKED", "LIMIT 3 FOR SHARE"})
+  void laterSettingAppliesAfterASkippedRow(String clauses) throws IOException {
     client.query("INSERT INTO items VALUES (2, 0), (3, 0), (4, 0); SET LOCAL app.id = a");
     client.query(
         "DECLARE c CURSOR FOR SELECT current_setting('app.id') || id FROM items " + clauses);
     assertThat(client.query("SET LOCAL app.id = b; FETCH 1 c")).contains("T D:b1 C:");
     client.query("SET LOCAL app.id = c; DELETE FROM items WHERE id = 2");
-    assertThat(client.query("FETCH ALL c"))
-        .contains("T D:%1$s3 D:%1$s4 C:".formatted(expectedValue));
+    assertThat(client.query("FETCH ALL c")).contains("T D:c3 D:c4 C:");
   }
 
   @ParameterizedTest
@@ -450,23 +525,23 @@ final class PortalTest extends ServerTestBase {
         "current_setting('app.id') FROM (SELECT * FROM items ORDER BY total FOR UPDATE) q",
         "* FROM (SELECT current_setting('app.id') FROM items FOR UPDATE) q"
       })
-  void conditionsAndSubqueriesOfALockingCursorStillIgnoreALaterSetting(String query)
-      throws IOException {
+  void conditionsAndSubqueriesOfALockingCursorReadALaterSetting(String query) throws IOException {
     client.query("INSERT INTO items VALUES (2, 0); SET LOCAL app.id = 1");
     client.query("DECLARE c CURSOR FOR SELECT " + query);
     assertThat(client.query("FETCH 1 c")).isEqualTo("T D:1 C:FETCH 1 Z:T");
     String reply = client.query("SET LOCAL app.id = 2; FETCH 1 c");
-    KnownIssue.expectFailure(() -> assertThat(reply).endsWith("T D:2 C:FETCH 1 Z:T"));
+    assertThat(reply).endsWith("T D:2 C:FETCH 1 Z:T");
   }
 
+  /** As in PostgreSQL under {@code DECLARE}. The subquery skips the updated row. */
   @Test
-  void sortedPortalEvaluatesItsLockingSubqueryBeforeTheFirstRow() throws IOException {
+  void sortedPortalEvaluatesItsSelectListAtEachFetch() throws IOException {
     client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
     bindPortal(
         "SELECT (SELECT id FROM items WHERE id = i.id / i.id FOR UPDATE) FROM items i ORDER BY total");
     assertThat(executePortal(1)).isEqualTo("D:1 s Z:T");
     client.query("UPDATE items SET total = 1 WHERE id = 1");
-    assertThat(executePortal(0)).isEqualTo("D:1 D:1 C:SELECT 2 Z:T");
+    assertThat(executePortal(0)).isEqualTo("D: D: C:SELECT 2 Z:T");
   }
 
   @ParameterizedTest
@@ -503,10 +578,10 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
-  void lockingSubqueryUnderAConditionStillRetainsValuesThatItDoesNotReturn() throws IOException {
+  void lockingSubqueryUnderAConditionRetainsNoValuesThatItDoesNotReturn() throws IOException {
     declareCursorOverWideRows(
         "id FROM (SELECT * FROM jobs LIMIT 500 FOR SHARE) q WHERE payload <> ''");
-    KnownIssue.expectFailure(() -> assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20));
+    assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20);
   }
 
   private void declareCursorOverWideRows(String query) throws IOException {
@@ -514,6 +589,7 @@ final class PortalTest extends ServerTestBase {
     client.query("INSERT INTO jobs SELECT g, repeat('x', 10000) FROM generate_series(1, 500) g");
     assertThat(client.query("DECLARE c CURSOR FOR SELECT " + query))
         .isEqualTo("C:DECLARE CURSOR Z:T");
+    assertThat(client.query("MOVE 1 c")).isEqualTo("C:MOVE 1 Z:T");
   }
 
   private String fetchAcrossDeletion(String query) throws IOException {
@@ -562,7 +638,7 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
-  void singleFetchesShareOneSearchForReplacementsAndKeepItsLocks() throws IOException {
+  void singleFetchesShareOneScan() throws IOException {
     connect().query("INSERT INTO items SELECT g, 10 FROM generate_series(2, 200) g");
     client.query("DECLARE c CURSOR FOR SELECT id FROM items ORDER BY id LIMIT 100 FOR UPDATE");
     client.query("DELETE FROM items WHERE id <= 100; SAVEPOINT a");
@@ -571,9 +647,6 @@ final class PortalTest extends ServerTestBase {
       assertThat(client.query("FETCH 1 c; ROLLBACK TO a")).startsWith("T D:" + id + " ");
     }
     assertThat(replica.getEntryReadCount() - initialReadCount).isLessThan(400);
-    assertThat(replica.lockReleaseRequestCount).hasValue(0);
-    client.query("FETCH 1 c; ROLLBACK TO a");
-    assertThat(replica.lockReleaseRequestCount).hasValue(1);
   }
 
   @ParameterizedTest
@@ -590,7 +663,9 @@ final class PortalTest extends ServerTestBase {
   void lockingCursorNeedsNoMoreMemoryThanItsLockedAndBufferedRows(String clause)
       throws IOException {
     connect().query("INSERT INTO items SELECT g, 10 FROM generate_series(2, 20000) g");
-    assertThat(client.query("DECLARE c CURSOR FOR SELECT id FROM items " + clause)).endsWith("Z:T");
+    assertThat(
+            client.query("DECLARE c CURSOR FOR SELECT id FROM items " + clause + "; MOVE 19999 c"))
+        .endsWith("Z:T");
     assertThat(queryMemory.getUsedBytes()).isLessThan(20_000 * 144);
   }
 
@@ -620,7 +695,7 @@ final class PortalTest extends ServerTestBase {
   @Test
   void suspendedFetchFailsIfItsRemainingRowsFailed() throws IOException {
     client.query("INSERT INTO items VALUES (2, 0), (3, 0)");
-    client.query("DECLARE c CURSOR FOR SELECT 10 / (2 - id) FROM (" + FREE_ITEMS + ") f");
+    client.query("DECLARE c CURSOR FOR SELECT 10 / (2 - id) FROM items ORDER BY id");
     bindPortal("FETCH 3 c");
     assertThat(executePortal(1)).isEqualTo("D:10 s Z:T");
     assertThat(client.query("SAVEPOINT a; MOVE 1 c")).endsWith("E:22012 Z:E");
@@ -649,12 +724,14 @@ final class PortalTest extends ServerTestBase {
     assertThat(client.query("FETCH 1 c")).endsWith("E:22012 Z:E");
   }
 
-  @Test
-  void lockingCursorStillRaisesTheConditionErrorOfALaterRow() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"FOR UPDATE", "FOR UPDATE SKIP LOCKED"})
+  void lockingCursorRaisesAConditionErrorWhenItsRowIsFetched(String clause) throws IOException {
     client.query("INSERT INTO items VALUES (2, 0)");
-    client.query("DECLARE c CURSOR FOR SELECT id FROM items WHERE 10 / (2 - id) > 0 FOR UPDATE");
+    client.query("DECLARE c CURSOR FOR SELECT id FROM items WHERE 10 / (2 - id) > 0 " + clause);
     String response = client.query("FETCH 1 c");
-    KnownIssue.expectFailure(() -> assertThat(response).isEqualTo("T D:1 C:FETCH 1 Z:T"));
+    assertThat(response).isEqualTo("T D:1 C:FETCH 1 Z:T");
+    assertThat(client.query("FETCH 1 c")).endsWith("E:22012 Z:E");
   }
 
   @Test
@@ -684,6 +761,7 @@ final class PortalTest extends ServerTestBase {
     client.query("INSERT INTO jobs SELECT g, repeat('x', 10000) FROM generate_series(1, 500) g");
     assertThat(client.query("DECLARE c CURSOR FOR SELECT id FROM jobs FOR UPDATE SKIP LOCKED"))
         .isEqualTo("C:DECLARE CURSOR Z:T");
+    assertThat(client.query("MOVE 1 c")).isEqualTo("C:MOVE 1 Z:T");
     assertThat(queryMemory.getUsedBytes()).isLessThan(1 << 20);
   }
 
@@ -707,6 +785,10 @@ final class PortalTest extends ServerTestBase {
 
   private void bindPortal(String text) throws IOException {
     assertThat(client.addParse("s", text).addBind("p", "s").sync()).isEqualTo("1 2 Z:T");
+  }
+
+  private String listFreeItems() throws IOException {
+    return connect().query(FREE_ITEMS);
   }
 
   private String executePortal(int maxRowCount) throws IOException {

@@ -3,8 +3,8 @@ package io.turnstile.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.runtime.MemoryBudget;
-import io.turnstile.sql.InMemoryTransactionManager;
 import io.turnstile.sql.SqlEngine;
+import io.turnstile.sql.TestTransactionManager;
 import io.turnstile.sql.session.ClientConnection;
 import io.turnstile.sql.session.Role;
 import io.turnstile.sql.session.SessionFactory;
@@ -14,12 +14,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Output that was retained for a retry counts toward the budget until the socket has taken it. */
 final class RetainedOutputTest {
+  @AutoClose private final TestTransactionManager replica = new TestTransactionManager();
   private static final String LARGE_QUERY =
       "SELECT repeat('x', 1000) FROM generate_series(1, 3000)";
 
@@ -109,7 +111,7 @@ final class RetainedOutputTest {
   }
 
   private QueryProtocol runQuery(String text) throws Exception {
-    var replica = new InMemoryTransactionManager();
+
     var sessions = new SessionFactory(new SqlEngine(replica, queryBudget), replica);
     var decoder = new MessageDecoder(budget);
     decoder.endStartup();

@@ -274,11 +274,13 @@ final class RetryTest extends ServerTestBase {
     commitAfterFreezing("UPDATE items SET total = 20");
     assertThat(client.query("SELECT total FROM items")).contains("D:20");
     client.query("SET turnstile.max_staleness = '1h'");
-    assertThat(client.query("SELECT total FROM items")).contains("D:10");
-    assertThat(client.query("BEGIN READ ONLY; SELECT total FROM items; COMMIT")).contains("D:10");
-    assertThat(client.query("BEGIN; SELECT total FROM items; COMMIT")).contains("D:20");
-    assertThat(client.query("SELECT total FROM items; DELETE FROM items WHERE total = 20"))
-        .isEqualTo("T D:20 C:SELECT 1 C:DELETE 1 Z:I");
+    commitAfterFreezing("UPDATE items SET total = 30");
+    assertThat(client.query("SELECT total FROM items")).contains("D:20");
+    assertThat(client.query("BEGIN READ ONLY; SELECT total FROM items; COMMIT")).contains("D:20");
+    assertThat(client.query("BEGIN; SELECT total FROM items; COMMIT")).contains("D:30");
+    commitAfterFreezing("UPDATE items SET total = 40");
+    assertThat(client.query("SELECT total FROM items; DELETE FROM items WHERE total = 40"))
+        .isEqualTo("T D:40 C:SELECT 1 C:DELETE 1 Z:I");
   }
 
   private void commitAfterFreezing(String statements) throws IOException {

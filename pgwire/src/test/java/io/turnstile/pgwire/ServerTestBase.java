@@ -3,8 +3,8 @@ package io.turnstile.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.runtime.MemoryBudget;
-import io.turnstile.sql.InMemoryTransactionManager;
 import io.turnstile.sql.SqlEngine;
+import io.turnstile.sql.TestTransactionManager;
 import io.turnstile.sql.session.SessionFactory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Gives each test a listener on loopback, a connected client and the table {@code items}. */
@@ -24,7 +25,7 @@ abstract class ServerTestBase {
 
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
 
-  final InMemoryTransactionManager replica = new InMemoryTransactionManager();
+  @AutoClose final TestTransactionManager replica = new TestTransactionManager();
   private final MemoryBudget allowanceReserve = new MemoryBudget(64 << 20);
   final MemoryBudget queryMemory = new MemoryBudget(256 << 20, allowanceReserve);
   final SessionFactory sessions = new SessionFactory(new SqlEngine(replica, queryMemory), replica);

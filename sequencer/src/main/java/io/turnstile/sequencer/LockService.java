@@ -160,7 +160,7 @@ final class LockService {
       if (!checker.hasWriteAfter(candidates[i], lock.snapshotPosition())) {
         lockTable.tryAcquire(state.lockOwner, candidates[i]);
         indexes.add(i);
-      } else if (changedIndexes.size() < lock.count()) {
+      } else {
         changedIndexes.add(i);
       }
     }

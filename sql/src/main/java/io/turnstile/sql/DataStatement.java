@@ -1,11 +1,6 @@
 package io.turnstile.sql;
 
-import io.turnstile.sql.executor.CommonTableScan;
-import io.turnstile.sql.executor.FirstLockException;
-import io.turnstile.sql.executor.LockRows;
-import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.SkipLockedQueue;
-import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
@@ -14,24 +9,20 @@ import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.sql.type.SqlTimeZone;
+import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A query, a modification or {@code EXPLAIN}: a cache entry and this statement's literals. */
 final class DataStatement implements SqlStatement {
   /** Shorter statements are the usual ones, whose cached plans many connections share. */
   private static final int SHARED_TOKEN_COUNT = 256;
-
-  private static final Set<Parser.Effect> SKIP_LOCKED_QUERY_EFFECTS =
-      Set.of(Parser.Effect.LOCK, Parser.Effect.SKIP_LOCKED);
-
-  /** A second run with these effects only leaves a gap in a sequence. */
-  private static final Set<Parser.Effect> REPEATABLE_EFFECTS =
-      Set.of(Parser.Effect.LOCK, Parser.Effect.SKIP_LOCKED, Parser.Effect.SEQUENCE);
 
   private final String text;
   private final int tokenCount;
@@ -69,7 +60,7 @@ final class DataStatement implements SqlStatement {
   }
 
   @Override
-  public SqlStatement withLiteralZone(SqlTimeZone zone) {
+  public DataStatement withLiteralZone(SqlTimeZone zone) {
     return literalZone != null ? this : new DataStatement(this, zone);
   }
 
@@ -133,197 +124,151 @@ final class DataStatement implements SqlStatement {
 
   @Override
   public StatementResult execute(
-      Transaction transaction, @Nullable Object[] parameters, ExecutionContext context) {
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      long firstRowCount) {
     transaction.startStatement(getStatementId());
-    if (!properties.effects().contains(Parser.Effect.SKIP_LOCKED)) {
-      return runStatement(transaction, parameters, context, Optional.empty());
+    boolean isSuspendable = isQuery() && firstRowCount != StatementResult.ALL_ROWS;
+    if (!isSuspendable || properties.effects().isEmpty()) {
+      return runFirstStep(
+          transaction,
+          context,
+          StatementResult.ALL_ROWS,
+          () -> createRun(transaction, parameters, context, isSuspendable));
     }
+    // The session's time zone can change before the first fetch.
+    DataStatement statement = withLiteralZone(context.getTimeZone());
+    CommandView view = transaction.openView();
+    try {
+      return new SuspendableResult(
+          this,
+          context,
+          view,
+          rowCount ->
+              runFirstStep(
+                  transaction,
+                  context,
+                  rowCount,
+                  () -> statement.createSuspendableRun(transaction, view, parameters, context)),
+          firstRowCount);
+    } catch (RuntimeException e) {
+      view.close();
+      throw e;
+    }
+  }
+
+  /** Computes {@code rowCount} rows if they have effects, in a new run after each stale read. */
+  private PlanResult runFirstStep(
+      Transaction transaction,
+      ExecutionContext context,
+      long rowCount,
+      Supplier<PlanResult> runFactory) {
+    boolean isSkipping = rowCount > 0 && properties.effects().contains(Parser.Effect.SKIP_LOCKED);
     // Others may be waiting for a transaction that has locks, so it does not queue.
     try (SkipLockedQueue.Ticket ticket =
-        transaction.hasWritesOrLocks()
-            ? null
-            : entry.getSkipLockedQueue().awaitAdmission(context)) {
+        isSkipping && !transaction.hasWritesOrLocks()
+            ? entry.getSkipLockedQueue().awaitAdmission(context)
+            : null) {
       if (ticket != null && ticket.hasWaited()) {
         // Replaces a read index from before the admission.
         transaction.prefetchReadIndex();
       }
-      context.await(transaction.moveToCurrentSnapshot());
-      return runStatement(transaction, parameters, context, Optional.ofNullable(ticket));
+      if (isSkipping) {
+        context.await(transaction.moveToCurrentSnapshot());
+      }
+      return StatementRepeater.runStatement(
+          transaction,
+          context,
+          isReadOnly(),
+          !changesSession() && !properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE),
+          () -> {
+            PlanResult run = runFactory.get();
+            try {
+              if (rowCount > 0 && !properties.effects().isEmpty()) {
+                run.setTicket(Optional.ofNullable(ticket));
+                run.computeRows(rowCount);
+              }
+              return run;
+            } catch (RuntimeException e) {
+              run.close();
+              throw e;
+            }
+          });
     }
   }
 
-  private StatementResult runStatement(
+  private PlanResult createRun(
       Transaction transaction,
       @Nullable Object[] parameters,
       ExecutionContext context,
-      Optional<SkipLockedQueue.Ticket> ticket) {
-    StatementResult result =
-        StatementRepeater.runStatement(
-            transaction,
-            context,
-            isReadOnly(),
-            !changesSession() && !properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE),
-            () -> executeAfterFirstLock(transaction, parameters, context, ticket));
-    return addRecheck(result, transaction, parameters, context);
+      boolean isSuspendable) {
+    StatementPlan plan = getPlan(transaction, context);
+    return createRun(
+        plan,
+        transaction,
+        parameters,
+        context,
+        DeferredActions.create(plan.canRemoveReferencedKeys()),
+        isSuspendable || plan.readsWrittenTable());
   }
 
-  /** Wraps {@code result} in a {@link RecheckedResult} if its locked rows are tracked. */
-  private StatementResult addRecheck(
-      StatementResult result,
+  /** {@code needsView}: writes to the plan's tables can precede its last read. */
+  private PlanResult createRun(
+      StatementPlan plan,
       Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      DeferredActions deferredActions,
+      boolean needsView) {
+    CommandView view = needsView ? transaction.openView() : null;
+    try {
+      Frame frame =
+          createFrame(
+              plan,
+              transaction,
+              view == null ? transaction : view,
+              parameters,
+              context,
+              deferredActions);
+      return new PlanResult(plan, frame, properties, view);
+    } catch (RuntimeException e) {
+      if (view != null) {
+        view.close();
+      }
+      throw e;
+    }
+  }
+
+  private PlanResult createSuspendableRun(
+      Transaction transaction,
+      CommandView view,
       @Nullable Object[] parameters,
       ExecutionContext context) {
-    if (!(result instanceof PlanResult rows)) {
-      return result;
-    }
-    LockedRowTracker tracker = rows.findRowTracker();
-    if (tracker == null) {
-      return result;
-    }
-    // The session's time zone can change before a second run.
-    var statement = literalZone != null ? this : new DataStatement(this, context.getTimeZone());
-    return new RecheckedResult(
-        rows,
-        tracker,
-        transaction,
-        context,
-        () ->
-            statement.createFrame(
-                rows.getPlan(), transaction, parameters, context, DeferredActions.create(false)));
-  }
-
-  /** See {@link FirstLockException}. */
-  private StatementResult executeAfterFirstLock(
-      Transaction transaction,
-      @Nullable Object[] parameters,
-      ExecutionContext context,
-      Optional<SkipLockedQueue.Ticket> ticket) {
-    try {
-      boolean isRestartable = locksRows() && properties.effects().size() == 1;
-      return executeWithinBoundary(transaction, parameters, context, ticket, isRestartable);
-    } catch (FirstLockException request) {
-      if (!context.await(transaction.lock(List.of(request.getKey()), true))) {
-        throw new StaleSnapshotException();
-      }
-      return executeWithinBoundary(transaction, parameters, context, ticket, false);
-    }
-  }
-
-  private StatementResult executeWithinBoundary(
-      Transaction transaction,
-      @Nullable Object[] parameters,
-      ExecutionContext context,
-      Optional<SkipLockedQueue.Ticket> ticket,
-      boolean isRestartable) {
-    WriteBoundary boundary = context.findWriteBoundary();
-    if (boundary == null || !boundary.getTransaction().equals(transaction)) {
-      return executeOnce(transaction, parameters, context, ticket, isRestartable);
-    }
-    transaction.hideWritesAfter(boundary.getSavepoint());
-    try {
-      StatementResult result = executeOnce(transaction, parameters, context, ticket, isRestartable);
-      result.hideLaterWrites();
-      return result;
-    } finally {
-      transaction.hideWritesAfter(null);
-    }
-  }
-
-  private StatementResult executeOnce(
-      Transaction transaction,
-      @Nullable Object[] parameters,
-      ExecutionContext context,
-      Optional<SkipLockedQueue.Ticket> ticket,
-      boolean isRestartable) {
-    StatementPlan plan =
-        entry.getPlan(text, literals, getLiteralZone(context), transaction, services.memoryPool());
-    LockRows locks =
-        context.isFetchedInParts() && properties.effects().equals(SKIP_LOCKED_QUERY_EFFECTS)
-            ? LockRows.findDeferrable(plan.query().root())
-            : null;
-    if (locks != null) {
-      var deferred =
-          new LockOnFetchResult(
-              plan,
-              locks,
-              transaction,
-              context,
-              () ->
-                  createFrame(
-                      plan, transaction, parameters, context, DeferredActions.create(false)));
-      deferred.readCandidates();
-      WriteBoundary boundary = context.findWriteBoundary();
-      if (boundary != null && boundary.getTransaction().equals(transaction)) {
-        deferred.hideWritesAfter(boundary);
-      }
-      return deferred;
-    }
+    StatementPlan plan = getPlan(view, context);
     Frame frame =
-        createFrame(
-            plan,
-            transaction,
-            parameters,
-            context,
-            DeferredActions.create(plan.canRemoveReferencedKeys()));
-    frame.setTicket(ticket);
-    frame.setRestartable(isRestartable);
-    if (context.isFetchedInParts() && locksRows() && isQuery()) {
-      LockedRowTracker.trackRows(
-          frame, plan.query(), REPEATABLE_EFFECTS.containsAll(properties.effects()));
-    }
-    if (properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE)) {
-      frame.getSequences().followOtherNodes();
-    }
-    var result = new PlanResult(plan, frame, properties);
-    if (!properties.effects().isEmpty()) {
-      try {
-        if (context.isFetchedInParts()
-            && SKIP_LOCKED_QUERY_EFFECTS.containsAll(properties.effects())) {
-          result.materializeDeferringError();
-        } else {
-          result.materialize();
-        }
-        for (CommonTableScan modification : plan.modifications().reversed()) {
-          modification.open(frame).close();
-        }
-        frame.closeSharedCursors();
-        frame.getWrites().flush();
-        frame.runDeferredActions();
-        if (properties.effects().contains(Parser.Effect.SEQUENCE)
-            && !properties.effects().contains(Parser.Effect.WRITE)) {
-          // No commit may follow to show that another session's setval has replaced the counter.
-          StatementRepeater.checkCatalogIsCurrent(transaction, context);
-        }
-      } catch (RuntimeException e) {
-        result.close();
-        throw e;
-      }
-    }
-    return result;
+        createFrame(plan, transaction, view, parameters, context, DeferredActions.create(false));
+    frame.markSuspendable();
+    return new PlanResult(plan, frame, properties, null);
   }
 
   /** Runs a statement of a referential action, and returns whether it is a query with a row. */
   boolean executeNested(Frame parent, @Nullable Object[] parameters) {
-    StatementPlan plan =
-        entry.getPlan(
-            text,
-            literals,
-            getLiteralZone(parent.getContext()),
-            parent.getTransaction(),
-            services.memoryPool());
-    Frame frame =
-        createFrame(
+    StatementPlan plan = getPlan(parent.getTransaction(), parent.getContext());
+    try (PlanResult run =
+        createRun(
             plan,
             parent.getTransaction(),
             parameters,
             parent.getContext(),
-            parent.getDeferredActions());
-    try (var result = new PlanResult(plan, frame, properties)) {
-      if (!isReadOnly()) {
-        result.materialize();
-      }
-      return result.nextRow() != null;
+            parent.getDeferredActions(),
+            plan.readsWrittenTable())) {
+      return run.runNested();
     }
+  }
+
+  private StatementPlan getPlan(TransactionView view, ExecutionContext context) {
+    return entry.getPlan(text, literals, getLiteralZone(context), view, services.memoryPool());
   }
 
   private SqlTimeZone getLiteralZone(ExecutionContext context) {
@@ -333,6 +278,7 @@ final class DataStatement implements SqlStatement {
   private Frame createFrame(
       StatementPlan plan,
       Transaction transaction,
+      TransactionView view,
       @Nullable Object[] parameters,
       ExecutionContext context,
       DeferredActions deferredActions) {
@@ -340,14 +286,7 @@ final class DataStatement implements SqlStatement {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + getParameterCount());
     }
-    var frame =
-        new Frame(
-            plan.slotCount(),
-            transaction,
-            context,
-            services,
-            plan.shouldDeferWrites(),
-            deferredActions);
+    var frame = new Frame(plan.slotCount(), transaction, view, context, services, deferredActions);
     @Nullable Object[] slots = frame.getSlots();
     System.arraycopy(parameters, 0, slots, 0, parameters.length);
     try {

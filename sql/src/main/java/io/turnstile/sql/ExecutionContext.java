@@ -5,7 +5,6 @@ import io.turnstile.transaction.Transaction;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement needs from its session. */
@@ -42,49 +41,14 @@ public interface ExecutionContext extends FunctionContext {
     return true;
   }
 
-  /** Returns null unless the statement is a query that was bound before a write. */
-  default @Nullable WriteBoundary findWriteBoundary() {
-    return null;
-  }
-
-  /** Returns how many savepoints the session has created. */
-  default long getLastSavepointNumber() {
-    return 0;
-  }
-
-  /** Calls {@code step}, during which {@link #getRandom} may return {@code random}. */
-  default <T> T runWithRandom(RandomGenerator random, Supplier<T> step) {
-    return step.get();
-  }
-
   /**
    * Makes lock reports and deadlock detection attribute the transaction from {@code source} to the
    * session. Any thread may call {@code source}.
    */
   default void setInternalTransactionSource(Supplier<Optional<Transaction>> source) {}
 
-  /** The session's settings at one time. */
-  interface SettingsSnapshot {
-    /** Calls {@code step}, whose expressions read these settings. Timeouts stay current. */
-    <T> T runWithin(Supplier<T> step);
-
-    /** Returns whether the session still has these settings. */
-    default boolean isCurrent() {
-      return true;
-    }
-  }
-
-  default SettingsSnapshot captureSettings() {
-    return Supplier::get;
-  }
-
-  /** Returns whether the statement is the query of {@code DECLARE}. */
-  default boolean isDeclaringCursor() {
-    return false;
-  }
-
-  /** Returns whether the statement runs under a cursor or a portal's row limit. */
-  default boolean isFetchedInParts() {
-    return false;
+  /** Runs {@code step}, which computes further rows of {@code statement} for a later fetch. */
+  default void runLaterStep(SqlStatement statement, Runnable step) {
+    step.run();
   }
 }

@@ -1,21 +1,28 @@
 package io.turnstile.sql;
 
-import io.turnstile.sql.executor.LockedRowTracker;
+import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.RowCursor;
+import io.turnstile.sql.executor.SkipLockedQueue;
+import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.planner.StatementPlan;
-import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.CommandView;
+import io.turnstile.transaction.TransactionException;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a plan, computed as they are fetched unless {@link #materialize} buffers them. */
+/**
+ * One run of a plan. Without effects, its rows are computed as they are read. With effects, {@link
+ * #computeRows} computes them in steps.
+ */
 final class PlanResult implements StatementResult {
   /**
    * This much of a plan is not charged to a running statement, because the cache usually has it.
@@ -31,15 +38,19 @@ final class PlanResult implements StatementResult {
   /** What ended the rows early. It is thrown again after the buffered rows. */
   private @Nullable RuntimeException failure;
 
-  /** Set by {@link #hideLaterWrites}. */
-  private @Nullable WriteBoundary visibleEnd;
+  /** The view of {@code frame}, if this result must close it after its last read. */
+  private final @Nullable CommandView ownedView;
 
   private boolean isExhausted;
   private long rowCount;
-  private long replayedRowCount;
   private long bufferedBytes;
 
-  PlanResult(StatementPlan plan, Frame frame, Parser.Properties properties) {
+  PlanResult(
+      StatementPlan plan,
+      Frame frame,
+      Parser.Properties properties,
+      @Nullable CommandView ownedView) {
+    this.ownedView = ownedView;
     this.plan = plan;
     this.frame = frame;
     this.properties = properties;
@@ -53,60 +64,85 @@ final class PlanResult implements StatementResult {
   @Override
   public @Nullable Object @Nullable [] nextRow() {
     try {
-      return bufferedRows.isEmpty() ? computeRow() : bufferedRows.poll();
+      return bufferedRows.isEmpty() ? computeRow(1) : bufferedRows.poll();
     } catch (RuntimeException e) {
       throw recordFailure(e);
     }
   }
 
-  private @Nullable Object @Nullable [] computeRow() {
+  private @Nullable Object @Nullable [] computeRow(long demand) {
     if (failure != null) {
       throw failure;
     }
     if (isExhausted) {
       return null;
     }
-    if (visibleEnd == null) {
-      return advanceCursor();
+    if (cursor == null) {
+      cursor = plan.query().root().open(frame);
     }
-    frame.getTransaction().hideWritesAfter(visibleEnd.getSavepoint());
-    try {
-      return advanceCursor();
-    } finally {
-      frame.getTransaction().hideWritesAfter(null);
-    }
-  }
-
-  private @Nullable Object @Nullable [] advanceCursor() {
-    LockedRowTracker tracker = findRowTracker();
-    if (!(tracker == null ? advanceRoot() : tracker.runPlanStep(this::advanceRoot))) {
+    if (!cursor.advance(demand)) {
       closeCursor();
       return null;
     }
     rowCount++;
-    if (tracker == null) {
-      return frame.evaluateAll(plan.query().outputs());
-    }
-    @Nullable Object[] row = tracker.evaluateOutputs(frame, plan.query());
-    tracker.recordOutputRow(frame, row);
-    return row;
+    return frame.evaluateAll(plan.query().outputs());
   }
 
-  private boolean advanceRoot() {
-    if (cursor == null) {
-      cursor = plan.query().root().open(frame);
+  /** Runs one step, after which {@code count} rows are buffered unless the statement has ended. */
+  void computeRows(long count) {
+    frame.startStep();
+    if (bufferedRows.isEmpty()) {
+      frame.releaseMemory(bufferedBytes);
+      bufferedBytes = 0;
     }
-    for (; replayedRowCount > 0; replayedRowCount--) {
-      if (!cursor.advance()) {
-        return false;
+    Set<Parser.Effect> effects = properties.effects();
+    if (effects.contains(Parser.Effect.SET_SEQUENCE_VALUE)) {
+      frame.getSequences().followOtherNodes();
+    }
+    bufferRows(count, () -> true);
+    if (isExhausted) {
+      for (CommonTableScan modification : plan.modifications().reversed()) {
+        modification.open(frame).close();
       }
-      Objects.requireNonNull(findRowTracker()).replayOutputs(frame, plan.query());
+      finishReads();
+      frame.runDeferredActions();
     }
-    return cursor.advance();
+    if (effects.contains(Parser.Effect.SEQUENCE) && !effects.contains(Parser.Effect.WRITE)) {
+      // No commit may follow to show that another session's setval has replaced the counter.
+      StatementRepeater.checkCatalogIsCurrent(frame.getTransaction(), frame.getContext());
+    }
   }
 
-  @Nullable LockedRowTracker findRowTracker() {
-    return frame.findRowTracker();
+  /** Like {@link #computeRows}, once the client has rows that a restart could not take back. */
+  void computeLaterRows(long count) {
+    try {
+      computeRows(count);
+    } catch (StaleSnapshotException _) {
+      throw recordFailure(
+          new TransactionException(
+              TransactionException.Reason.CONFLICT, "a definition changed between two fetches"));
+    }
+  }
+
+  /** Returns whether {@code count} calls of {@link #nextRow} need no further step. */
+  boolean hasComputedRows(long count) {
+    return isExhausted || bufferedRows.size() >= count;
+  }
+
+  boolean isExhausted() {
+    return isExhausted;
+  }
+
+  void setTicket(Optional<SkipLockedQueue.Ticket> ticket) {
+    frame.setTicket(ticket);
+  }
+
+  /** Runs a statement of a referential action, and returns whether it is a query with a row. */
+  boolean runNested() {
+    if (!properties.effects().isEmpty()) {
+      bufferRows(ALL_ROWS, () -> true);
+    }
+    return nextRow() != null;
   }
 
   @Override
@@ -118,21 +154,15 @@ final class PlanResult implements StatementResult {
 
   @Override
   public void materialize() {
-    bufferRowsWhile(() -> true);
-  }
-
-  /** Like {@link #materialize}, but a data error after the first row is raised at its fetch. */
-  void materializeDeferringError() {
-    detachFromTransaction();
-    if (failure != null && bufferedRows.isEmpty()) {
-      throw failure;
+    if (properties.effects().isEmpty()) {
+      bufferRows(ALL_ROWS, () -> true);
     }
   }
 
-  private void bufferRowsWhile(BooleanSupplier condition) {
+  private void bufferRows(long count, BooleanSupplier condition) {
     try {
-      while (condition.getAsBoolean()) {
-        @Nullable Object[] row = computeRow();
+      while (bufferedRows.size() < count && condition.getAsBoolean()) {
+        @Nullable Object[] row = computeRow(RowCursor.reduceDemand(count, bufferedRows.size()));
         if (row == null) {
           return;
         }
@@ -155,8 +185,7 @@ final class PlanResult implements StatementResult {
 
   @Override
   public boolean releaseRetainedWrites() {
-    if (visibleEnd == null
-        || !frame.getTransaction().shouldReleaseSavepoint(visibleEnd.getSavepoint())) {
+    if (ownedView == null || isExhausted || !ownedView.shouldRelease()) {
       return false;
     }
     detachWhile(() -> !frame.isMemoryUnderPressure());
@@ -166,7 +195,7 @@ final class PlanResult implements StatementResult {
   private void detachWhile(BooleanSupplier condition) {
     try {
       if (failure == null) {
-        bufferRowsWhile(condition);
+        bufferRows(ALL_ROWS, condition);
       }
     } catch (SqlException e) {
       // A timeout, for one, belongs to the caller.
@@ -174,41 +203,6 @@ final class PlanResult implements StatementResult {
         throw e;
       }
     }
-  }
-
-  @Override
-  public void hideLaterWrites() {
-    if (!isExhausted && visibleEnd == null) {
-      Transaction transaction = frame.getTransaction();
-      visibleEnd = new WriteBoundary(transaction, transaction.createSavepoint());
-    }
-  }
-
-  /**
-   * Discards the buffered rows, and returns another result of the same plan, which runs in {@code
-   * newFrame} and omits its first {@code fetchedCount} rows.
-   */
-  PlanResult replaceRun(Frame newFrame, long fetchedCount) {
-    bufferedRows.clear();
-    if (!Objects.requireNonNull(findRowTracker()).retainsOutputRows()) {
-      frame.releaseMemory(bufferedBytes);
-    }
-    var run = new PlanResult(plan, newFrame, properties);
-    run.replayedRowCount = fetchedCount;
-    frame.returnUnusedMemory();
-    return run;
-  }
-
-  Frame getFrame() {
-    return frame;
-  }
-
-  StatementPlan getPlan() {
-    return plan;
-  }
-
-  boolean usesSequences() {
-    return properties.effects().contains(Parser.Effect.SEQUENCE);
   }
 
   private RuntimeException recordFailure(RuntimeException exception) {
@@ -229,23 +223,27 @@ final class PlanResult implements StatementResult {
 
   private void closeCursor() {
     isExhausted = true;
-    if (visibleEnd != null) {
-      visibleEnd.release();
-      visibleEnd = null;
-    }
     if (cursor != null) {
       cursor.close();
       cursor = null;
     }
     // A data-modifying WITH query runs after the rows, and can still read another WITH query.
     if (plan.modifications().isEmpty()) {
-      frame.closeSharedCursors();
+      finishReads();
+    }
+  }
+
+  private void finishReads() {
+    frame.closeSharedCursors();
+    if (ownedView != null) {
+      ownedView.close();
     }
   }
 
   @Override
   public void close() {
     closeCursor();
+    finishReads();
     bufferedRows.clear();
     frame.close();
   }

@@ -66,7 +66,10 @@ final class SchemaChangeStatement implements SqlStatement {
 
   @Override
   public StatementResult execute(
-      Transaction transaction, @Nullable Object[] parameters, ExecutionContext context) {
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      long firstRowCount) {
     transaction.startStatement(getStatementId());
     return StatementRepeater.runStatement(
         transaction,

@@ -88,7 +88,7 @@ public final class SqlEngine {
     var catalog = new Catalog(transaction);
     Map<String, ForeignKeyEnforcer> enforcers = new HashMap<>();
     try (var frame =
-        new Frame(0, transaction, context, services, false, DeferredActions.create(false))) {
+        new Frame(0, transaction, transaction, context, services, DeferredActions.create(false))) {
       for (DeferredConstraints.Violation violation :
           context.getDeferredConstraints().takeDueViolations()) {
         frame.countRow();

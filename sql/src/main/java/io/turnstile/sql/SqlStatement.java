@@ -52,13 +52,19 @@ public interface SqlStatement {
   StatementDescription describe(Transaction transaction);
 
   /**
-   * Executes the statement. Only a read-only query streams; any other statement has finished when
-   * this returns. After an exception the caller must roll back the statement's writes.
+   * Executes the statement. A query without effects streams. Any other query has computed {@code
+   * firstRowCount} rows when this returns, and any other statement has finished. After an exception
+   * the caller must roll back the statement's writes.
    *
    * @param parameters values of the types that {@link #describe} reports
+   * @param firstRowCount {@link StatementResult#ALL_ROWS}, or how many rows the client fetches
+   *     before other statements can run, whose writes the query does not see
    */
   StatementResult execute(
-      Transaction transaction, @Nullable Object[] parameters, ExecutionContext context);
+      Transaction transaction,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      long firstRowCount);
 
   /** Returns the command's name if it must be the only statement of its transaction. */
   default Optional<String> findStandaloneCommandName() {

@@ -8,7 +8,7 @@ import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
-import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,16 +69,16 @@ final class StatementCache {
       return parameterTypes;
     }
 
-    /** Returns a plan for the schema that {@code transaction} sees. */
+    /** Returns a plan for the schema that {@code view} sees. */
     StatementPlan getPlan(
         String text,
         List<Token> literals,
         SqlTimeZone literalZone,
-        Transaction transaction,
+        TransactionView view,
         MemoryPool memoryPool) {
       List<StatementPlan> candidates = plans;
       for (StatementPlan plan : candidates) {
-        if (plan.acceptsLiterals(literals, literalZone) && plan.isCurrent(transaction)) {
+        if (plan.acceptsLiterals(literals, literalZone) && plan.isCurrent(view)) {
           return plan;
         }
       }
@@ -90,7 +90,7 @@ final class StatementCache {
                       Lexer.tokenize(text, memoryAccount),
                       parameterTypes,
                       literalZone,
-                      transaction,
+                      view,
                       memoryAccount));
       if (text.length() <= MAX_KEY_LENGTH && plan.heapBytes() <= MAX_PLAN_BYTES) {
         addPlan(this, plan);

@@ -25,12 +25,12 @@ public final class StatementRepeater {
    *
    * @param canDiscardReads whether no value that a failed run has read survives a rollback
    */
-  static StatementResult runStatement(
+  static <T extends StatementResult> T runStatement(
       Transaction transaction,
       ExecutionContext context,
       boolean isReadOnly,
       boolean canDiscardReads,
-      Supplier<StatementResult> statement) {
+      Supplier<T> statement) {
     // The commit of a statement whose results are still unvalidated queues for its locks by itself.
     boolean mayWrite =
         !isReadOnly || (transaction.isStarving() && context.canLaterStatementWrite());
@@ -38,7 +38,7 @@ public final class StatementRepeater {
         (context.isInWritableBlock() || (mayWrite && transaction.isSnapshotStrict()))
             && context.canComputeRows()
             && transaction.shouldLockReads();
-    StatementResult result =
+    T result =
         repeatUntilCurrent(
             transaction,
             context,
@@ -138,12 +138,12 @@ public final class StatementRepeater {
         || context.await(transaction.hasChangedReads(start, Catalog.RELATION_ID));
   }
 
-  private static StatementResult finishRun(
+  private static <T extends StatementResult> T finishRun(
       Transaction transaction,
       ExecutionContext context,
       Transaction.Savepoint start,
       boolean shouldLock,
-      StatementResult result) {
+      T result) {
     try {
       if (shouldLock) {
         result.materialize();

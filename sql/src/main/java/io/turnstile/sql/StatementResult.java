@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of an executed statement. Used by one thread, and closed before its transaction. */
 public interface StatementResult extends AutoCloseable {
+  /** The row count of a fetch without a limit. */
+  long ALL_ROWS = Long.MAX_VALUE;
+
   List<ResultColumn> getColumns();
 
   /** Returns the next row, or null after the last. */
@@ -13,28 +16,18 @@ public interface StatementResult extends AutoCloseable {
   /** Returns the command tag, which is final once {@link #nextRow} has returned null. */
   String getCommandTag();
 
-  /** Reads the remaining rows into memory, so that later writes cannot change them. */
+  /** Reads the remaining rows into memory, which runs their effects. */
   void materialize();
 
   /**
    * Like {@link #materialize} on behalf of another statement, which an error in these rows does not
-   * fail.
+   * fail. A query with effects ignores it.
    */
-  default void detachFromTransaction() {
-    materialize();
-  }
-
-  /** Makes the remaining rows available after the transaction has committed. */
-  default void prepareHold() {
-    materialize();
-  }
-
-  /** Keeps the transaction's later writes out of the remaining rows, without computing them. */
-  default void hideLaterWrites() {}
+  default void detachFromTransaction() {}
 
   /**
-   * Reads the remaining rows into memory if they fit, and {@link #hideLaterWrites} keeps too many
-   * writes from being staged. Returns whether those writes can now be staged.
+   * Reads the remaining rows into memory if they fit and have no effects, and their view keeps too
+   * many writes from being staged. Returns whether those writes can now be staged.
    */
   default boolean releaseRetainedWrites() {
     return false;
@@ -42,14 +35,6 @@ public interface StatementResult extends AutoCloseable {
 
   /** Declares that {@code rowCount} calls of {@link #nextRow} follow, unless the rows end first. */
   default void prepareFetch(long rowCount) {}
-
-  /**
-   * Returns the session's last savepoint number when a fetch last locked rows that later fetches
-   * may return, or 0.
-   */
-  default long getLockSavepointNumber() {
-    return 0;
-  }
 
   /** Charges what the result retains to the node's query memory, or fails with {@code 53200}. */
   default void endMemoryAllowance() {}

@@ -8,7 +8,6 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.catalog.InternalTransactions;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,8 +32,8 @@ final class AdvisoryLockTest {
 
   record StoredLease(boolean isVersion1, long expiryEpochMillis, boolean hasAwaitedLock) {}
 
-  private final TestDatabase database = new TestDatabase();
-  private final InMemoryTransactionManager transactionManager = database.getTransactionManager();
+  @AutoClose private final TestDatabase database = new TestDatabase();
+  private final TestTransactionManager transactionManager = database.getTransactionManager();
   private final AtomicReference<Duration> clockOffset = new AtomicReference<>(Duration.ZERO);
   private final AtomicReference<Duration> holderClockOffset = new AtomicReference<>(Duration.ZERO);
   private final LeaseMonitor otherMonitor = createMonitor(clockOffset);
@@ -73,15 +73,15 @@ final class AdvisoryLockTest {
   }
 
   @Test
-  void unlockedLocksOfOneStatementStillHaveALimit() {
+  void unlockedLocksOfOneStatementHaveNoLimit() {
     String sqlState =
         holder
             .execute(
                 "SELECT pg_advisory_lock(g), pg_advisory_unlock(g) FROM generate_series(1, 20001) g")
             .sqlState();
-    assertThat(sqlState).isIn("", "54000");
+
     assertThat(other.execute("SELECT pg_try_advisory_lock(1)").formatRows()).isEqualTo("t");
-    KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
+    assertThat(sqlState).isEmpty();
   }
 
   /** Lets {@code duration} pass on the other node, which has seen the present leases. */

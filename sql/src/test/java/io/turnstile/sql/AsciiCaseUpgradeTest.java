@@ -9,12 +9,15 @@ import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expressions of catalog format 2 were evaluated with the case and classes of ASCII. */
 final class AsciiCaseUpgradeTest {
-  private final TestDatabase database = new TestDatabase();
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @Test
   void indexesKeepTheirEntriesAndRegularExpressionsTheirClasses() {
@@ -187,7 +192,9 @@ final class AsciiCaseUpgradeTest {
     try (Transaction duplicate = database.begin()) {
       database.query(duplicate, "INSERT INTO fans VALUES ('Émile')");
       database.query("INSERT INTO fans VALUES ('émile')");
-      assertThat(duplicate.commit()).isCompletedExceptionally();
+      assertThat(duplicate.commit())
+          .failsWithin(COMMIT_TIMEOUT)
+          .withThrowableOfType(ExecutionException.class);
     }
   }
 
@@ -237,7 +244,9 @@ final class AsciiCaseUpgradeTest {
     try (Transaction duplicate = database.begin()) {
       database.query(duplicate, secondInsert);
       database.query("INSERT INTO fans VALUES (0, '" + first + "')");
-      assertThat(duplicate.commit()).isCompletedExceptionally();
+      assertThat(duplicate.commit())
+          .failsWithin(COMMIT_TIMEOUT)
+          .withThrowableOfType(ExecutionException.class);
     }
     assertThat(database.tryExecute(secondInsert).sqlState()).isEqualTo("23505");
     assertThat(database.tryExecute(secondInsert + " ON CONFLICT DO NOTHING").rowCount())

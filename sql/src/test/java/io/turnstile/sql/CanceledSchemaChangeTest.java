@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.sql.type.CancellationChecks;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No analysis of stored text takes a cancellation for text that it cannot bind. */
 final class CanceledSchemaChangeTest {
+  @AutoClose private final TestDatabase database = new TestDatabase();
+
   @ParameterizedTest
   @ValueSource(
       strings = {"ALTER TYPE status RENAME VALUE 'open' TO 'free'", "ALTER TABLE seats ADD x int"})
   void cancellationAtAnyCheckFailsTheStatement(String statement) {
-    var database = new TestDatabase();
+
     database.query("CREATE TYPE status AS ENUM ('open', 'sold')");
     database.query("CREATE TABLE seats (id int, status status DEFAULT 'open')");
     database.query(

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.transaction.Transaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,8 +22,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConcurrentSchemaChangeTest {
-  private final TestDatabase database = new TestDatabase();
-  private final InMemoryTransactionManager transactionManager = database.getTransactionManager();
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+
+  @AutoClose private final TestDatabase database = new TestDatabase();
+  private final TestTransactionManager transactionManager = database.getTransactionManager();
   private final TestDatabase otherNode = new TestDatabase(transactionManager);
 
   @BeforeEach
@@ -203,8 +208,10 @@ class ConcurrentSchemaChangeTest {
       otherNode.query(writer, "INSERT INTO t VALUES (0, 0)");
       otherNode.query(unrelatedWriter, "INSERT INTO unrelated VALUES (0)");
       database.query("CREATE INDEX by_v ON t (v)");
-      assertThat(writer.commit()).isCompletedExceptionally();
-      assertThat(unrelatedWriter.commit()).isCompletedWithValueMatching(Objects::nonNull);
+      assertThat(writer.commit())
+          .failsWithin(COMMIT_TIMEOUT)
+          .withThrowableOfType(ExecutionException.class);
+      assertThat(unrelatedWriter.commit()).succeedsWithin(COMMIT_TIMEOUT);
     }
   }
 
@@ -232,8 +239,13 @@ class ConcurrentSchemaChangeTest {
   private void assertSecondCommitFails(String firstStatement, String secondStatement) {
     try (Transaction second = otherNode.begin()) {
       otherNode.query(second, secondStatement);
+      // Gives up its table lock, as after an idle timeout, so that only the validation remains.
+      second.setIdle(Optional.of(Duration.ZERO));
       database.query(firstStatement);
-      assertThat(second.commit()).as(secondStatement).isCompletedExceptionally();
+      assertThat(second.commit())
+          .as(secondStatement)
+          .failsWithin(COMMIT_TIMEOUT)
+          .withThrowableOfType(ExecutionException.class);
     }
   }
 
@@ -277,7 +289,7 @@ class ConcurrentSchemaChangeTest {
     try (Transaction transaction = otherNode.begin()) {
       otherNode.query(transaction, "ALTER TABLE u ADD n int");
       database.query("CREATE VIEW unrelated AS SELECT v FROM w");
-      assertThat(transaction.commit()).isCompletedWithValueMatching(Objects::nonNull);
+      assertThat(transaction.commit()).succeedsWithin(COMMIT_TIMEOUT);
     }
     assertSecondCommitFails(
         "CREATE VIEW joined AS SELECT v FROM t JOIN u USING (id) JOIN w USING (v)",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rows a query locks, beyond those that it returns. The values are PostgreSQL 15's. */
 class ExcludedRowEffectsTest {
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @BeforeEach
   void createSeats() {
@@ -136,11 +137,12 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   @ValueSource(
       strings = {
         "SELECT (WITH c AS (SELECT id FROM seat WHERE id > g AND pg_try_advisory_lock(id)) TABLE c LIMIT 1) FROM generate_series(0, 0) g",
-        "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seat WHERE pg_try_advisory_lock(id); FETCH 1 FROM c; COMMIT"
+        "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seat WHERE pg_try_advisory_lock(id); FETCH 1 FROM c; COMMIT",
+        "SELECT id FROM seat WHERE pg_try_advisory_lock(id) LIMIT 1 FOR UPDATE SKIP LOCKED"
       })
-  void someQueriesStillTakeAdvisoryLocksForUnreadRows(String query) {
+  void takesNoAdvisoryLocksForUnreadRows(String query) {
     String freeKeys = listFreeAdvisoryKeysAfter(query);
-    KnownIssue.expectFailure(() -> assertThat(freeKeys).isEqualTo("2;3;4;5"));
+    assertThat(freeKeys).isEqualTo("2;3;4;5");
   }
 
   @Test
@@ -220,9 +222,9 @@ SELECT id FROM (SELECT id, pg_try_advisory_lock(id) is_locked FROM seat) q WHERE
   }
 
   @Test
-  void lockingQueryWithALimitStillReturnsARowThatItsStatementUpdatesAfterTheLock() {
+  void lockingQueryWithALimitSkipsARowThatItsStatementUpdatesAfterTheLock() {
     String rows = upsertSuccessors("LIMIT 2");
-    KnownIssue.expectFailure(() -> assertThat(rows).isEqualTo("2"));
+    assertThat(rows).isEqualTo("2");
   }
 
   private String upsertSuccessors(String limitClause) {

@@ -2,11 +2,12 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A node keeps running while a forced recovery discards the commits that reserved its IDs. */
 final class ForcedRecoveryTest {
-  private final InMemoryTransactionManager cluster = new InMemoryTransactionManager();
+  @AutoClose private final TestTransactionManager cluster = new TestTransactionManager();
   private final TestDatabase survivor = new TestDatabase(cluster);
   private final TestDatabase newNode = new TestDatabase(cluster);
 
@@ -26,8 +27,9 @@ final class ForcedRecoveryTest {
 
   @Test
   void relationIdsStayDistinct() {
+    long keptPosition = cluster.getPosition();
     survivor.query("CREATE TABLE lost (id int PRIMARY KEY)");
-    cluster.discardCommitsAfter(0);
+    cluster.discardCommitsAfter(keptPosition);
     survivor.query("CREATE TABLE kept (id int PRIMARY KEY)");
     survivor.query("INSERT INTO kept VALUES (1)");
     for (int i = 0; i < 3; i++) {

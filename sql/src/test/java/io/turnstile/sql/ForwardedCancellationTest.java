@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 final class ForwardedCancellationTest {
   @Test
   void cancelsOnlyTheQueryThatItNames() {
-    try (var session = new TestSession(new TestDatabase())) {
+    try (var database = new TestDatabase();
+        var session = new TestSession(database)) {
       SessionRegistry registry = session.getRegistry();
       long key = session.getCancellationKey();
       var cancellation = new Cancellation(key, registry.getLocalQueryNumber(key));

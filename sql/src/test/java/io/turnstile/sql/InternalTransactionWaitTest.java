@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A session's wait for an internal transaction ends, although no deadlock detection sees it. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class InternalTransactionWaitTest {
-  private final TestDatabase database = new TestDatabase();
-  private final InMemoryTransactionManager manager = database.getTransactionManager();
+  @AutoClose private final TestDatabase database = new TestDatabase();
+  private final TestTransactionManager manager = database.getTransactionManager();
   private final AtomicLong nowNanos = new AtomicLong();
   private final TestSession session =
       new TestSession(database, new LeaseMonitor(manager, nowNanos::get));

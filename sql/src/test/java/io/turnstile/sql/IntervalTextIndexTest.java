@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableBuilder;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IntervalTextIndexTest {
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @ParameterizedTest
   @ValueSource(

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -30,7 +31,7 @@ final class JdkDataTest {
   private static final String INSERT = "INSERT INTO shows VALUES ('2027-06-01 12:00+00')";
   private static final String REFRESH = "ALTER SYSTEM REFRESH TIME ZONE RULES";
 
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @BeforeEach
   void createTable() {

@@ -16,11 +16,12 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** What statements and sessions retain is charged to the 16 MiB of a {@link TestDatabase}. */
 final class MemoryAccountingTest {
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @Test
   void chargesTheRowThatACursorOnKeysHolds() {

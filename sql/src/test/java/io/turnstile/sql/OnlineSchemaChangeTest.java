@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs another node's statements at a chosen step of an online schema change. */
 class OnlineSchemaChangeTest {
-  private final TestDatabase database = new TestDatabase();
-  private final InMemoryTransactionManager transactionManager = database.getTransactionManager();
+  @AutoClose private final TestDatabase database = new TestDatabase();
+  private final TestTransactionManager transactionManager = database.getTransactionManager();
   private final TestDatabase otherNode = new TestDatabase(transactionManager);
   private final List<String> otherStates = new ArrayList<>();
 

@@ -7,13 +7,14 @@ import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanningTest {
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @BeforeEach
   void createTables() {
@@ -115,7 +116,8 @@ class PlanningTest {
             .getEngine()
             .prepare("SELECT price FROM events WHERE event_id IN (1, 2)", List.of());
     try (Transaction transaction = database.begin();
-        StatementResult result = statement.execute(transaction, new Object[0], database)) {
+        StatementResult result =
+            statement.execute(transaction, new Object[0], database, StatementResult.ALL_ROWS)) {
       assertThat(result.nextRow()).containsExactly(1L);
       result.materialize();
       database.query(transaction, "DELETE FROM events");

@@ -69,7 +69,8 @@ final class PostgresServer implements AutoCloseable {
     String options =
         "-p "
             + port
-            + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off";
+            + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off"
+            + " -c default_transaction_isolation=serializable";
     runProgram("pg_ctl", "start", "--pgdata=data", "--log=server.log", "--options=" + options);
     connection =
         DriverManager.getConnection(

@@ -3,12 +3,13 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.testing.KnownIssue;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements in which PostgreSQL 15 checks a reference before the cascade that repairs it. */
 final class ReferentialActionOrderTest {
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @ParameterizedTest
   @ValueSource(

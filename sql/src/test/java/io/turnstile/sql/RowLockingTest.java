@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -16,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +35,7 @@ class RowLockingTest {
   private static final String FREE_SEATS =
       "SELECT id FROM seats WHERE NOT is_held ORDER BY id FOR UPDATE SKIP LOCKED";
 
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @BeforeEach
   void createSeats() {
@@ -44,7 +46,7 @@ class RowLockingTest {
   /** Keys are sorted within a request, so other request boundaries give another lock order. */
   @Test
   void memoryPressureDoesNotSplitALockRequest() {
-    InMemoryTransactionManager manager = database.getTransactionManager();
+    TestTransactionManager manager = database.getTransactionManager();
     MemoryPool pool = database.getMemoryPool();
     long requestCount = manager.getLockRequestCount();
     pool.runWithReservation(
@@ -73,7 +75,7 @@ class RowLockingTest {
   private List<String> runQueuedLockingQueries(IntFunction<String> clauseByWaiter, int lockedId)
       throws Exception {
     database.query("INSERT INTO seats SELECT g, false, 0 FROM generate_series(1001, 8000) g");
-    InMemoryTransactionManager manager = database.getTransactionManager();
+    TestTransactionManager manager = database.getTransactionManager();
     List<Future<String>> waiters = new ArrayList<>();
     List<String> sqlStates = new ArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool();
@@ -152,23 +154,15 @@ SELECT count(*) FROM (%s) free LIMIT 1                                         |
       strings = {
         "DECLARE free CURSOR FOR %s; FETCH 1 FROM free",
         "DECLARE free CURSOR FOR %s; FETCH 1 FROM free; UPDATE seats SET is_held = true WHERE id = 1",
+        "DECLARE free CURSOR FOR SELECT id FROM seats ORDER BY id FOR UPDATE; FETCH 1 FROM free",
+        "DECLARE free CURSOR FOR SELECT f.id FROM (%s) f JOIN seats s ON s.id = f.id + 1; FETCH 1 FROM free",
+        "DECLARE free CURSOR FOR %s LIMIT 5; FETCH 1 FROM free",
         "SELECT id FROM (%s) free WHERE id > 0 LIMIT 1",
         "SELECT id FROM (SELECT id FROM seats ORDER BY id FOR UPDATE) free WHERE id > 0 LIMIT 1",
         "SELECT id FROM (SELECT id FROM (%s) free LIMIT 100) first_free LIMIT 1"
       })
   void leavesUnfetchedRowsUnlocked(String template) {
     assertThat(findFreeIdBeside(template)).isEqualTo("2");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT id FROM seats ORDER BY id FOR UPDATE",
-        "SELECT f.id FROM (%s) f JOIN seats s ON s.id = f.id + 1"
-      })
-  void cursorStillLocksUnfetchedRows(String query) {
-    String freeId = findFreeIdBeside("DECLARE free CURSOR FOR " + query + "; FETCH 1 FROM free");
-    KnownIssue.expectFailure(() -> assertThat(freeId).isEqualTo("2"));
   }
 
   @ParameterizedTest
@@ -227,9 +221,10 @@ SELECT count(*) FROM (%s) free LIMIT 1                                         |
     try (Transaction buyer = database.begin()) {
       database.query(buyer, "SELECT id FROM seats ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
       database.query(buyer, "INSERT INTO seats VALUES (0)");
-      // The test double lets a writer ignore locks, as the sequencer does after a failover.
+      database.getTransactionManager().simulateFailover();
       database.query("UPDATE seats SET is_held = true WHERE id = 1");
-      assertThat(buyer.commit()).isCompletedExceptionally();
+      assertThatThrownBy(() -> buyer.commit().join())
+          .hasCauseInstanceOf(TransactionException.class);
     }
   }
 
@@ -255,7 +250,7 @@ SELECT count(*) FROM (%s) free LIMIT 1                                         |
           .isEqualTo("2");
       assertThatThrownBy(
               () -> database.query("SELECT id FROM seats WHERE id = 1 FOR UPDATE NOWAIT"))
-          .hasMessage("LOCK_NOT_AVAILABLE");
+          .hasMessageContaining("could not obtain a lock");
     }
   }
 

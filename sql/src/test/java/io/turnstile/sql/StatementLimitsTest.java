@@ -12,18 +12,20 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementLimitsTest {
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
 
   @ParameterizedTest
   @ValueSource(
@@ -118,33 +120,35 @@ class StatementLimitsTest {
     int failureCount = 0;
     for (String name :
         List.of("expressions", "queries", "modifications", "schema", "foreign-keys")) {
-      var node = new TestDatabase();
-      List<String> statements = PostgresDifferentialTest.readStatements(name);
-      for (String statement : statements) {
-        for (int i = 0;
-            i < Integer.getInteger("turnstile.mutationCount", 30)
-                && !statement.matches(".*\\d{4}.*");
-            i++) {
-          List<String> words = splitWords(statement);
-          List<String> donor =
-              random.nextBoolean()
-                  ? words
-                  : splitWords(statements.get(random.nextInt(statements.size())));
-          String word = donor.get(random.nextInt(donor.size()));
-          int index = random.nextInt(words.size());
-          words.set(index, List.of("", word, word + " " + words.get(index)).get(random.nextInt(3)));
-          String mutated = String.join("", words);
-          try (Transaction transaction = node.begin()) {
-            if (!mutated.matches(".*\\d{5}.*")) {
-              node.query(transaction, mutated);
+      try (var node = new TestDatabase()) {
+        List<String> statements = PostgresDifferentialTest.readStatements(name);
+        for (String statement : statements) {
+          for (int i = 0;
+              i < Integer.getInteger("turnstile.mutationCount", 30)
+                  && !statement.matches(".*\\d{4}.*");
+              i++) {
+            List<String> words = splitWords(statement);
+            List<String> donor =
+                random.nextBoolean()
+                    ? words
+                    : splitWords(statements.get(random.nextInt(statements.size())));
+            String word = donor.get(random.nextInt(donor.size()));
+            int index = random.nextInt(words.size());
+            words.set(
+                index, List.of("", word, word + " " + words.get(index)).get(random.nextInt(3)));
+            String mutated = String.join("", words);
+            try (Transaction transaction = node.begin()) {
+              if (!mutated.matches(".*\\d{5}.*")) {
+                node.query(transaction, mutated);
+              }
+            } catch (SqlException e) {
+              failureCount++;
+            } catch (RuntimeException e) {
+              throw new AssertionError(mutated, e);
             }
-          } catch (SqlException e) {
-            failureCount++;
-          } catch (RuntimeException e) {
-            throw new AssertionError(mutated, e);
           }
+          node.tryExecute(statement);
         }
-        node.tryExecute(statement);
       }
     }
     assertThat(failureCount).isGreaterThan(1000);
@@ -154,11 +158,10 @@ class StatementLimitsTest {
   @Test
   void searchesForALongSubstringInLinearTime() {
     assertThat(
-            new TestDatabase()
-                .query(
-                    "SELECT strpos(t, s), length(replace(t, s, '')), length(split_part(t, s, 1)),"
-                        + " cardinality(string_to_array(t, s)), length(ltrim(t, repeat('c', 200000) || 'a'))"
-                        + " FROM (SELECT repeat('a', 600000) || 'b', repeat('a', 300000) || 'b') v (t, s)"))
+            database.query(
+                "SELECT strpos(t, s), length(replace(t, s, '')), length(split_part(t, s, 1)),"
+                    + " cardinality(string_to_array(t, s)), length(ltrim(t, repeat('c', 200000) || 'a'))"
+                    + " FROM (SELECT repeat('a', 600000) || 'b', repeat('a', 300000) || 'b') v (t, s)"))
         .isEqualTo("300001,300000,300000,2,1");
   }
 
@@ -194,15 +197,23 @@ class StatementLimitsTest {
     Consumer<Frame> writeNineGibibytes =
         frame ->
             IntStream.range(0, 9 << 10).forEach(_ -> frame.getWrites().put(new byte[1], value));
-    try (Transaction transaction = database.begin()) {
-      assertThatThrownBy(
-              () ->
-                  writeNineGibibytes.accept(
-                      new Frame(0, transaction, database, services, false, null)))
-          .hasMessageContaining("maxBytes=8589934592");
-      writeNineGibibytes.accept(
-          new TablePlanner(new Catalog(transaction))
-              .createFrame(transaction, database, services, null));
+    Transaction transaction = MemoryReplica.implementPartially(Transaction.class, new WriteSink());
+    assertThatThrownBy(
+            () ->
+                writeNineGibibytes.accept(
+                    new Frame(0, transaction, transaction, database, services, null)))
+        .hasMessageContaining("maxBytes=8589934592");
+    writeNineGibibytes.accept(
+        new TablePlanner(new Catalog(transaction))
+            .createFrame(transaction, database, services, null));
+  }
+
+  /** The part of a transaction that a statement's writes reach. It retains none. */
+  static final class WriteSink {
+    void put(byte[] key, byte[] value) {}
+
+    CompletableFuture<Void> stageWritesIfNeeded() {
+      return CompletableFuture.completedFuture(null);
     }
   }
 
@@ -232,18 +243,19 @@ class StatementLimitsTest {
 
   @Test
   void droppedExpressionIndexesDoNotCountTowardTheColumnLimit() {
-    var tables = new TestDatabase();
-    tables.query(
+
+    database.query(
         IntStream.range(0, 1599)
             .mapToObj(i -> "c" + i + " int")
             .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
-    tables.query("INSERT INTO wide VALUES (-1)");
+    database.query("INSERT INTO wide VALUES (-1)");
     for (String key : List.of("abs(c0)", "(c0 + 1)", "(c0::text)", "abs(c0)")) {
-      tables.query("DROP INDEX IF EXISTS by_key");
-      tables.query("CREATE UNIQUE INDEX by_key ON wide (" + key + ")");
+      database.query("DROP INDEX IF EXISTS by_key");
+      database.query("CREATE UNIQUE INDEX by_key ON wide (" + key + ")");
     }
-    assertThat(tables.tryExecute("INSERT INTO wide VALUES (1)").sqlState()).isEqualTo("23505");
-    tables.query("ALTER TABLE wide ADD last int");
-    assertThat(tables.tryExecute("ALTER TABLE wide ADD excess int").sqlState()).isEqualTo("54011");
+    assertThat(database.tryExecute("INSERT INTO wide VALUES (1)").sqlState()).isEqualTo("23505");
+    database.query("ALTER TABLE wide ADD last int");
+    assertThat(database.tryExecute("ALTER TABLE wide ADD excess int").sqlState())
+        .isEqualTo("54011");
   }
 }

@@ -7,13 +7,14 @@ import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Printed definitions, and the unresolved text that releases before 0.3.0 stored. */
 class StoredExpressionTest {
-  private final TestDatabase database = new TestDatabase();
+  @AutoClose private final TestDatabase database = new TestDatabase();
   private final TestSession session = new TestSession(database);
 
   @ParameterizedTest

@@ -16,24 +16,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** An engine over in-memory storage, with the minimum of a session. */
-final class TestDatabase implements ExecutionContext, SessionLocks.Host {
-  private final InMemoryTransactionManager transactionManager;
+/** An engine on an in-process node, with the minimum of a session. */
+final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoCloseable {
+  private final TestTransactionManager transactionManager;
   private final MemoryBudget memoryBudget = new MemoryBudget(16 << 20);
   private final SqlEngine engine;
   private final SessionSequenceValues sequenceValues = new SessionSequenceValues();
 
   TestDatabase() {
-    this(new InMemoryTransactionManager());
+    this(new TestTransactionManager());
   }
 
   /** Creates another node of the cluster that {@code transactionManager} stands for. */
-  TestDatabase(InMemoryTransactionManager transactionManager) {
+  TestDatabase(TestTransactionManager transactionManager) {
     this.transactionManager = transactionManager;
     engine = new SqlEngine(transactionManager, memoryBudget);
   }
 
-  InMemoryTransactionManager getTransactionManager() {
+  TestTransactionManager getTransactionManager() {
     return transactionManager;
   }
 
@@ -47,6 +47,12 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host {
 
   Transaction begin() {
     return transactionManager.begin(new Freshness.Strict()).join();
+  }
+
+  /** Stops the node, also for the other databases that share it. */
+  @Override
+  public void close() {
+    transactionManager.close();
   }
 
   /** Executes one statement in a transaction of its own, and returns its formatted rows. */
@@ -78,7 +84,8 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host {
   }
 
   private Outcome execute(Transaction transaction, SqlStatement statement, Object[] parameters) {
-    try (StatementResult result = statement.execute(transaction, parameters, this)) {
+    try (StatementResult result =
+        statement.execute(transaction, parameters, this, StatementResult.ALL_ROWS)) {
       return Outcome.read(
           result.getColumns(), result::nextRow, result::getCommandTag, getOutputStyle());
     }

@@ -58,7 +58,11 @@ final class TestSession implements ClientConnection, AutoCloseable {
       for (PreparedCommand command : commands) {
         session.startStatement();
         try (Portal portal =
-            session.execute(command, new Object[0], outcomes.size() == commands.size() - 1)) {
+            session.execute(
+                command,
+                new Object[0],
+                outcomes.size() == commands.size() - 1,
+                StatementResult.ALL_ROWS)) {
           outcomes.add(
               Outcome.read(
                   portal.getColumns(),

@@ -3,7 +3,10 @@ package io.turnstile.testing;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks the assertion that an open bug fails. The README's known issues name each such test. */
+/**
+ * Marks the assertion that an open bug fails. The README's known issues, or the differences in
+ * docs/sql.md, name each such test.
+ */
 public final class KnownIssue {
   private KnownIssue() {}
 

@@ -135,50 +135,48 @@ final class StagingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, ROW_COUNT})
-  void readsCanIgnoreTheStagedAndBufferedWritesAfterASavepoint(int earlierCount) {
+  void viewIgnoresLaterStagedAndBufferedWrites(int earlierCount) {
     Transaction load = loadRows(1, 0, earlierCount);
     load.put(createKey(1, -1), encodeValue(1));
-    Transaction.Savepoint savepoint = load.createSavepoint();
+    CommandView view = load.openView();
     for (int i = -1; i < 4 * ROW_COUNT; i++) {
       load.put(createKey(1, i), encodeValue(2));
       simulation.await(load.stageWritesIfNeeded());
     }
-    load.hideWritesAfter(savepoint);
-    assertThat(TestKeys.countRows(load, 1)).isEqualTo(earlierCount + 1);
-    assertThat(decodeValue(load.get(createKey(1, -1)))).isEqualTo(1);
-    assertThat(decodeValue(load.get(createKey(1, 0)))).isEqualTo(1);
-    assertThat(load.containsKey(createKey(1, 4 * ROW_COUNT - 1))).isFalse();
-    load.hideWritesAfter(null);
+    assertThat(TestKeys.countRows(view, 1)).isEqualTo(earlierCount + 1);
+    assertThat(decodeValue(view.get(createKey(1, -1)))).isEqualTo(1);
+    assertThat(decodeValue(view.get(createKey(1, 0)))).isEqualTo(1);
+    assertThat(view.get(createKey(1, 4 * ROW_COUNT - 1))).isNull();
+    view.close();
     assertThat(decodeValue(load.get(createKey(1, 0)))).isEqualTo(2);
     simulation.await(load.commit());
     assertThat(TestKeys.countRows(cluster.beginStrict(2), 1)).isEqualTo(4 * ROW_COUNT + 1);
   }
 
   @Test
-  void watchDetectsRewrittenValuesAcrossStagingAndRollback() {
+  void viewDetectsRewrittenValuesAcrossStagingAndRollback() {
     Transaction load = cluster.beginStrict(1);
     List<byte[]> keys = List.of(createKey(1, -1), createKey(1, -2), createKey(1, -3));
     keys.forEach(key -> load.put(key, encodeValue(1)));
-    Transaction.Savepoint start = load.createSavepoint();
+    CommandView view = load.openView();
+    assertThat(view.hasLaterWrites()).isFalse();
     load.put(keys.get(0), encodeValue(1));
-    load.hideWritesAfter(start);
-    assertThat(keys).map(load::hasHiddenChange).containsExactly(true, false, false);
-    load.hideWritesAfter(null);
+    assertThat(view.hasLaterWrites()).isTrue();
+    assertThat(keys).map(view::hasLaterWrite).containsExactly(true, false, false);
     Transaction.Savepoint savepoint = load.createSavepoint();
     load.put(keys.get(1), encodeValue(1));
-    try (Transaction.WriteWatch watch = load.watchWrites(start, keys)) {
-      load.releaseSavepoint(start);
-      assertThat(keys).map(watch::hasLaterWrite).containsExactly(true, true, false);
+    try (view) {
+      assertThat(keys).map(view::hasLaterWrite).containsExactly(true, true, false);
       load.put(keys.get(2), encodeValue(1));
       for (int i = 0; i < 4 * ROW_COUNT; i++) {
         load.put(createKey(1, i), encodeValue(2));
         simulation.await(load.stageWritesIfNeeded());
       }
-      assertThat(keys).allMatch(watch::hasLaterWrite);
-      assertThat(watch.hasLaterWrite(createKey(1, 0))).isTrue();
+      assertThat(keys).allMatch(view::hasLaterWrite);
+      assertThat(view.hasLaterWrite(createKey(1, 0))).isTrue();
       load.rollbackTo(savepoint);
-      assertThat(keys).map(watch::hasLaterWrite).containsExactly(true, false, false);
-      assertThat(watch.hasLaterWrite(createKey(1, 0))).isFalse();
+      assertThat(keys).map(view::hasLaterWrite).containsExactly(true, false, false);
+      assertThat(view.hasLaterWrite(createKey(1, 0))).isFalse();
     }
     simulation.await(load.commit());
   }
@@ -224,15 +222,15 @@ final class StagingTest {
   @Test
   void bufferedCursorsKeepNoWritesInMemory() {
     Transaction load = cluster.beginStrict(1);
-    Transaction.Savepoint previous = load.createSavepoint();
+    CommandView previous = load.openView();
     for (int i = 0; i < ROW_COUNT; i++) {
-      if (load.shouldReleaseSavepoint(previous)) {
-        load.releaseSavepoint(previous);
+      if (previous.shouldRelease()) {
+        previous.close();
       }
       load.put(createKey(1, i), encodeValue(1));
       simulation.await(load.stageWritesIfNeeded());
-      Transaction.Savepoint next = load.createSavepoint();
-      load.releaseSavepoint(previous);
+      CommandView next = load.openView();
+      previous.close();
       previous = next;
     }
     simulation.await(load.commit());

@@ -21,7 +21,7 @@ public final class TestKeys {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 
-  public static int countRows(Transaction transaction, long relationId) {
+  public static int countRows(KeyReader transaction, long relationId) {
     int rowCount = 0;
     try (KeyValueIterator rows =
         transaction.scan(KeyRange.ofPrefix(createKey(relationId)), false)) {

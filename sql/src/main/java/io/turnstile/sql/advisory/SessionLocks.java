@@ -40,6 +40,11 @@ public final class SessionLocks implements AdvisoryLocks {
     /** Declares that the transaction's statements so far must not be repeated. */
     default void preventRetry() {}
 
+    /** Returns whether the transaction has a write, which an unlocked lock may guard. */
+    default boolean hasModifiedData() {
+      return false;
+    }
+
     Optional<Duration> getLockTimeout();
 
     MemoryPool getMemoryPool();
@@ -97,14 +102,17 @@ public final class SessionLocks implements AdvisoryLocks {
   /** The stored locks that were unlocked since the last {@link #releaseUnused}. */
   private final Set<Lock> unlockedLocks = new HashSet<>();
 
-  /**
-   * Stored locks that guard nothing, and are kept for a retry: those of an earlier attempt, and
-   * those of {@link #retainUnusedLocks}.
-   */
+  /** The stored locks of an earlier attempt, which guard nothing and are kept for the retry. */
   private final Set<Lock> retainedLocks = new HashSet<>();
 
   /** The locks that were held when the transaction began. A retry does not request them again. */
   private Set<Lock> initialLocks = Set.of();
+
+  /** The locks that were held at {@link #startStep}. A restart of the step counts them as held. */
+  private Set<Lock> stepLocks = Set.of();
+
+  /** Whether the transaction has released a stored lock before its end. */
+  private boolean hasReleasedLock;
 
   public SessionLocks(TransactionManager manager, LeaseMonitor monitor, Host host) {
     this.manager = manager;
@@ -143,6 +151,11 @@ public final class SessionLocks implements AdvisoryLocks {
   }
 
   private boolean acquireIfAbsent(Lock lock, boolean shouldWait) {
+    if (unlockedLocks.size() >= MAX_LOCK_COUNT && !host.hasModifiedData()) {
+      // A lock that one step takes and unlocks guards no read, because the snapshot precedes it.
+      unlockedLocks.retainAll(stepLocks);
+      releaseRolledBackLocks();
+    }
     // Read first: a lease that ends after the check for a loss must not be replaced.
     LockLease current = lease == null || lease.hasEnded() ? null : lease;
     requireNoLoss();
@@ -280,6 +293,10 @@ public final class SessionLocks implements AdvisoryLocks {
     return grantCount;
   }
 
+  public boolean hasReleasedLock() {
+    return hasReleasedLock;
+  }
+
   /** Returns the locks that exclude other sessions. Thread-safe. */
   public List<Lock> listStoredLocks() {
     LockLease current = lease;
@@ -341,7 +358,8 @@ public final class SessionLocks implements AdvisoryLocks {
   }
 
   /** Returns an action that undoes the later lock calls, but no unlock call. */
-  public Runnable saveLockCounts() {
+  public Runnable startStep() {
+    stepLocks = sessionLockCounts.keySet();
     Map<Lock, Integer> savedCounts = sessionLockCounts;
     LockNode savedLocks = transactionLocks;
     return () -> {
@@ -405,6 +423,7 @@ public final class SessionLocks implements AdvisoryLocks {
     initialLocks = sessionLockCounts.keySet();
     retainedLocks.clear();
     releaseUnused();
+    hasReleasedLock = false;
     if (excessMemory != null) {
       excessMemory.close();
       excessMemory = null;
@@ -428,12 +447,6 @@ public final class SessionLocks implements AdvisoryLocks {
       retainedLocks.clear();
       releaseRolledBackLocks();
     }
-  }
-
-  /** Keeps the unused locks for a possible retry, until {@link #releaseRetainedLocks}. */
-  public void retainUnusedLocks() {
-    retainedLocks.addAll(findUnusedLocks());
-    releaseUnused();
   }
 
   /** Returns the stored locks that are no longer in use. */
@@ -471,6 +484,7 @@ public final class SessionLocks implements AdvisoryLocks {
     }
     try {
       if (!unused.isEmpty()) {
+        hasReleasedLock = true;
         current.release(unused);
       }
     } catch (SqlException | TransactionException e) {

@@ -19,6 +19,7 @@ import io.turnstile.sql.type.EnumType;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionView;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -56,16 +58,30 @@ public final class Catalog {
 
   /** A stored entry, or its absence, on which a plan depends. */
   public record Dependency(byte[] key, byte @Nullable [] value) {
-    public boolean isCurrent(Transaction transaction) {
-      return Arrays.equals(transaction.get(key), value);
+    public boolean isCurrent(TransactionView view) {
+      return Arrays.equals(view.get(key), value);
     }
   }
 
-  private final Transaction transaction;
+  private final TransactionView view;
+  private final @Nullable Transaction writer;
   private final Map<String, Dependency> dependencies = new LinkedHashMap<>();
 
   public Catalog(Transaction transaction) {
-    this.transaction = transaction;
+    this(transaction, transaction);
+  }
+
+  private Catalog(TransactionView view, @Nullable Transaction writer) {
+    this.view = view;
+    this.writer = writer;
+  }
+
+  public static Catalog createReadOnly(TransactionView view) {
+    return new Catalog(view, null);
+  }
+
+  private Transaction getWriter() {
+    return Objects.requireNonNull(writer, "the catalog is read-only");
   }
 
   /** Returns whether {@code relationId} is that of a table or an index. */
@@ -91,7 +107,7 @@ public final class Catalog {
 
   public @Nullable CatalogEntry findEntry(String name) {
     byte[] key = encodeKey(name);
-    byte[] value = transaction.get(key);
+    byte[] value = view.get(key);
     dependencies.put(name, new Dependency(key, value));
     return value == null ? null : decodeEntry(value);
   }
@@ -161,7 +177,7 @@ public final class Catalog {
    * either: a migration tool inspects the schema in one transaction while another changes it.
    */
   public List<CatalogEntry> inspectEntries() {
-    return decodeLazily(scanEntries(!transaction.isSnapshotStrict()), CatalogEntry.class);
+    return decodeLazily(scanEntries(!view.isSnapshotStrict()), CatalogEntry.class);
   }
 
   /** A decoded entry takes many times its stored size, so the list holds none. */
@@ -184,7 +200,7 @@ public final class Catalog {
     long sizeBytes = 0;
     KeyRange range = KeyRange.ofPrefix(KeyLayout.startKey(RELATION_ID).toByteArray());
     try (KeyValueIterator iterator =
-        isTracked ? transaction.scan(range, false) : transaction.scanUntracked(range, false)) {
+        isTracked ? view.scan(range, false) : view.scanUntracked(range, false)) {
       while (iterator.advance()) {
         entries.add(iterator.getValue());
         sizeBytes += entries.getLast().length;
@@ -218,11 +234,11 @@ public final class Catalog {
     ENTRY_CODEC.write(entry, value);
     deleteReferences(entry.name());
     byte[] bytes = value.toByteArray();
-    transaction.put(encodeKey(entry.name()), bytes);
+    getWriter().put(encodeKey(entry.name()), bytes);
     // A refresh compares values, so they must differ after each change of the entry.
     byte[] hash = ByteBuffer.allocate(Long.BYTES).putLong(Hashes.hashBytes(bytes, 0)).array();
     listReferencedNames(entry)
-        .forEach(name -> transaction.put(encodeReferenceKey(name, entry.name()), hash));
+        .forEach(name -> getWriter().put(encodeReferenceKey(name, entry.name()), hash));
   }
 
   /** Stores {@code sequence} with a new counter, and retires its present one. */
@@ -230,7 +246,7 @@ public final class Catalog {
       SequenceDefinition sequence,
       SequenceDefinition.Origin origin,
       SequenceDefinition.Parameters parameters) {
-    CounterAllocator.retireCounter(sequence.origin().counterId(), transaction);
+    CounterAllocator.retireCounter(sequence.origin().counterId(), getWriter());
     putEntry(sequence.withValues(origin, parameters));
   }
 
@@ -240,7 +256,7 @@ public final class Catalog {
    */
   public <T> List<T> listPossibleReferrers(String name, Class<T> type) {
     trackReferrers(name);
-    return selectEntries(scanEntries(!transaction.isSnapshotStrict()), type);
+    return selectEntries(scanEntries(!view.isSnapshotStrict()), type);
   }
 
   /**
@@ -269,7 +285,7 @@ public final class Catalog {
 
   private void trackReferrers(String name) {
     KeyRange range = KeyRange.ofPrefix(startReferenceKey(name).toByteArray());
-    try (KeyValueIterator iterator = transaction.scan(range, false)) {
+    try (KeyValueIterator iterator = view.scan(range, false)) {
       while (iterator.advance()) {
         // Only the tracked read matters: entries of earlier releases have no such keys.
       }
@@ -321,17 +337,17 @@ public final class Catalog {
 
   private void deleteReferences(String referrerName) {
     listReferencedNames(findEntry(referrerName))
-        .forEach(name -> transaction.delete(encodeReferenceKey(name, referrerName)));
+        .forEach(name -> getWriter().delete(encodeReferenceKey(name, referrerName)));
   }
 
   public void deleteEntry(String name) {
     deletePendingIndexes(name, List.of());
     deleteReferences(name);
-    transaction.delete(encodeKey(name));
+    getWriter().delete(encodeKey(name));
   }
 
   public void deleteIndexEntries(IndexDefinition index) {
-    transaction.deleteRange(index.getKeyRange());
+    getWriter().deleteRange(index.getKeyRange());
   }
 
   /** Any other change to a table ends the online addition of its primary key. */

@@ -3,6 +3,7 @@ package io.turnstile.sql.ddl;
 import io.turnstile.log.Hashes;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.InternalTransactions;

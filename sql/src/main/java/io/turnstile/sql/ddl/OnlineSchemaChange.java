@@ -1,6 +1,7 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.log.KeyRange;
+import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;

@@ -115,7 +115,7 @@ public record Aggregation(
     Group onlyGroup = keys.isEmpty() ? createGroup(frame) : null;
     Map<Object, Group> groups = new LinkedHashMap<>();
     try (RowCursor cursor = input.open(frame)) {
-      while (cursor.advance()) {
+      while (cursor.advance(RowCursor.ALL_ROWS)) {
         for (AggregateState state :
             (onlyGroup != null ? onlyGroup : getGroup(frame, groups, memory)).states) {
           state.addRow(frame, memory);
@@ -126,7 +126,7 @@ public record Aggregation(
         (onlyGroup != null ? List.of(onlyGroup) : groups.values()).iterator();
     return new RowCursor() {
       @Override
-      public boolean advance() {
+      public boolean advance(long demand) {
         if (!iterator.hasNext()) {
           return false;
         }

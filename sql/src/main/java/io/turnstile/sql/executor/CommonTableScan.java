@@ -21,21 +21,21 @@ public record CommonTableScan(
     ResultCache cache,
     int[] slots,
     BooleanSupplier isStreamed,
-    BooleanSupplier isOnlyScan,
     boolean isLazy,
     PlanNode streamingScan)
     implements PlanNode {
   private interface CachedRows {
-    /** Returns null after the last row. */
-    @Nullable Object @Nullable [] findRow(int index);
+    /** Returns null after the last row; {@code index} is at most the number of rows read so far. */
+    @Nullable Object @Nullable [] findRow(int index, long demand);
   }
 
   /** The rows that any scan has read so far. */
-  private static final class LazyRows {
+  private static final class LazyRows implements CachedRows, ResultCache.Partial {
     private final Frame frame;
     private final QueryPlan query;
     private final MemoryReservation memory;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
+    private final Runnable closer = this::close;
     private @Nullable RowCursor cursor;
     private @Nullable SqlException error;
 
@@ -44,22 +44,22 @@ public record CommonTableScan(
       this.query = query;
       this.memory = memory;
       cursor = query.root().open(frame);
-      frame.addCursorCloser(this::closeCursor);
+      frame.addCursorCloser(closer);
     }
 
-    /** Returns null after the last row; {@code index} is at most the number of rows read so far. */
-    @Nullable Object @Nullable [] findRow(int index) {
+    @Override
+    public @Nullable Object @Nullable [] findRow(int index, long demand) {
       if (index == rows.size() && cursor != null) {
         // If the error was deferred, the cursor would continue after the row that failed.
         if (error != null) {
           throw error;
         }
         try {
-          if (cursor.advance()) {
+          if (cursor.advance(demand)) {
             rows.add(frame.evaluateAll(query.outputs()));
             memory.add(rows.getLast(), Integer.BYTES);
           } else {
-            closeCursor();
+            close();
           }
         } catch (SqlException e) {
           error = e;
@@ -69,8 +69,10 @@ public record CommonTableScan(
       return index < rows.size() ? rows.get(index) : null;
     }
 
-    private void closeCursor() {
+    @Override
+    public void close() {
       if (cursor != null) {
+        frame.removeCursorCloser(closer);
         cursor.close();
         cursor = null;
       }
@@ -82,22 +84,19 @@ public record CommonTableScan(
     if (isStreamed.getAsBoolean()) {
       return streamingScan.open(frame);
     }
-    boolean shouldComputeLazily =
-        isLazy || (frame.isIncremental(cache.slot()) && cache.dependencySlots().length == 0);
-    // Another scan can have filled the cache in the other form.
     CachedRows rows =
         cache.<CachedRows>getResult(
             frame,
             memory -> {
-              if (shouldComputeLazily) {
-                return new LazyRows(frame, query, memory)::findRow;
+              if (isLazy) {
+                return new LazyRows(frame, query, memory);
               }
               List<@Nullable Object[]> allRows = query.collectRows(frame, memory);
-              return index -> index < allRows.size() ? allRows.get(index) : null;
+              return (index, _) -> index < allRows.size() ? allRows.get(index) : null;
             });
     int[] rowIndex = {0};
-    return () -> {
-      @Nullable Object[] row = rows.findRow(rowIndex[0]++);
+    return demand -> {
+      @Nullable Object[] row = rows.findRow(rowIndex[0]++, demand);
       if (row != null) {
         frame.countRow();
         frame.restoreSlots(slots, row);
@@ -107,20 +106,13 @@ public record CommonTableScan(
   }
 
   public CommonTableScan withStreamingScan(PlanNode scan) {
-    return new CommonTableScan(name, query, cache, slots, isStreamed, isOnlyScan, isLazy, scan);
+    return new CommonTableScan(name, query, cache, slots, isStreamed, isLazy, scan);
   }
 
   @Override
   public PlanNode pruneOutputs(IntPredicate isSlotUsed) {
     return new CommonTableScan(
-        name,
-        query,
-        cache,
-        slots,
-        isStreamed,
-        isOnlyScan,
-        isLazy,
-        streamingScan.pruneOutputs(isSlotUsed));
+        name, query, cache, slots, isStreamed, isLazy, streamingScan.pruneOutputs(isSlotUsed));
   }
 
   @Override
@@ -130,8 +122,7 @@ public record CommonTableScan(
     return filteredScan == null
         ? null
         : StreamingOperators.Filter.of(
-            new CommonTableScan(
-                name, query, cache, slots, isStreamed, isOnlyScan, isLazy, filteredScan),
+            new CommonTableScan(name, query, cache, slots, isStreamed, isLazy, filteredScan),
             conditions);
   }
 

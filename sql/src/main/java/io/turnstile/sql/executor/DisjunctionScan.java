@@ -17,9 +17,9 @@ public record DisjunctionScan(List<PlanNode> scans, List<Expression> conditions)
       private RowCursor cursor = scans.getFirst().open(frame);
 
       @Override
-      public boolean advance() {
+      public boolean advance(long demand) {
         while (true) {
-          if (cursor.advance()) {
+          if (cursor.advance(demand)) {
             if (isFirstTrueCondition(frame, scanIndex)) {
               return true;
             }

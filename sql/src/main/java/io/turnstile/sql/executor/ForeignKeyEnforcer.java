@@ -14,7 +14,7 @@ import io.turnstile.sql.encoding.KeyCodec;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
-import io.turnstile.sql.expression.WriteBuffer;
+import io.turnstile.sql.expression.StatementWrites;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.SchemaStatement.ReferentialAction;
 import io.turnstile.sql.type.SqlType;
@@ -342,7 +342,7 @@ public final class ForeignKeyEnforcer {
   }
 
   private static boolean isPresent(Frame frame, Reference reference, byte[] prefix) {
-    WriteBuffer writes = frame.getWrites();
+    StatementWrites writes = frame.getWrites();
     return reference.index.getDefinition().isPrimary()
         ? writes.containsKey(prefix)
         : writes.findKey(prefix) != null;

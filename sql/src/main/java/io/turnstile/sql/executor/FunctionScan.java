@@ -98,7 +98,7 @@ public record FunctionScan(List<SetFunction> functions, int[] slots, int ordinal
     Iterator<?>[] iterators =
         functions.stream().map(function -> function.start(frame)).toArray(Iterator<?>[]::new);
     long[] rowNumber = {0};
-    return () -> {
+    return _ -> {
       frame.countRow();
       boolean hasRow = false;
       for (int i = 0; i < slots.length; i++) {

@@ -26,13 +26,13 @@ public record GuardedScan(PlanNode input, List<Expression> conjuncts, Guards gua
       cursor = input.open(frame);
     } catch (SqlException e) {
       rethrowUnlessGuarded(frame, e);
-      return () -> false;
+      return _ -> false;
     }
     return RowCursor.wrap(
         cursor,
-        () -> {
+        demand -> {
           try {
-            return cursor.advance();
+            return cursor.advance(demand);
           } catch (SqlException e) {
             rethrowUnlessGuarded(frame, e);
             return false;

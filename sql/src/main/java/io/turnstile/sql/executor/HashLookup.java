@@ -55,7 +55,7 @@ public record HashLookup(
       candidates = table.rowsByKey.values().stream().flatMap(List::stream);
     }
     return guards.excludesAllRows(frame)
-        ? () -> false
+        ? _ -> false
         : RowCursor.ofRows(
             frame, slots, Stream.concat(candidates, table.failedRows.stream()).toList());
   }
@@ -63,7 +63,7 @@ public record HashLookup(
   private HashTable buildTable(Frame frame, MemoryReservation memory) {
     var table = new HashTable(new HashMap<>(), new ArrayList<>());
     try (RowCursor cursor = input.open(frame)) {
-      while (cursor.advance()) {
+      while (cursor.advance(RowCursor.ALL_ROWS)) {
         @Nullable Object[] values = tryEvaluate(frame, keys);
         if (values == null || !HashKeys.hasNull(values)) {
           @Nullable Object[] row = frame.saveSlots(slots);

@@ -41,8 +41,8 @@ public record InsertRows(
     Set<ByteBuffer> affectedKeys = new HashSet<>();
     return RowCursor.wrap(
         cursor,
-        () -> {
-          while (cursor.advance()) {
+        demand -> {
+          while (cursor.advance(demand)) {
             @Nullable Object[] row = insertRow(frame, frame.evaluateAll(values), affectedKeys);
             if (row != null) {
               System.arraycopy(row, 0, frame.getSlots(), firstRowSlot, row.length);
@@ -83,12 +83,12 @@ public record InsertRows(
       byte[] key,
       @Nullable Object[] proposedRow,
       Set<ByteBuffer> affectedKeys) {
-    if (affectedKeys.contains(ByteBuffer.wrap(key)) || frame.getWrites().isPending(key)) {
+    if (affectedKeys.contains(ByteBuffer.wrap(key)) || frame.getView().hasLaterWrite(key)) {
       throw new SqlException(
           SqlState.CARDINALITY_VIOLATION,
           "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
-    LockRows.lockForWrite(frame, List.of(key));
+    ModifyRows.lockForWrite(frame, List.of(key));
     @Nullable Object[] oldRow =
         writer.getCodec().decodeRow(key, Objects.requireNonNull(frame.getWrites().get(key)));
     System.arraycopy(oldRow, 0, frame.getSlots(), firstRowSlot, oldRow.length);

@@ -1,318 +1,409 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.expression.Leaves;
+import io.turnstile.sql.parser.Statement.Locking;
 import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code FOR UPDATE}. Rows are locked in batches, because each request is a round trip.
+ * {@code FOR UPDATE} and {@code FOR SHARE}. It reads a row, locks it, and returns it unless the
+ * transaction has changed it since the statement began. Each lock request is a round trip, so one
+ * request covers the consumer's whole demand. {@code FOR SHARE} takes no lock, because the commit
+ * validates its reads. See journal/streaming-locks.md.
  *
  * @param keySlots the slots of the row keys; exactly one under {@code SKIP LOCKED}
- * @param slots see {@link LockingNode#slots}
+ * @param slots the slots that later operators read
  * @param rowBoundSlot see {@link StreamingOperators.Limit}
- * @param outerBoundSlot see {@link LockBound}
+ * @param isInputVolatile whether reading a row of {@code input} has effects, or cannot be repeated
+ * @param phantomCheck present exactly under {@code SKIP LOCKED}
  * @param skippedCountEstimate how many locked rows recent executions had to skip; it sizes the list
  *     of candidates so that one request usually suffices
  */
 public record LockRows(
     PlanNode input,
-    WaitPolicy waitPolicy,
+    Locking locking,
     int[] keySlots,
     int[] slots,
     int rowBoundSlot,
-    boolean hasStableOrder,
-    int outerBoundSlot,
+    boolean isInputVolatile,
+    Optional<PhantomCheck> phantomCheck,
     AtomicInteger skippedCountEstimate,
     Optional<SharedScan> sharedScan)
-    implements LockingNode {
+    implements PlanNode {
   private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
 
-  /** Smaller batches cause no {@link FirstLockException}. */
-  private static final long MIN_RESTART_BYTES = 256 << 10;
-
-  /** {@link IncrementalCursor} locks at most this fraction more rows than it has returned. */
-  private static final int READ_AHEAD_DIVISOR = 16;
+  /** A smaller batch stays in memory while it waits, even under memory pressure. */
+  private static final long MIN_DISCARDED_BATCH_BYTES = 256 << 10;
 
   /**
-   * Returns the {@code SKIP LOCKED} operator without a {@code LIMIT} whose rows are those of {@code
-   * root}, apart from conditions and projections, or null.
+   * Once a step has read more rows than it first demanded, it locks this fraction of them ahead.
    */
-  public static @Nullable LockRows findDeferrable(PlanNode root) {
-    return switch (root) {
-      case LockRows locks -> locks.waitPolicy == WaitPolicy.SKIP_LOCKED ? locks : null;
-      case StreamingOperators.Projection _,
-          StreamingOperators.Filter _,
-          CacheReset _,
-          ConstantEvaluation _ ->
-          findDeferrable(root.getInputs().getFirst());
-      default -> null;
-    };
+  private static final int READ_AHEAD_DIVISOR = 16;
+
+  /** A row of {@code input}: the values of {@code slots}, and those of {@code keySlots}. */
+  private record Candidate(@Nullable Object[] values, List<byte[]> keys) {}
+
+  public LockRows withInput(PlanNode newInput, Optional<SharedScan> newSharedScan) {
+    return new LockRows(
+        newInput,
+        locking,
+        keySlots,
+        slots,
+        rowBoundSlot,
+        isInputVolatile,
+        phantomCheck,
+        skippedCountEstimate,
+        newSharedScan);
   }
 
   @Override
   public RowCursor open(Frame frame) {
-    if (frame.areLocksDeferred(this)) {
-      return input.open(frame);
-    }
-    return ChangedRowFilter.openOperator(frame, this);
+    return phantomCheck.isPresent()
+        ? new SkippingCursor(frame, phantomCheck.get())
+        : new WaitingCursor(frame);
   }
 
-  @Override
-  public long getRowBound(Frame frame) {
-    return Math.min(
-        StreamingOperators.Limit.getRowBound(frame, rowBoundSlot),
-        StreamingOperators.Limit.getRowBound(frame, outerBoundSlot));
-  }
+  private abstract class LockingCursor implements RowCursor {
+    final Frame frame;
+    final MemoryReservation memory;
 
-  @Override
-  public boolean isIncremental(Frame frame) {
-    return frame.isIncremental(outerBoundSlot);
-  }
+    /** The rows that were read and not yet returned, in the order of {@code input}. */
+    final Deque<Candidate> candidates = new ArrayDeque<>();
 
-  @Override
-  public RowCursor lockCandidates(Frame frame, long rowBound, Supplier<RowCursor> candidates) {
-    if (isIncremental(frame) && rowBound > 1) {
-      return new IncrementalCursor(frame, rowBound, candidates.get());
-    }
-    var memory = new MemoryReservation(frame);
-    List<@Nullable Object[]> lockedRows = new ArrayList<>();
-    List<byte[]> changedKeys = new ArrayList<>();
-    boolean isSkipping = waitPolicy == WaitPolicy.SKIP_LOCKED;
-    // Without locks, the first candidates are chosen, and each further one could only add a
-    // conflict.
-    boolean needsSpares = isSkipping && frame.getTransaction().isSnapshotStrict();
-    int spareCount =
-        needsSpares ? MIN_SPARE_CANDIDATE_COUNT + skippedCountEstimate.get() * 3 / 2 : 0;
-    int totalPassedCount = 0;
-    Optional<SharedScan.Cursor> sharedCursor =
-        frame
-            .getTicket()
-            .filter(SkipLockedQueue.Ticket::tryShareScan)
-            .flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
-    try (RowCursor cursor =
-        sharedCursor.isPresent()
-            ? ChangedRowFilter.skipChangedRows(frame, this, sharedCursor.get())
-            : candidates.get()) {
-      boolean hasMoreRows = true;
-      while (hasMoreRows && lockedRows.size() < rowBound) {
-        int neededCount = (int) Math.min(rowBound - lockedRows.size(), MAX_BATCH_SIZE);
-        int batchSize = Math.min(neededCount + spareCount, MAX_BATCH_SIZE);
-        List<@Nullable Object[]> rows = new ArrayList<>();
-        List<byte[]> keys = new ArrayList<>();
-        while (rows.size() < batchSize && (hasMoreRows = cursor.advance())) {
-          rows.add(frame.saveSlots(slots));
-          memory.add(rows.getLast(), Integer.BYTES);
-          for (int keySlot : keySlots) {
-            keys.add((byte[]) Objects.requireNonNull(frame.getSlots()[keySlot]));
-          }
-        }
-        if (rows.isEmpty()) {
-          break;
-        }
-        if (waitPolicy == WaitPolicy.WAIT
-            && frame.isRestartable()
-            && lockedRows.isEmpty()
-            && memory.getSizeBytes() >= MIN_RESTART_BYTES
-            && frame.isMemoryUnderPressure()) {
-          throw new FirstLockException(Collections.min(keys, Arrays::compareUnsigned));
-        }
-        if (isSkipping) {
-          int passedCount =
-              lockAvailableRows(frame, keys, rows, neededCount, lockedRows, changedKeys);
-          sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));
-          totalPassedCount += passedCount;
-          spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
-        } else if (frame
-            .getContext()
-            .await(frame.getTransaction().lock(keys, waitPolicy == WaitPolicy.WAIT))) {
-          lockedRows.addAll(rows);
-        } else {
-          throw new StaleSnapshotException();
-        }
-      }
-    }
-    if (needsSpares) {
-      int skippedCount = totalPassedCount - lockedRows.size();
-      // A moving average. A lost update between threads is harmless.
-      skippedCountEstimate.set(
-          (7 * skippedCountEstimate.get() + Math.min(skippedCount, MAX_BATCH_SIZE)) / 8);
-      frame.getTicket().ifPresent(ticket -> ticket.reportSkipCount(skippedCountEstimate.get()));
-    }
-    if (lockedRows.size() < rowBound
-        && sharedCursor.filter(SharedScan.Cursor::hasOmittedRows).isPresent()) {
-      // An omitted row may be free again, and the next run omits none.
-      throw new StaleSnapshotException();
-    }
-    if (lockedRows.size() < rowBound && !changedKeys.isEmpty()) {
-      lockChangedRows(frame, changedKeys.stream().limit(rowBound - lockedRows.size()).toList());
-      throw new StaleSnapshotException();
-    }
-    return memory.openDrainingCursor(slots, lockedRows, Integer.BYTES);
-  }
+    /**
+     * How many of the first {@code candidates} the step {@code stepNumber} has locked. A later step
+     * locks them again, because {@code ROLLBACK TO} can have released them.
+     */
+    private int lockedCount;
 
-  /** Locks rows as its consumer reads them, for a consumer that can stop at any row. */
-  private final class IncrementalCursor implements RowCursor {
-    private final Frame frame;
-    private final long rowBound;
-    private final RowCursor cursor;
-    private final MemoryReservation memory;
-    private final List<@Nullable Object[]> candidates = new ArrayList<>();
-    private final List<byte[]> keys = new ArrayList<>();
-    private final List<byte[]> changedKeys = new ArrayList<>();
-    private final List<@Nullable Object[]> lockedRows = new ArrayList<>();
-    private @Nullable Object @Nullable [] lastInputRow;
-    private boolean hasMoreRows = true;
-    private int returnedCount;
+    private int stepNumber;
+    private long stepRowCount;
+    private long firstDemand;
+    private @Nullable RowCursor inputCursor;
+    private @Nullable Candidate lastInputRow;
+    private boolean isInputExhausted;
 
-    IncrementalCursor(Frame frame, long rowBound, RowCursor cursor) {
+    /** The error of the row after {@code candidates}, which the consumer may never request. */
+    private @Nullable SqlException inputError;
+
+    LockingCursor(Frame frame) {
       this.frame = frame;
-      this.rowBound = rowBound;
       memory = new MemoryReservation(frame);
-      this.cursor = cursor;
+    }
+
+    /**
+     * Locks at most {@code count} of the first {@code candidates}, which are not empty. Returns how
+     * many of the first ones are locked afterward.
+     */
+    abstract int lockBatch(int count);
+
+    /** Follows the last row. */
+    void finishInput(long demand) {}
+
+    RowCursor openInput() {
+      return input.open(frame);
     }
 
     @Override
-    public boolean advance() {
-      if (returnedCount == lockedRows.size() && (returnedCount == rowBound || !lockBatch())) {
-        return false;
+    public boolean advance(long demand) {
+      if (stepNumber != frame.getStepNumber()) {
+        stepNumber = frame.getStepNumber();
+        stepRowCount = 0;
+        firstDemand = demand;
+        lockedCount = 0;
       }
-      frame.countRow();
-      frame.restoreSlots(slots, lockedRows.get(returnedCount++));
-      return true;
-    }
-
-    /** Returns whether it has added to {@code lockedRows}. */
-    private boolean lockBatch() {
-      int neededCount =
-          Math.clamp(
-              Math.min(returnedCount / READ_AHEAD_DIVISOR, rowBound - returnedCount),
-              1,
-              MAX_BATCH_SIZE);
-      boolean isSkipping = waitPolicy == WaitPolicy.SKIP_LOCKED;
-      int spareCount = isSkipping ? MIN_SPARE_CANDIDATE_COUNT : 0;
-      while (returnedCount == lockedRows.size()) {
-        readCandidates(Math.min(neededCount + spareCount, MAX_BATCH_SIZE));
+      while (true) {
+        frame.countRow();
+        readCandidates(1, demand);
         if (candidates.isEmpty()) {
-          if (changedKeys.isEmpty()) {
-            return false;
+          if (inputError != null) {
+            throw inputError;
           }
-          lockChangedRows(frame, changedKeys.stream().limit(rowBound - returnedCount).toList());
-          throw new StaleSnapshotException();
+          finishInput(demand);
+          return false;
         }
-        int passedCount = candidates.size();
-        if (isSkipping) {
-          passedCount =
-              lockAvailableRows(
-                  frame, List.copyOf(keys), candidates, neededCount, lockedRows, changedKeys);
-          spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
-        } else if (frame
-            .getContext()
-            .await(frame.getTransaction().lock(List.copyOf(keys), waitPolicy == WaitPolicy.WAIT))) {
-          lockedRows.addAll(candidates);
+        if (hasLaterWrite(candidates.getFirst())) {
+          removeFirstCandidate();
+        } else if (lockedCount == 0) {
+          long readAheadCount =
+              Math.min(
+                  (stepRowCount - firstDemand) / READ_AHEAD_DIVISOR, getRowBound() - stepRowCount);
+          lockedCount = lockBatch((int) Math.min(Math.max(demand, readAheadCount), MAX_BATCH_SIZE));
         } else {
-          throw new StaleSnapshotException();
+          frame.restoreSlots(slots, removeFirstCandidate().values);
+          stepRowCount++;
+          return true;
         }
-        candidates.subList(0, passedCount).clear();
-        keys.subList(0, passedCount * keySlots.length).clear();
       }
-      return true;
     }
 
-    private void readCandidates(int count) {
-      if (lastInputRow != null) {
-        // A join continues with the slots of its outer row, which advance() has overwritten.
-        frame.restoreSlots(slots, lastInputRow);
+    long getRowBound() {
+      return StreamingOperators.Limit.getRowBound(frame, rowBoundSlot);
+    }
+
+    private boolean hasLaterWrite(Candidate candidate) {
+      return frame.getView().hasLaterWrites()
+          && candidate.keys.stream().anyMatch(frame.getView()::hasLaterWrite);
+    }
+
+    Candidate removeFirstCandidate() {
+      Candidate candidate = candidates.removeFirst();
+      memory.remove(candidate.values, MemoryReservation.HASH_ENTRY_BYTES);
+      lockedCount = Math.max(0, lockedCount - 1);
+      return candidate;
+    }
+
+    /** Reads until there are {@code count} candidates, for a consumer with that {@code demand}. */
+    void readCandidates(long count, long demand) {
+      if (candidates.size() >= count || isInputExhausted) {
+        return;
       }
-      while (hasMoreRows && candidates.size() < count && (hasMoreRows = cursor.advance())) {
-        lastInputRow = frame.saveSlots(slots);
-        candidates.add(lastInputRow);
-        memory.add(lastInputRow, Integer.BYTES);
-        for (int keySlot : keySlots) {
-          keys.add((byte[]) Objects.requireNonNull(frame.getSlots()[keySlot]));
+      if (inputCursor == null) {
+        if (isInputVolatile
+            && rowBoundSlot >= 0
+            && (frame.getView().hasLaterWrites()
+                || (frame.isSuspendable() && demand < getRowBound()))) {
+          // Rows can be skipped, and a sort could not run again to replace them.
+          frame.getSlots()[rowBoundSlot] = null;
+        }
+        inputCursor = openInput();
+      } else if (lastInputRow != null) {
+        // A join continues with the slots of its outer row, which advance() has overwritten.
+        frame.restoreSlots(slots, lastInputRow.values);
+      }
+      try {
+        while (candidates.size() < count && !isInputExhausted) {
+          isInputExhausted =
+              !inputCursor.advance(Math.max(1, RowCursor.reduceDemand(demand, candidates.size())));
+          if (!isInputExhausted) {
+            addCandidate();
+          }
+        }
+      } catch (SqlException e) {
+        if (!Leaves.DeferredError.isDeferrable(e)) {
+          throw e;
+        }
+        inputError = e;
+        isInputExhausted = true;
+      }
+    }
+
+    private void addCandidate() {
+      List<byte[]> keys = new ArrayList<>(keySlots.length);
+      for (int keySlot : keySlots) {
+        keys.add((byte[]) Objects.requireNonNull(frame.getSlots()[keySlot]));
+      }
+      lastInputRow = new Candidate(frame.saveSlots(slots), keys);
+      memory.add(lastInputRow.values, MemoryReservation.HASH_ENTRY_BYTES);
+      candidates.add(lastInputRow);
+    }
+
+    List<byte[]> listKeys(int candidateCount) {
+      List<byte[]> keys = new ArrayList<>();
+      candidates.stream().limit(candidateCount).forEach(candidate -> keys.addAll(candidate.keys));
+      return keys;
+    }
+
+    /** Returns to the state before the first row. */
+    void resetInput() {
+      if (inputCursor != null) {
+        inputCursor.close();
+      }
+      inputCursor = null;
+      lastInputRow = null;
+      inputError = null;
+      isInputExhausted = false;
+      candidates.clear();
+      memory.close();
+    }
+
+    @Override
+    public void close() {
+      resetInput();
+    }
+  }
+
+  /** Locks every row. Their reads are validated, so a row that has changed is a conflict. */
+  private final class WaitingCursor extends LockingCursor {
+    private boolean isFirstBatch = true;
+
+    WaitingCursor(Frame frame) {
+      super(frame);
+    }
+
+    @Override
+    int lockBatch(int count) {
+      if (isFirstBatch
+          && frame.isSuspendable()
+          && !isInputVolatile
+          && frame.getTransaction().isStarving()) {
+        // Only the reads of the first step are protected from other writers.
+        readCandidates(getRowBound(), count);
+      }
+      if (locking.isShared()) {
+        return 1;
+      }
+      readCandidates(count, count);
+      boolean canReadAgain = isFirstBatch && !isInputVolatile;
+      isFirstBatch = false;
+      if (canReadAgain
+          && locking.waitPolicy() == WaitPolicy.WAIT
+          && memory.getSizeBytes() >= MIN_DISCARDED_BATCH_BYTES
+          && frame.isMemoryUnderPressure()) {
+        // Queues without the rows, for the key that is the first in the lock order anyway.
+        byte[] firstKey = Collections.min(listKeys(count), Arrays::compareUnsigned);
+        resetInput();
+        frame.returnUnusedMemory();
+        lockKeys(List.of(firstKey));
+        return 0;
+      }
+      lockKeys(listKeys(count));
+      return Math.min(count, candidates.size());
+    }
+
+    private void lockKeys(List<byte[]> keys) {
+      Transaction transaction = frame.getTransaction();
+      if (frame
+          .getContext()
+          .await(transaction.lock(keys, locking.waitPolicy() == WaitPolicy.WAIT))) {
+        return;
+      }
+      if (frame.canRestart()) {
+        throw new StaleSnapshotException();
+      }
+      // The sequencer's answer is conservative. This fails only if a row that was read differs.
+      Transaction.Savepoint end = transaction.createSavepoint();
+      frame.getContext().await(transaction.restartFrom(end));
+      transaction.releaseSavepoint(end);
+    }
+  }
+
+  /** Passes the rows that others have locked or changed. Candidates are read unvalidated. */
+  private final class SkippingCursor extends LockingCursor {
+    private final PhantomCheck phantoms;
+    private final List<byte[]> skippedKeys = new ArrayList<>();
+
+    /** Those of {@code skippedKeys} that had no lock, but a write after their read. */
+    private final List<byte[]> changedKeys = new ArrayList<>();
+
+    private final MemoryReservation keyMemory;
+    private Optional<SharedScan.Cursor> sharedCursor = Optional.empty();
+
+    /** How many more candidates than it needs the next request lists. */
+    private int spareCount;
+
+    SkippingCursor(Frame frame, PhantomCheck phantoms) {
+      super(frame);
+      this.phantoms = phantoms;
+      keyMemory = new MemoryReservation(frame);
+      spareCount =
+          isInputVolatile ? 0 : MIN_SPARE_CANDIDATE_COUNT + skippedCountEstimate.get() * 3 / 2;
+    }
+
+    @Override
+    RowCursor openInput() {
+      phantoms.startExecution(frame);
+      sharedCursor =
+          frame
+              .getTicket()
+              .filter(ticket -> !frame.isSuspendable() && ticket.tryShareScan())
+              .flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
+      return sharedCursor.isPresent() ? sharedCursor.get() : input.open(frame);
+    }
+
+    @Override
+    int lockBatch(int count) {
+      int batchSize = Math.min(count + spareCount, MAX_BATCH_SIZE);
+      readCandidates(batchSize, count);
+      List<byte[]> keys = listKeys(batchSize);
+      Transaction.Selection selection =
+          frame.getContext().await(frame.getPinnedView().lockAvailable(keys, count));
+      selection.changedIndexes().forEach(index -> changedKeys.add(keys.get(index)));
+      List<Integer> lockedIndexes = selection.lockedIndexes();
+      boolean isFilled = lockedIndexes.size() == count;
+      int passedCount = isFilled ? lockedIndexes.getLast() + 1 : keys.size();
+      List<Candidate> lockedRows = new ArrayList<>(lockedIndexes.size());
+      for (int index = 0; index < passedCount; index++) {
+        if (lockedRows.size() < lockedIndexes.size()
+            && lockedIndexes.get(lockedRows.size()) == index) {
+          // This read is the one that the commit validates.
+          frame.getView().get(keys.get(index));
+          lockedRows.add(candidates.removeFirst());
+        } else {
+          removeFirstCandidate();
+          keyMemory.add(keys.get(index), Long.BYTES);
+          skippedKeys.add(keys.get(index));
+        }
+      }
+      lockedRows.reversed().forEach(candidates::addFirst);
+      sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));
+      if (!isFilled) {
+        spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
+      }
+      return lockedRows.size();
+    }
+
+    /** The consumer learns that no other row is free, so that must be true at the commit. */
+    @Override
+    void finishInput(long demand) {
+      if (sharedCursor.filter(SharedScan.Cursor::hasOmittedRows).isPresent()) {
+        // An omitted row may be free again, and the next run omits none.
+        throw new StaleSnapshotException();
+      }
+      if (!changedKeys.isEmpty() && frame.canRestart()) {
+        lockChangedRows(changedKeys.stream().limit(demand).toList());
+        throw new StaleSnapshotException();
+      }
+      phantoms.validateInputEnd(frame, skippedKeys, changedKeys);
+    }
+
+    /** Keeps the rows from changing again before the next run. */
+    private void lockChangedRows(List<byte[]> keys) {
+      try {
+        frame.getContext().await(frame.getTransaction().lock(keys, false));
+      } catch (TransactionException e) {
+        // The next run skips a row that another transaction has locked meanwhile.
+        if (e.getReason() != TransactionException.Reason.LOCK_NOT_AVAILABLE) {
+          throw e;
         }
       }
     }
 
     @Override
     public void close() {
-      memory.close();
-      cursor.close();
+      super.close();
+      keyMemory.close();
+      // A moving average. A lost update between threads is harmless.
+      skippedCountEstimate.set(
+          (7 * skippedCountEstimate.get() + Math.min(skippedKeys.size(), MAX_BATCH_SIZE)) / 8);
+      frame.getTicket().ifPresent(ticket -> ticket.reportSkipCount(skippedCountEstimate.get()));
     }
-  }
-
-  /** Keeps rows that were skipped although nobody held them from changing again before a rerun. */
-  public static void lockChangedRows(Frame frame, List<byte[]> keys) {
-    try {
-      frame.getContext().await(frame.getTransaction().lock(keys, false));
-    } catch (TransactionException e) {
-      // The rerun skips a row that another transaction has locked meanwhile.
-      if (e.getReason() != TransactionException.Reason.LOCK_NOT_AVAILABLE) {
-        throw e;
-      }
-    }
-  }
-
-  /** Adds the granted rows to {@code lockedRows}, and returns the number of candidates passed. */
-  private static int lockAvailableRows(
-      Frame frame,
-      List<byte[]> keys,
-      List<@Nullable Object[]> rows,
-      int neededCount,
-      List<@Nullable Object[]> lockedRows,
-      List<byte[]> changedKeys) {
-    Transaction transaction = frame.getTransaction();
-    Transaction.Selection selection =
-        frame.getContext().await(transaction.lockAvailable(keys, neededCount));
-    selection.changedIndexes().forEach(index -> changedKeys.add(keys.get(index)));
-    List<Integer> grantedIndexes = selection.lockedIndexes();
-    for (int index : grantedIndexes) {
-      // The candidates were read untracked; this read is the one that commit validates.
-      transaction.get(keys.get(index));
-      lockedRows.add(rows.get(index));
-    }
-    return grantedIndexes.size() < neededCount ? keys.size() : grantedIndexes.getLast() + 1;
   }
 
   @Override
   public String describe() {
-    return "Lock Rows"
-        + (waitPolicy == WaitPolicy.WAIT ? "" : ": " + waitPolicy.name().replace('_', ' '));
+    WaitPolicy policy = locking.waitPolicy();
+    return locking.isShared()
+        ? ""
+        : "Lock Rows" + (policy == WaitPolicy.WAIT ? "" : ": " + policy.name().replace('_', ' '));
   }
 
   @Override
   public List<PlanNode> getInputs() {
     return List.of(input);
-  }
-
-  /**
-   * Waits for the other writers of {@code keys}, if the statement's result can precede its commit.
-   */
-  static void lockForWrite(Frame frame, List<byte[]> keys) {
-    if (keys.isEmpty()) {
-      return;
-    }
-    Transaction transaction = frame.getTransaction();
-    boolean isInBlock = frame.getContext().isInWritableBlock();
-    if (!isInBlock && !frame.getContext().canLaterStatementWrite()) {
-      transaction.recordLockOrder(keys);
-      return;
-    }
-    CompletableFuture<Boolean> isCurrent =
-        isInBlock ? transaction.lockForWrite(keys) : transaction.lockForImplicitWrite(keys);
-    if (!frame.getContext().await(isCurrent)) {
-      throw new StaleSnapshotException();
-    }
   }
 }

@@ -43,7 +43,7 @@ public record Memoize(PlanNode input, int[] keySlots, int[] slots, ResultCache c
       }
       rows = new ArrayList<>(1);
       try (RowCursor cursor = input.open(frame)) {
-        while (cursor.advance()) {
+        while (cursor.advance(RowCursor.ALL_ROWS)) {
           rows.add(frame.saveSlots(slots));
         }
       }

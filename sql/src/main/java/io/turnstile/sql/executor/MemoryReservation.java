@@ -2,11 +2,8 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The memory of one operator, which is released together. */
@@ -56,30 +53,15 @@ final class MemoryReservation implements AutoCloseable {
     return wrapCursor(cursor, cursor::advance);
   }
 
-  /**
-   * Like {@link #openCursor}, and releases each row, which was added with {@code overheadBytes}, as
-   * it is read.
-   */
-  RowCursor openDrainingCursor(int[] slots, List<@Nullable Object[]> rows, long overheadBytes) {
-    Queue<@Nullable Object[]> remainingRows = new ArrayDeque<>(rows);
-    return RowCursor.create(
-        () -> {
-          @Nullable Object[] row = remainingRows.poll();
-          if (row == null) {
-            return false;
-          }
-          frame.countRow();
-          frame.restoreSlots(slots, row);
-          long byteCount = MemoryPool.estimateSizeBytes(row) + overheadBytes;
-          sizeBytes -= byteCount;
-          frame.releaseMemory(byteCount);
-          return true;
-        },
-        this::close);
+  /** Releases a {@code value} that was added with {@code overheadBytes}. */
+  void remove(@Nullable Object value, long overheadBytes) {
+    long byteCount = MemoryPool.estimateSizeBytes(value) + overheadBytes;
+    sizeBytes -= byteCount;
+    frame.releaseMemory(byteCount);
   }
 
   /** Like {@link RowCursor#wrap}, and also releases this memory when the cursor is closed. */
-  RowCursor wrapCursor(RowCursor input, BooleanSupplier step) {
+  RowCursor wrapCursor(RowCursor input, LongPredicate step) {
     return RowCursor.create(
         step,
         () -> {

@@ -2,6 +2,7 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ public record ModifyRows(
     List<byte[]> keys = new ArrayList<>();
     Set<ByteBuffer> seenKeys = new HashSet<>();
     try (RowCursor cursor = source.open(frame)) {
-      while (cursor.advance()) {
+      while (cursor.advance(RowCursor.ALL_ROWS)) {
         if (!canRepeatRows || seenKeys.add(ByteBuffer.wrap(getKey(frame)))) {
           rows.add(frame.saveSlots(slots));
           keys.add(getKey(frame));
@@ -46,14 +48,14 @@ public record ModifyRows(
         }
       }
     }
-    LockRows.lockForWrite(frame, keys);
+    lockForWrite(frame, keys);
     RowCursor cursor = memory.openCursor(slots, rows);
     return RowCursor.wrap(
         cursor,
-        () -> {
-          while (cursor.advance()) {
+        demand -> {
+          while (cursor.advance(demand)) {
             // As in PostgreSQL, a row that another part of the statement has modified is skipped.
-            if (!frame.getWrites().isPending(getKey(frame))) {
+            if (!frame.getView().hasLaterWrite(getKey(frame))) {
               modifyRow(frame);
               return true;
             }
@@ -78,6 +80,26 @@ public record ModifyRows(
 
   private byte[] getKey(Frame frame) {
     return (byte[]) Objects.requireNonNull(frame.getSlots()[keySlot]);
+  }
+
+  /**
+   * Waits for the other writers of {@code keys}, if the statement's result can precede its commit.
+   */
+  static void lockForWrite(Frame frame, List<byte[]> keys) {
+    if (keys.isEmpty()) {
+      return;
+    }
+    Transaction transaction = frame.getTransaction();
+    boolean isInBlock = frame.getContext().isInWritableBlock();
+    if (!isInBlock && !frame.getContext().canLaterStatementWrite()) {
+      transaction.recordLockOrder(keys);
+      return;
+    }
+    CompletableFuture<Boolean> isCurrent =
+        isInBlock ? transaction.lockForWrite(keys) : transaction.lockForImplicitWrite(keys);
+    if (!frame.getContext().await(isCurrent)) {
+      throw new StaleSnapshotException();
+    }
   }
 
   @Override

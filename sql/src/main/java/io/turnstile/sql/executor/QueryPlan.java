@@ -40,7 +40,7 @@ public record QueryPlan(
   List<@Nullable Object[]> collectRows(Frame frame, MemoryReservation memory) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     try (RowCursor cursor = root.open(frame)) {
-      while (cursor.advance()) {
+      while (cursor.advance(RowCursor.ALL_ROWS)) {
         @Nullable Object[] row = frame.evaluateAll(outputs);
         memory.add(row, Integer.BYTES);
         rows.add(row);

@@ -59,9 +59,9 @@ public record RecursiveUnion(
       private RowCursor cursor = initial.open(frame);
 
       @Override
-      public boolean advance() {
+      public boolean advance(long demand) {
         while (true) {
-          if (cursor.advance()) {
+          if (cursor.advance(demand)) {
             if (addRow(frame.evaluateAll(columns))) {
               return true;
             }

@@ -4,7 +4,6 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves.DeferredError;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param slot where the result is kept
  */
 public record ResultCache(int slot, int[] dependencySlots) {
+  /** A result that is computed on demand, and holds a cursor until it is discarded. */
+  interface Partial {
+    void close();
+  }
+
   private record Entry(@Nullable Object[] dependencies, Object result, MemoryReservation memory) {}
 
   @SuppressWarnings("unchecked") // Each slot belongs to one caller, with one result type.
@@ -25,7 +29,7 @@ public record ResultCache(int slot, int[] dependencySlots) {
         }
         return (T) entry.result;
       }
-      entry.memory.close();
+      discardResult(frame);
     }
     var memory = new MemoryReservation(frame);
     T result;
@@ -41,13 +45,6 @@ public record ResultCache(int slot, int[] dependencySlots) {
       throw e;
     }
     frame.getSlots()[slot] = new Entry(frame.saveSlots(dependencySlots), result, memory);
-    LockedRowTracker tracker = frame.findRowTracker();
-    // Other results can hold cursors of this frame.
-    if (tracker != null
-        && dependencySlots.length == 0
-        && (result instanceof Optional || result instanceof SubqueryExpressions.RowSet)) {
-      tracker.recordSubqueryResult(slot);
-    }
     return result;
   }
 
@@ -57,6 +54,9 @@ public record ResultCache(int slot, int[] dependencySlots) {
 
   void discardResult(Frame frame) {
     if (frame.getSlots()[slot] instanceof Entry entry) {
+      if (entry.result instanceof Partial partial) {
+        partial.close();
+      }
       entry.memory.close();
       frame.getSlots()[slot] = null;
     }

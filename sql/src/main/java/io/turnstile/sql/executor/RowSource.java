@@ -57,7 +57,7 @@ public sealed interface RowSource {
         Frame frame, Consumer<@Nullable Object[]> rowAccount) {
       List<@Nullable Object[]> rows = new ArrayList<>();
       try (RowCursor cursor = subplan.query().root().open(frame)) {
-        while (cursor.advance()) {
+        while (cursor.advance(RowCursor.ALL_ROWS)) {
           rows.add(frame.evaluateAll(subplan.query().outputs()));
           rowAccount.accept(rows.getLast());
         }

@@ -19,7 +19,10 @@ public record SequenceScan(SequenceDefinition sequence, int[] slots) implements 
 
   /** Returns the values of {@link #COLUMNS}. Like {@code nextval}, the read is not validated. */
   public static @Nullable Object[] readRow(Frame frame, SequenceDefinition planned) {
-    SequenceDefinition sequence = frame.getSequences().applyHiddenWrites(planned);
+    SequenceDefinition sequence =
+        frame.getView().hasLaterWrites()
+            ? frame.getSequences().findCurrentDefinition(planned).orElse(planned)
+            : planned;
     long reservedCount =
         frame
             .getServices()

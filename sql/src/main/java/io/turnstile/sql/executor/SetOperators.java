@@ -20,8 +20,8 @@ public final class SetOperators {
         private boolean isInFirst = true;
 
         @Override
-        public boolean advance() {
-          if (cursor.advance()) {
+        public boolean advance(long demand) {
+          if (cursor.advance(demand)) {
             return true;
           } else if (!isInFirst) {
             return false;
@@ -29,7 +29,7 @@ public final class SetOperators {
           cursor.close();
           isInFirst = false;
           cursor = second.open(frame);
-          return cursor.advance();
+          return cursor.advance(demand);
         }
 
         @Override
@@ -62,7 +62,7 @@ public final class SetOperators {
     private RowCursor open(Frame frame, MemoryReservation memory) {
       Map<Object, long[]> remainingCounts = new HashMap<>();
       try (RowCursor cursor = right.open(frame)) {
-        while (cursor.advance()) {
+        while (cursor.advance(RowCursor.ALL_ROWS)) {
           @Nullable Object[] row = frame.evaluateAll(columns);
           long[] count =
               remainingCounts.computeIfAbsent(HashKeys.createKey(columns, row), _ -> new long[1]);
@@ -74,8 +74,8 @@ public final class SetOperators {
       RowCursor cursor = left.open(frame);
       return memory.wrapCursor(
           cursor,
-          () -> {
-            while (cursor.advance()) {
+          demand -> {
+            while (cursor.advance(demand)) {
               long[] count =
                   remainingCounts.get(HashKeys.createKey(columns, frame.evaluateAll(columns)));
               if ((count != null && count[0]-- > 0) == isIntersection) {

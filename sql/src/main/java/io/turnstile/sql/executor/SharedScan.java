@@ -168,8 +168,8 @@ public final class SharedScan {
     }
 
     @Override
-    public boolean advance() {
-      while (rows.advance()) {
+    public boolean advance(long demand) {
+      while (rows.advance(demand)) {
         if (StreamingOperators.Filter.isMatch(sharedConditions, frame)) {
           if (StreamingOperators.Filter.isMatch(privateConditions, frame)) {
             return true;

@@ -1,17 +1,20 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts in memory. Under a {@code LIMIT} it keeps only the rows that can still be in the result.
+ * Sorts in memory. Under a {@code LIMIT} it keeps only the first rows. If {@link LockRows} skips so
+ * many of them that it requests more, the input is sorted again.
  *
  * @param slots the slots that later operators read
  * @param rowBoundSlot see {@link StreamingOperators.Limit}
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record Sort(PlanNode input, List<Key> keys, int[] slots, int rowBoundSlot)
     implements PlanNode {
   private static final int MIN_TRIM_ROW_COUNT = 1024;
+  private static final int PREFIX_GROWTH_FACTOR = 4;
 
   /** A sort key. */
   public record Key(Expression expression, boolean isDescending, boolean isNullsFirst) {}
@@ -54,21 +58,62 @@ public record Sort(PlanNode input, List<Key> keys, int[] slots, int rowBoundSlot
 
   @Override
   public RowCursor open(Frame frame) {
-    return sortRows(frame, () -> input.open(frame));
+    return MemoryReservation.openOperator(frame, SortCursor::new);
   }
 
-  /** Like {@link #open}, for a {@code source} that has some of the rows of {@code input}. */
-  RowCursor sortRows(Frame frame, Supplier<RowCursor> source) {
-    return MemoryReservation.openOperator(frame, (_, memory) -> sortRows(frame, source, memory));
+  /** The first rows in sort order; {@code isComplete} if the input has no others. */
+  private record Prefix(List<@Nullable Object[]> rows, boolean isComplete) {}
+
+  private final class SortCursor implements RowCursor {
+    private final Frame frame;
+    private final MemoryReservation memory;
+    private Prefix prefix;
+    private int rowIndex;
+
+    SortCursor(Frame frame, MemoryReservation memory) {
+      this.frame = frame;
+      this.memory = memory;
+      prefix = sortRows(frame, StreamingOperators.Limit.getRowBound(frame, rowBoundSlot), memory);
+    }
+
+    @Override
+    public boolean advance(long demand) {
+      if (rowIndex == prefix.rows.size() && !prefix.isComplete) {
+        extendPrefix();
+      }
+      if (rowIndex == prefix.rows.size()) {
+        return false;
+      }
+      frame.countRow();
+      frame.restoreSlots(slots, prefix.rows.get(rowIndex++));
+      return true;
+    }
+
+    private void extendPrefix() {
+      Object[] returnedRows = prefix.rows.toArray();
+      memory.close();
+      prefix = sortRows(frame, (long) PREFIX_GROWTH_FACTOR * rowIndex, memory);
+      if (!Arrays.deepEquals(returnedRows, prefix.rows.stream().limit(rowIndex).toArray())) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "a setting or a volatile call changed the first rowCount="
+                + rowIndex
+                + " sorted rows of a locking query");
+      }
+    }
+
+    @Override
+    public void close() {
+      memory.close();
+    }
   }
 
-  private RowCursor sortRows(Frame frame, Supplier<RowCursor> source, MemoryReservation memory) {
-    long rowBound = StreamingOperators.Limit.getRowBound(frame, rowBoundSlot);
+  private Prefix sortRows(Frame frame, long rowBound, MemoryReservation memory) {
     Comparator<@Nullable Object[]> comparator = createComparator(frame, keys, slots.length);
     List<@Nullable Object[]> rows = new ArrayList<>();
     @Nullable Object[] lastKeptRow = null;
-    try (RowCursor cursor = source.get()) {
-      while (cursor.advance()) {
+    try (RowCursor cursor = input.open(frame)) {
+      while (cursor.advance(RowCursor.ALL_ROWS)) {
         @Nullable Object[] row = new Object[slots.length + keys.size()];
         for (int i = 0; i < row.length; i++) {
           row[i] =
@@ -91,7 +136,7 @@ public record Sort(PlanNode input, List<Key> keys, int[] slots, int rowBoundSlot
       }
     }
     rows.sort(comparator);
-    return memory.openCursor(slots, rows);
+    return new Prefix(rows, lastKeptRow == null);
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class StreamingOperators {
     @Override
     public RowCursor open(Frame frame) {
       Iterator<List<Expression>> iterator = rows.iterator();
-      return () -> {
+      return _ -> {
         boolean hasRow = iterator.hasNext();
         if (hasRow) {
           frame.countRow();
@@ -65,8 +65,8 @@ public final class StreamingOperators {
       RowCursor cursor = input.open(frame);
       return RowCursor.wrap(
           cursor,
-          () -> {
-            while (cursor.advance()) {
+          demand -> {
+            while (cursor.advance(demand)) {
               if (isMatch(conjuncts, frame)) {
                 return true;
               }
@@ -122,8 +122,8 @@ public final class StreamingOperators {
       RowCursor cursor = input.open(frame);
       return RowCursor.wrap(
           cursor,
-          () -> {
-            boolean hasRow = cursor.advance();
+          demand -> {
+            boolean hasRow = cursor.advance(demand);
             if (hasRow) {
               evaluateOutputs(frame);
             }
@@ -355,8 +355,8 @@ public final class StreamingOperators {
       RowCursor cursor = input.open(frame);
       return RowCursor.wrap(
           cursor,
-          () -> {
-            boolean hasRow = cursor.advance();
+          demand -> {
+            boolean hasRow = cursor.advance(demand);
             if (!hasRow) {
               frame.evaluateAll(expressions);
             }
@@ -384,10 +384,11 @@ public final class StreamingOperators {
         private @Nullable RowCursor innerCursor;
 
         @Override
-        public boolean advance() {
-          while (innerCursor == null || !innerCursor.advance()) {
+        public boolean advance(long demand) {
+          while (innerCursor == null || !innerCursor.advance(demand)) {
             closeInner();
-            if (!outerCursor.advance()) {
+            // One outer row can satisfy any finite demand.
+            if (!outerCursor.advance(demand == ALL_ROWS ? ALL_ROWS : 1)) {
               return false;
             }
             innerCursor = inner.open(frame);
@@ -431,8 +432,8 @@ public final class StreamingOperators {
         private boolean isExhausted;
 
         @Override
-        public boolean advance() {
-          isExhausted = isExhausted || !cursor.advance();
+        public boolean advance(long demand) {
+          isExhausted = isExhausted || !cursor.advance(demand);
           if (isExhausted) {
             if (hasReturnedRow) {
               return false;
@@ -464,7 +465,7 @@ public final class StreamingOperators {
   /**
    * {@code LIMIT} and {@code OFFSET}.
    *
-   * @param rowBoundSlot receives the number of input rows needed, for a sort or a lock below
+   * @param rowBoundSlot receives the number of input rows needed, for a sort below
    */
   public record Limit(PlanNode input, Expression count, Expression offset, int rowBoundSlot)
       implements PlanNode {
@@ -473,17 +474,10 @@ public final class StreamingOperators {
       return slot >= 0 && frame.getSlots()[slot] instanceof Long bound ? bound : Long.MAX_VALUE;
     }
 
-    private static @Nullable Object evaluateCount(Frame frame, Expression expression) {
-      LockedRowTracker tracker = frame.findRowTracker();
-      return tracker == null
-          ? expression.evaluate(frame)
-          : tracker.evaluateCount(frame, expression);
-    }
-
     @Override
     public RowCursor open(Frame frame) {
-      long skippedCount = evaluateCount(frame, offset) instanceof Long value ? value : 0;
-      long maxCount = evaluateCount(frame, count) instanceof Long value ? value : Long.MAX_VALUE;
+      long skippedCount = offset.evaluate(frame) instanceof Long value ? value : 0;
+      long maxCount = count.evaluate(frame) instanceof Long value ? value : Long.MAX_VALUE;
       if (skippedCount < 0) {
         throw new SqlException(
             SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative");
@@ -493,7 +487,7 @@ public final class StreamingOperators {
             SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative");
       }
       if (maxCount == 0) {
-        return () -> false;
+        return _ -> false;
       }
       long rowBound = skippedCount + Math.min(maxCount, Long.MAX_VALUE - skippedCount);
       frame.getSlots()[rowBoundSlot] = rowBound;
@@ -501,8 +495,16 @@ public final class StreamingOperators {
       long[] readCount = {0};
       return RowCursor.wrap(
           cursor,
-          () -> {
-            while (readCount[0] < rowBound && cursor.advance()) {
+          demand -> {
+            while (readCount[0] < rowBound) {
+              long returnedCount = Math.max(readCount[0] - skippedCount, 0);
+              long endCount =
+                  demand >= rowBound - skippedCount - returnedCount
+                      ? rowBound
+                      : skippedCount + returnedCount + demand;
+              if (!cursor.advance(RowCursor.reduceDemand(endCount, readCount[0]))) {
+                return false;
+              }
               if (++readCount[0] > skippedCount) {
                 return true;
               }
@@ -536,8 +538,8 @@ public final class StreamingOperators {
       Set<Object> seenKeys = new HashSet<>();
       return memory.wrapCursor(
           cursor,
-          () -> {
-            while (cursor.advance()) {
+          demand -> {
+            while (cursor.advance(demand)) {
               @Nullable Object[] values = frame.evaluateAll(keys);
               if (seenKeys.add(HashKeys.createKey(keys, values))) {
                 memory.add(values, MemoryReservation.HASH_ENTRY_BYTES);

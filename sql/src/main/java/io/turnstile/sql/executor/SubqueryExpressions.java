@@ -92,12 +92,12 @@ public final class SubqueryExpressions {
         }
       }
       try (RowCursor cursor = query.root().open(frame)) {
-        boolean hasRow = cursor.advance();
+        boolean hasRow = cursor.advance(kind == SubplanKind.EXISTS ? 1 : 2);
         if (kind == SubplanKind.EXISTS) {
           return hasRow;
         }
         Object value = hasRow ? query.outputs().getFirst().evaluate(frame) : null;
-        if (hasRow && cursor.advance()) {
+        if (hasRow && cursor.advance(1)) {
           throw new SqlException(
               SqlState.CARDINALITY_VIOLATION,
               "more than one row returned by a subquery used as an expression");

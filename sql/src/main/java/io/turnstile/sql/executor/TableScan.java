@@ -5,7 +5,7 @@ import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.executor.KeyConditions.ScanRange;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.KeyReader;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -30,10 +30,16 @@ public record TableScan(
    *
    * @param firstSlot the slot of the table's first column
    * @param keySlot receives the row's key, unless it is -1
-   * @param isTracked false under {@code SKIP LOCKED}, which validates only the rows that it returns
+   * @param rangeSlot -1, or under {@code SKIP LOCKED} the slot in which {@link PhantomCheck}
+   *     collects the scanned ranges
    */
   public record Output(
-      RowCodec codec, boolean[] isNeeded, int firstSlot, int keySlot, boolean isTracked) {}
+      RowCodec codec, boolean[] isNeeded, int firstSlot, int keySlot, int rangeSlot) {
+    /** Returns whether the commit validates every row that the scan passes. */
+    public boolean isTracked() {
+      return rangeSlot < 0;
+    }
+  }
 
   @Override
   public RowCursor open(Frame frame) {
@@ -41,6 +47,9 @@ public record TableScan(
   }
 
   RowCursor openRanges(Frame frame, List<ScanRange> ranges) {
+    if (!output.isTracked()) {
+      PhantomCheck.recordRanges(frame, output.rangeSlot, index, ranges);
+    }
     return new ScanCursor(frame, (isReverse ? ranges.reversed() : ranges).iterator());
   }
 
@@ -51,18 +60,18 @@ public record TableScan(
 
   private final class ScanCursor implements RowCursor {
     private final Frame frame;
-    private final Transaction transaction;
+    private final KeyReader reader;
     private final Iterator<ScanRange> ranges;
     private @Nullable KeyValueIterator iterator;
 
     ScanCursor(Frame frame, Iterator<ScanRange> ranges) {
       this.frame = frame;
-      this.transaction = frame.getTransaction();
+      reader = output.isTracked() ? frame.getView() : frame.getPinnedView();
       this.ranges = ranges;
     }
 
     @Override
-    public boolean advance() {
+    public boolean advance(long demand) {
       while (true) {
         frame.countRow();
         if (iterator != null && iterator.advance()) {
@@ -80,16 +89,13 @@ public record TableScan(
         }
         ScanRange next = ranges.next();
         if (next.isSingleKey()) {
-          byte[] value = readValue(next.range().start());
+          byte[] value = reader.get(next.range().start());
           if (value != null) {
             loadRow(next.range().start(), index.getDefinition().isPrimary() ? value : null);
             return true;
           }
         } else {
-          iterator =
-              output.isTracked
-                  ? transaction.scan(next.range(), isReverse)
-                  : transaction.scanUntracked(next.range(), isReverse);
+          iterator = reader.scan(next.range(), isReverse);
         }
       }
     }
@@ -104,7 +110,7 @@ public record TableScan(
         return;
       }
       byte[] rowKey = index.getRowKey(key);
-      byte[] value = rowValue != null ? rowValue : readValue(rowKey);
+      byte[] value = rowValue != null ? rowValue : reader.get(rowKey);
       if (value == null) {
         throw new IllegalStateException(
             "index="
@@ -117,10 +123,6 @@ public record TableScan(
       if (output.keySlot >= 0) {
         slots[output.keySlot] = rowKey;
       }
-    }
-
-    private byte @Nullable [] readValue(byte[] key) {
-      return output.isTracked ? transaction.get(key) : transaction.getUntracked(key);
     }
 
     @Override

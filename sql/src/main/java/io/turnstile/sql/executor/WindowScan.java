@@ -80,7 +80,7 @@ public record WindowScan(
     List<Boolean> areVolatile = calls.stream().map(Call::isVolatile).toList();
     List<@Nullable Object[]> rows = new ArrayList<>();
     try (RowCursor cursor = input.open(frame)) {
-      while (cursor.advance()) {
+      while (cursor.advance(RowCursor.ALL_ROWS)) {
         rows.add(readRow(frame, areVolatile));
         memory.add(rows.getLast(), 3 * Integer.BYTES);
       }
@@ -97,7 +97,7 @@ public record WindowScan(
       private int partitionEnd;
 
       @Override
-      public boolean advance() {
+      public boolean advance(long demand) {
         if (++rowIndex == rows.size()) {
           return false;
         }

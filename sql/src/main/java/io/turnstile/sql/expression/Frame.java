@@ -1,8 +1,7 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.ExecutionContext;
-import io.turnstile.sql.executor.LockRows;
-import io.turnstile.sql.executor.LockedRowTracker;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.executor.UnicodeKeyFilter;
 import io.turnstile.sql.function.FunctionContext;
@@ -10,16 +9,18 @@ import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.TimeZoneDatabase;
+import io.turnstile.transaction.PinnedView;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionView;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +44,10 @@ public final class Frame implements AutoCloseable {
 
   private final @Nullable Object[] slots;
   private final Transaction transaction;
+  private final TransactionView view;
   private final ExecutionContext context;
   private final EngineServices services;
-  private final WriteBuffer writes;
+  private final StatementWrites writes;
   private final PoolAccount memory;
   private final DeferredActions deferredActions;
   private FunctionContext functionContext;
@@ -54,35 +56,36 @@ public final class Frame implements AutoCloseable {
   private @Nullable SequenceAccess sequences;
   private int @Nullable [] largestValueBytes;
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
-  private @Nullable List<Runnable> cursorClosers;
+  private @Nullable SequencedSet<Runnable> cursorClosers;
+  private @Nullable PinnedView pinnedView;
   private @Nullable Map<Long, UnicodeKeyFilter> unicodeKeyFilters;
   private int processedRowCount;
-  private boolean isRestartable;
-  private @Nullable BitSet incrementalSlots;
-  private @Nullable LockRows deferredLocks;
-  private @Nullable LockedRowTracker rowTracker;
+  private int stepNumber;
+  private boolean isSuspendable;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
   /**
    * Creates the frame of a statement.
    *
-   * @param shouldDeferWrites whether the statement reads a table that it also writes
+   * @param view what the statement reads: {@code transaction} itself, unless writes to the same
+   *     tables can precede its end
    * @param deferredActions the constraint checks that run when the outermost statement ends
    */
   public Frame(
       int slotCount,
       Transaction transaction,
+      TransactionView view,
       ExecutionContext context,
       EngineServices services,
-      boolean shouldDeferWrites,
       DeferredActions deferredActions) {
     this.slots = new Object[slotCount];
     this.transaction = transaction;
+    this.view = view;
     this.context = context;
     this.functionContext = context;
     this.services = services;
     this.memory = new PoolAccount(services.memoryPool(), MEMORY_UNIT_BYTES);
-    this.writes = new WriteBuffer(transaction, context, shouldDeferWrites, this::reserveMemory);
+    this.writes = new StatementWrites(transaction, context);
     this.deferredActions = deferredActions;
   }
 
@@ -92,6 +95,24 @@ public final class Frame implements AutoCloseable {
 
   public Transaction getTransaction() {
     return transaction;
+  }
+
+  public TransactionView getView() {
+    return view;
+  }
+
+  /** Returns the source of the candidates of {@code SKIP LOCKED}. */
+  public PinnedView getPinnedView() {
+    if (pinnedView == null) {
+      pinnedView = view.pinSnapshot();
+    }
+    return pinnedView;
+  }
+
+  /** Returns a frame with empty slots, whose expressions another thread can evaluate. */
+  public Frame createBackgroundFrame() {
+    return new Frame(
+        slots.length, transaction, view, new BackgroundContext(context), services, deferredActions);
   }
 
   public ExecutionContext getContext() {
@@ -143,53 +164,32 @@ public final class Frame implements AutoCloseable {
     ticket = newTicket;
   }
 
-  /** Tells the operator that owns {@code slot} that its consumer can stop at any row. */
-  public void markIncremental(int slot) {
-    if (incrementalSlots == null) {
-      incrementalSlots = new BitSet();
-    }
-    incrementalSlots.set(slot);
+  /** Declares that other statements can run between two steps. */
+  public void markSuspendable() {
+    isSuspendable = true;
   }
 
-  public boolean isIncremental(int slot) {
-    return incrementalSlots != null && incrementalSlots.get(slot);
+  public boolean isSuspendable() {
+    return isSuspendable;
   }
 
-  /** Makes {@code locks} pass on its candidates unlocked, because the caller locks them later. */
-  public void deferLocks(LockRows locks) {
-    deferredLocks = locks;
+  /** Starts the work of one Execute or {@code FETCH}. */
+  public void startStep() {
+    stepNumber++;
+    // A statement since the last step can have replaced a counter.
+    sequences = null;
   }
 
-  public boolean areLocksDeferred(LockRows locks) {
-    return deferredLocks != null && deferredLocks.outerBoundSlot() == locks.outerBoundSlot();
+  public int getStepNumber() {
+    return stepNumber;
   }
 
-  public void setRowTracker(@Nullable LockedRowTracker tracker) {
-    rowTracker = tracker;
+  /** Returns false once an earlier step has given rows to the client. */
+  public boolean canRestart() {
+    return stepNumber <= 1;
   }
 
-  public @Nullable LockedRowTracker findRowTracker() {
-    return rowTracker;
-  }
-
-  /** See {@link LockedRowTracker#recordVolatileCall}. */
-  void recordVolatileCall(boolean isSeeded) {
-    isRestartable = false;
-    if (rowTracker != null) {
-      rowTracker.recordVolatileCall(isSeeded);
-    }
-  }
-
-  /** Declares whether another run would repeat this one, which a volatile call rules out. */
-  public void setRestartable(boolean isAllowed) {
-    isRestartable = isAllowed;
-  }
-
-  public boolean isRestartable() {
-    return isRestartable;
-  }
-
-  public WriteBuffer getWrites() {
+  public StatementWrites getWrites() {
     return writes;
   }
 
@@ -341,15 +341,25 @@ public final class Frame implements AutoCloseable {
   /** Registers the closing of a cursor that outlives the operator which opened it. */
   public void addCursorCloser(Runnable action) {
     if (cursorClosers == null) {
-      cursorClosers = new ArrayList<>();
+      cursorClosers = new LinkedHashSet<>();
     }
     cursorClosers.add(action);
+  }
+
+  public void removeCursorCloser(Runnable action) {
+    if (cursorClosers != null) {
+      cursorClosers.remove(action);
+    }
   }
 
   /** Follows the statement's last read, so that no scan is open when the transaction commits. */
   public void closeSharedCursors() {
     while (cursorClosers != null && !cursorClosers.isEmpty()) {
       cursorClosers.removeLast().run();
+    }
+    if (pinnedView != null) {
+      pinnedView.close();
+      pinnedView = null;
     }
   }
 

@@ -27,9 +27,6 @@ public final class Operations {
       for (Object argument : arguments) {
         Limits.reserveForCopy(0, argument);
       }
-      if (function.volatility() == Volatility.VOLATILE) {
-        frame.recordVolatileCall(function.name().equals("random"));
-      }
       return frame.reserveForResult(
           this, function.invoke(frame.getContextFor(function), arguments));
     }
@@ -62,7 +59,7 @@ public final class Operations {
         }
         arguments[i] = argument;
       }
-      frame.recordVolatileCall(false);
+
       return body.apply(frame.getSequences(), arguments);
     }
 

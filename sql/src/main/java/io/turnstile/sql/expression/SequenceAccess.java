@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence functions of one statement. */
@@ -102,10 +101,6 @@ public final class SequenceAccess {
    * Changes the definition, so that the blocks of other nodes end when this transaction commits.
    */
   public Long setValue(String argument, Long value, boolean isUsed) {
-    return runWithAllWrites(() -> replaceCounter(argument, value, isUsed));
-  }
-
-  private Long replaceCounter(String argument, Long value, boolean isUsed) {
     SequenceDefinition sequence = getSequence(argument);
     SequenceDefinition.Parameters parameters = sequence.parameters();
     if (value < parameters.minValue() || value > parameters.maxValue()) {
@@ -227,39 +222,19 @@ public final class SequenceAccess {
         .orElse(null);
   }
 
-  /** Returns {@code sequence} with the changes that a bound query or a cursor does not see. */
-  public SequenceDefinition applyHiddenWrites(SequenceDefinition sequence) {
-    Transaction.Savepoint visibleEnd = transaction.hideWritesAfter(null);
-    transaction.hideWritesAfter(visibleEnd);
-    return visibleEnd == null ? sequence : findCurrentDefinition(sequence).orElse(sequence);
-  }
-
   /** Returns {@code sequence} after all writes of the transaction, perhaps under a new name. */
-  private Optional<SequenceDefinition> findCurrentDefinition(SequenceDefinition sequence) {
-    return runWithAllWrites(
-        () ->
-            catalog.findEntry(sequence.name()) instanceof SequenceDefinition current
-                    && current.id() == sequence.id()
-                ? Optional.of(current)
-                : catalog.listEntries(SequenceDefinition.class).stream()
-                    .filter(other -> other.id() == sequence.id())
-                    .findFirst());
+  public Optional<SequenceDefinition> findCurrentDefinition(SequenceDefinition sequence) {
+    return catalog.findEntry(sequence.name()) instanceof SequenceDefinition current
+            && current.id() == sequence.id()
+        ? Optional.of(current)
+        : catalog.listEntries(SequenceDefinition.class).stream()
+            .filter(other -> other.id() == sequence.id())
+            .findFirst();
   }
 
   private SequenceDefinition getSequence(String argument) {
     return sequencesByArgument.computeIfAbsent(
-        argument,
-        _ -> runWithAllWrites(() -> catalog.getSequence(Parser.parseRelationName(argument))));
-  }
-
-  /** A query that sees no later write must still use the sequence's present counter. */
-  private <T> T runWithAllWrites(Supplier<T> action) {
-    Transaction.Savepoint visibleEnd = transaction.hideWritesAfter(null);
-    try {
-      return action.get();
-    } finally {
-      transaction.hideWritesAfter(visibleEnd);
-    }
+        argument, _ -> catalog.getSequence(Parser.parseRelationName(argument)));
   }
 
   private static Long requireDefined(@Nullable Long value, String description) {

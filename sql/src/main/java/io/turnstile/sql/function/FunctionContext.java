@@ -7,8 +7,6 @@ import io.turnstile.sql.type.SqlTimeZone;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The session state that functions and the executor read during one statement. */
@@ -24,11 +22,6 @@ public interface FunctionContext {
 
   /** Returns the start of the statement as a {@code timestamptz} value. */
   long getStatementTimestamp();
-
-  /** Returns the generator of {@code random()}. */
-  default RandomGenerator getRandom() {
-    return ThreadLocalRandom.current();
-  }
 
   String getUserName();
 

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -93,7 +94,7 @@ public final class SystemFunctions {
         (_, _) -> DateTimes.fromInstant(Instant.now()));
     registry.add("gen_random_uuid", List.of(), SqlType.UUID, VOLATILE, (_, _) -> generateUuid());
     registry.add(
-        "random", List.of(), FLOAT8, VOLATILE, (context, _) -> context.getRandom().nextDouble());
+        "random", List.of(), FLOAT8, VOLATILE, (_, _) -> ThreadLocalRandom.current().nextDouble());
     for (SqlType type : List.of(INT4, INT8)) {
       registry.add(
           "random",
@@ -102,7 +103,7 @@ public final class SystemFunctions {
           VOLATILE,
           (context, arguments) ->
               generateInteger(
-                  context.getRandom(),
+                  ThreadLocalRandom.current(),
                   FunctionRegistry.<Long>getArgument(arguments, 0),
                   FunctionRegistry.<Long>getArgument(arguments, 1)));
     }

@@ -28,9 +28,7 @@ sealed interface CommonTable {
 
     /** Returns whether a row that no scan reads must not be computed, because that has effects. */
     boolean isLazy() {
-      return !isModification
-          && query.outerSlots().isEmpty()
-          && (query.isVolatile() || readsLazyTable(query.root()));
+      return !isModification && (query.isVolatile() || readsLazyTable(query.root()));
     }
 
     private static boolean readsLazyTable(PlanNode node) {

@@ -110,14 +110,7 @@ final class CommonTablePlanner {
           .getModifications()
           .add(
               new CommonTableScan(
-                  table.name(),
-                  query,
-                  cache,
-                  new int[0],
-                  () -> false,
-                  () -> false,
-                  false,
-                  query.root()));
+                  table.name(), query, cache, new int[0], () -> false, false, query.root()));
     }
   }
 

@@ -4,7 +4,6 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.FunctionScan;
-import io.turnstile.sql.executor.LockBound;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.SubqueryExpressions;
@@ -129,13 +128,8 @@ record ExpressionBinder(
       case DistinctTest test -> new ComparisonBinder(this).bindDistinctTest(test);
       case InList in -> new ComparisonBinder(this).bindInList(in);
       case Quantified quantified -> new ComparisonBinder(this).bindQuantified(quantified);
-      case Exists exists -> {
-        QueryPlan query = planSubquery(exists.query());
-        yield createSubplan(
-            exists.query(),
-            query.withRoot(LockBound.of(query.root(), new Constant(1L, SqlType.INT8), true)),
-            SubplanKind.EXISTS);
-      }
+      case Exists exists ->
+          createSubplan(exists.query(), planSubquery(exists.query()), SubplanKind.EXISTS);
       case Subquery subquery -> bindColumnSubquery(subquery.query(), SubplanKind.SCALAR);
       case ExpressionSyntax.ArrayQuery array ->
           bindColumnSubquery(array.query(), SubplanKind.ARRAY);

@@ -3,12 +3,13 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.executor.SubqueryExpressions;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Operations;
+import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.function.Volatility;
 import io.turnstile.sql.systemcatalog.CatalogCall;
 import io.turnstile.sql.type.SqlType;
 
 /** Decides whether an expression depends on nothing but its row and the statement's parameters. */
-public final class Immutability {
+final class Immutability {
   private Immutability() {}
 
   static boolean isImmutable(Expression expression) {
@@ -33,13 +34,12 @@ public final class Immutability {
         && expression.operands().stream().allMatch(Immutability::isImmutable);
   }
 
-  /** Returns whether {@code expression} may read a setting, but no table, and is not volatile. */
-  public static boolean isSessionDependent(Expression expression) {
-    return !isImmutable(expression) && !expression.isVolatile() && !readsTables(expression);
-  }
-
-  private static boolean readsTables(Expression expression) {
+  /** Returns whether {@code expression} reads through its transaction. */
+  static boolean readsTables(Expression expression) {
     return switch (expression) {
+      case Operations.Call call
+          when call.function().body() instanceof ScalarFunction.ZoneRulesBody ->
+          true;
       case Operations.SequenceCall _, CatalogCall _, SubqueryExpressions.Subplan _ -> true;
       default -> expression.operands().stream().anyMatch(Immutability::readsTables);
     };

@@ -4,7 +4,6 @@ import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.GuardedScan;
 import io.turnstile.sql.executor.Guards;
 import io.turnstile.sql.executor.HashLookup;
-import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.Memoize;
 import io.turnstile.sql.executor.OneTimeFilter;
 import io.turnstile.sql.executor.PlanNode;
@@ -16,6 +15,7 @@ import io.turnstile.sql.executor.StreamingOperators.NullExtension;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
+import io.turnstile.sql.executor.TableScan;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Predicates;
@@ -142,10 +142,6 @@ final class JoinPlanner {
   private PlanNode addOneTimeFilter(PlanNode node) {
     if (tree.conjuncts().stream().noneMatch(Projection::containsVolatileSubquery)
         && tree.relations().stream().noneMatch(JoinRewriter::containsVolatileQuery)) {
-      return node;
-    }
-    // Such a subquery has the conjuncts pushed into it, and a cursor must still find its LockRows.
-    if (LockRows.findDeferrable(node) != null) {
       return node;
     }
     BitSet slots = tree.getSlots();
@@ -352,11 +348,15 @@ final class JoinPlanner {
     if (!(scanPath instanceof AccessPath path) || path.getRowCount() > 1) {
       return scanPath.createScan();
     }
-    return new Memoize(
-        path.createScan(),
-        path.getProbeSlots().stream().toArray(),
-        state.retainUsed(slots),
-        state.allocateCache(new BitSet()));
+    TableScan scan = path.createScan();
+    // PhantomCheck needs the ranges of each execution.
+    return !scan.output().isTracked()
+        ? scan
+        : new Memoize(
+            scan,
+            path.getProbeSlots().stream().toArray(),
+            state.retainUsed(slots),
+            state.allocateCache(new BitSet()));
   }
 
   private static double estimateSelectivity(Expression condition) {

@@ -2,7 +2,6 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.CacheReset;
-import io.turnstile.sql.executor.ChangedRowFilter;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.LockRows;
@@ -382,16 +381,6 @@ final class JoinRewriter {
     return switch (node) {
       case LockRows locks ->
           filterBelowEffects(locks.input(), conditions).map(input -> replaceInput(locks, input));
-      case ChangedRowFilter filter ->
-          filterBelowEffects(filter.input(), conditions)
-              .map(
-                  input ->
-                      new ChangedRowFilter(
-                          input,
-                          filter.keySlots(),
-                          filter.slots(),
-                          filter.rowBoundSlot(),
-                          filter.hasStableOrder()));
       case Sort sort ->
           filterBelowEffects(sort.input(), conditions)
               .map(input -> new Sort(input, sort.keys(), sort.slots(), sort.rowBoundSlot()));
@@ -488,15 +477,8 @@ final class JoinRewriter {
   }
 
   private static LockRows replaceInput(LockRows locks, PlanNode input) {
-    return new LockRows(
+    return locks.withInput(
         input,
-        locks.waitPolicy(),
-        locks.keySlots(),
-        locks.slots(),
-        locks.rowBoundSlot(),
-        locks.hasStableOrder(),
-        locks.outerBoundSlot(),
-        locks.skippedCountEstimate(),
         // A shared condition may read no columns but those of the scan.
         SharedScan.tryCreate(
             input,

@@ -257,7 +257,7 @@ final class PlanningState {
   }
 
   /** Returns whether one part of the statement could see what another part writes. */
-  boolean shouldDeferWrites() {
+  boolean readsWrittenTable() {
     return !Collections.disjoint(repeatedTableNames, writtenTableNames);
   }
 

@@ -114,7 +114,6 @@ final class RelationBinder {
                 table.cache(),
                 slots,
                 table::isStreamed,
-                () -> table.scanCount().get() == 1,
                 table.isLazy(),
                 new StreamingOperators.Projection(query.root(), query.outputs(), slots));
         yield From.ofDerived(scan, columns, query.outerSlots(), table.isRecomputed(), alias);

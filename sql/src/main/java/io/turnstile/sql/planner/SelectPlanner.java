@@ -3,13 +3,12 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
-import io.turnstile.sql.executor.ChangedRowFilter;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.GuardedScan;
 import io.turnstile.sql.executor.Guards;
 import io.turnstile.sql.executor.HashLookup;
-import io.turnstile.sql.executor.LockBound;
 import io.turnstile.sql.executor.LockRows;
+import io.turnstile.sql.executor.PhantomCheck;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
@@ -22,7 +21,6 @@ import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.SubqueryExpressions;
 import io.turnstile.sql.expression.Expression;
-import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Leaves.Column;
 import io.turnstile.sql.expression.Leaves.Constant;
 import io.turnstile.sql.expression.Predicates;
@@ -41,6 +39,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -366,8 +366,7 @@ final class SelectPlanner {
       node = projectVolatileKeys(node, windows.listKeys());
       node = windows.buildOperators(node, collectSlots(listFinalExpressions().stream()));
     }
-    boolean hasStableOrder =
-        !sortKeys.isEmpty() && sortKeys.stream().noneMatch(key -> key.expression().isVolatile());
+    boolean hasVolatileOrder = sortKeys.stream().anyMatch(key -> key.expression().isVolatile());
     boolean isDistinctOn = !select.distinctOn().isEmpty();
     // As in PostgreSQL, ORDER BY postpones the set-returning functions that no key uses.
     boolean areSetFunctionsLast =
@@ -411,39 +410,52 @@ final class SelectPlanner {
     if (areSetFunctionsLast) {
       node = expandSetFunctions(node, outputs.expressions());
     }
-    boolean isShared = query.locking() != null && query.locking().isShared();
     if (lockedKeySlots.length > 0) {
-      // See LockingNode.getSkipCountSlot.
-      laterSlots.set(state.allocateSlots(1));
-    }
-    if (lockedKeySlots.length > 0 && isShared) {
-      // The commit validates every read, which keeps the promise of FOR SHARE without a lock.
-      node =
-          new ChangedRowFilter(
-              node, lockedKeySlots, laterSlots.stream().toArray(), rowBoundSlot, hasStableOrder);
-    } else if (lockedKeySlots.length > 0) {
       node =
           new LockRows(
               node,
-              waitPolicy,
+              Objects.requireNonNull(query.locking()),
               lockedKeySlots,
               laterSlots.stream().toArray(),
               rowBoundSlot,
-              hasStableOrder,
-              state.allocateSlots(1),
+              hasVolatileOrder || containsVolatileCall(tree),
+              planPhantomCheck(),
               new AtomicInteger(),
               SharedScan.tryCreate(node, Immutability::isImmutable));
     }
     if (query.offset() != null) {
       node = projectVolatileOutputs(node);
     }
-    if (query.limit() != null && (isShared || lockedKeySlots.length == 0)) {
-      boolean isConstant =
-          Stream.of(limit, offset)
-              .allMatch(count -> count.getSlots().isEmpty() && !count.isVolatile());
-      node = LockBound.of(node, new Leaves.Temporary(rowBoundSlot, SqlType.INT8), isConstant);
-    }
     return rowBoundSlot < 0 ? node : new Limit(node, limit, offset, rowBoundSlot);
+  }
+
+  /** Returns empty unless the query has {@code SKIP LOCKED}. */
+  private Optional<PhantomCheck> planPhantomCheck() {
+    return tree.getTables(false).stream()
+        .filter(table -> !table.isTracked())
+        .findAny()
+        .map(
+            table ->
+                new PhantomCheck(
+                    table.createOutput(),
+                    tree.conjuncts().stream()
+                        .filter(
+                            conjunct ->
+                                !conjunct.isVolatile() && !Immutability.readsTables(conjunct))
+                        .filter(
+                            conjunct ->
+                                conjunct.getSlots().stream().allMatch(table.getSlots()::get))
+                        .toList()));
+  }
+
+  private static boolean containsVolatileCall(JoinTree tree) {
+    return tree.conjuncts().stream().anyMatch(Expression::isVolatile)
+        || tree.relations().stream()
+            .anyMatch(
+                relation ->
+                    relation instanceof Relation.OuterJoined(JoinTree inner)
+                        ? containsVolatileCall(inner)
+                        : JoinRewriter.containsVolatileQuery(relation));
   }
 
   /** If the grouping has side effects, the {@code conditions} on its keys also precede them. */

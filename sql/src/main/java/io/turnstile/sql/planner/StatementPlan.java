@@ -18,7 +18,7 @@ import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,7 +45,7 @@ public record StatementPlan(
     @Nullable SqlTimeZone pinnedZone,
     List<Catalog.Dependency> dependencies,
     int slotCount,
-    boolean shouldDeferWrites,
+    boolean readsWrittenTable,
     boolean canRemoveReferencedKeys,
     long heapBytes) {
 
@@ -71,10 +71,10 @@ public record StatementPlan(
       List<Token> tokens,
       List<SqlType> parameterTypes,
       SqlTimeZone literalZone,
-      Transaction transaction,
+      TransactionView view,
       LongConsumer memoryAccount) {
     Statement statement = Parser.parseStatement(text, tokens).statement();
-    var state = new PlanningState(new Catalog(transaction), parameterTypes, tokens.size());
+    var state = new PlanningState(Catalog.createReadOnly(view), parameterTypes, tokens.size());
     state.setMemoryAccount(memoryAccount, tokens.size() * Lexer.RETAINED_BYTES_PER_TOKEN);
     state.setLiteralZone(literalZone);
     Statement planned =
@@ -111,7 +111,7 @@ public record StatementPlan(
         state.findPinnedZone(),
         state.getCatalog().getDependencies(),
         state.getSlotCount(),
-        state.shouldDeferWrites(),
+        state.readsWrittenTable(),
         state.canRemoveReferencedKeys(),
         state.getHeapBytes());
   }
@@ -158,9 +158,9 @@ public record StatementPlan(
   }
 
   /** Reads the definitions that the plan uses, which puts them in the transaction's read set. */
-  public boolean isCurrent(Transaction transaction) {
+  public boolean isCurrent(TransactionView view) {
     for (Catalog.Dependency dependency : dependencies) {
-      if (!dependency.isCurrent(transaction)) {
+      if (!dependency.isCurrent(view)) {
         return false;
       }
     }

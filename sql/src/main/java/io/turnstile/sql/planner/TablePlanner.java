@@ -46,7 +46,8 @@ public final class TablePlanner {
       EngineServices services,
       DeferredActions deferredActions) {
     var frame =
-        new Frame(state.getSlotCount(), transaction, context, services, false, deferredActions);
+        new Frame(
+            state.getSlotCount(), transaction, transaction, context, services, deferredActions);
     frame.getWrites().removeSizeLimit();
     return frame;
   }

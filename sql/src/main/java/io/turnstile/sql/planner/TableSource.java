@@ -20,7 +20,9 @@ final class TableSource implements Relation {
   private final TableDefinition table;
   private final String alias;
   private final int firstSlot;
-  private boolean isTracked = true;
+
+  /** See {@link TableScan.Output#rangeSlot}. */
+  private int rangeSlot = -1;
 
   TableSource(PlanningState state, TableDefinition table, String alias) {
     this.state = state;
@@ -130,7 +132,11 @@ final class TableSource implements Relation {
   }
 
   void disableTracking() {
-    isTracked = false;
+    rangeSlot = state.allocateSlots(1);
+  }
+
+  boolean isTracked() {
+    return rangeSlot < 0;
   }
 
   /** Describes what a scan must provide; call it after every expression on the table is bound. */
@@ -144,7 +150,7 @@ final class TableSource implements Relation {
         isNeeded,
         firstSlot,
         state.isUsed(getKeySlot()) ? getKeySlot() : -1,
-        isTracked);
+        rangeSlot);
   }
 
   private int getKeySlot() {

@@ -11,7 +11,6 @@ import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementRepeater;
 import io.turnstile.sql.StatementResult;
-import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.copy.CopyFormatter;
@@ -29,7 +28,6 @@ import io.turnstile.sql.type.Casts;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.transaction.Transaction;
-import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +45,7 @@ final class CommandExecutor {
   private final TransactionBlock block;
   private final NamedStatements namedStatements;
   private final ClientConnection client;
+  private final StepRunner steps;
 
   CommandExecutor(
       SqlEngine engine,
@@ -62,11 +61,13 @@ final class CommandExecutor {
     this.block = block;
     this.client = client;
     settings = context.getSettings();
+    steps = new StepRunner(context, block, client);
+    context.setLaterStepRunner(steps::runLaterStep);
   }
 
   StatementDescription describe(Command command, List<SqlType> declaredTypes) {
     if (command instanceof Command.Engine(SqlStatement statement) && !statement.isSchemaChange()) {
-      Transaction transaction = getTransaction(statement, false);
+      Transaction transaction = steps.getTransaction(statement, false);
       return StatementRepeater.runStep(
           transaction,
           context,
@@ -82,16 +83,19 @@ final class CommandExecutor {
   }
 
   StatementResult execute(
-      PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
+      PreparedCommand prepared,
+      @Nullable Object[] parameters,
+      boolean isLastStatement,
+      long rowLimit) {
     Command command = prepared.getCommand();
     // A query string with several statements is a transaction block up to and including its last.
     boolean isInImplicitBlock = !isLastStatement || prepared.isPartOfScript();
-    if (!client.canRetry() || (prepared.isInReadOnlySuffix() && !block.getStorage().hasWritten())) {
+    if (!client.canRetry()) {
       context.getAdvisoryLocks().releaseRetainedLocks();
     }
     return switch (command) {
       case Command.Engine(SqlStatement statement) ->
-          executeWithAdvisoryLocks(statement, parameters, isLastStatement);
+          runFirstStep(statement, parameters, isLastStatement, rowLimit);
       case Command.Empty _ -> new FixedResult("");
       case Command.NoEffect(String tag) -> new FixedResult(tag);
       case Command.DeclareCursor declare ->
@@ -101,7 +105,7 @@ final class CommandExecutor {
           runCommand(
               name.isPresent() ? "CLOSE CURSOR" : "CLOSE CURSOR ALL", () -> closeCursors(name));
       case Command.Prepare prepare -> runCommand("PREPARE", () -> prepareStatement(prepare));
-      case Command.Execute execute -> executeNamedStatement(execute, isLastStatement);
+      case Command.Execute execute -> executeNamedStatement(execute, isLastStatement, rowLimit);
       case Command.SetConstraints set -> runCommand("SET CONSTRAINTS", () -> setConstraints(set));
       case Command.LockTables(List<String> names) ->
           runCommand(
@@ -135,7 +139,7 @@ final class CommandExecutor {
               "ROLLBACK",
               () -> {
                 block.rollbackToSavepoint(name, client::closePortalsSince);
-                releaseUnusedAdvisoryLocks(isLastStatement);
+                steps.releaseUnusedAdvisoryLocks(isLastStatement);
               });
       case Command.ChangeSettings change ->
           runCommand(change.tag(), () -> changeSettings(change, isInImplicitBlock));
@@ -195,7 +199,10 @@ final class CommandExecutor {
   }
 
   private StatementResult executeStatement(
-      SqlStatement statement, @Nullable Object[] parameters, boolean isLastStatement) {
+      SqlStatement statement,
+      @Nullable Object[] parameters,
+      boolean isLastStatement,
+      long rowLimit) {
     if (parameters.length < statement.getParameterCount()) {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.getParameterCount());
@@ -221,22 +228,11 @@ final class CommandExecutor {
         && block.getStorage().beginsWithLocks(statement, isLastStatement)) {
       return block
           .getStorage()
-          .beginWithLocks(transaction -> statement.execute(transaction, parameters, context));
+          .beginWithLocks(
+              transaction -> statement.execute(transaction, parameters, context, rowLimit));
     }
-    return statement.execute(getTransaction(statement, !isLastStatement), parameters, context);
-  }
-
-  /**
-   * {@code isPipelined}: the client sends more before it reads a result, perhaps its {@code
-   * COMMIT}.
-   */
-  private Transaction getTransaction(SqlStatement statement, boolean isPipelined) {
-    if (statement.isReadOnly()) {
-      return block.getReadTransaction();
-    }
-    boolean canCommitBeforeOutput = block.getStatus() == TransactionStatus.IMPLICIT || isPipelined;
-    return block.getWriteTransaction(
-        canCommitBeforeOutput && !statement.isSchemaChange() && client.canRetry());
+    return statement.execute(
+        steps.getTransaction(statement, !isLastStatement), parameters, context, rowLimit);
   }
 
   private void prepareWrite(Role requiredRole) {
@@ -253,7 +249,7 @@ final class CommandExecutor {
           "cannot write or lock rows in a read-only transaction");
     }
     client.startBoundQueries();
-    block.hideLaterWrites();
+
     block.stageRetainedWrites();
     block.getStorage().markWritten();
   }
@@ -288,7 +284,8 @@ final class CommandExecutor {
 
   private long copyToClient(Command.CopyTo copy) {
     copy.tableName().ifPresent(this::requireCopyableTable);
-    try (StatementResult result = executeWithAdvisoryLocks(copy.query(), new Object[0], false)) {
+    try (StatementResult result =
+        runFirstStep(copy.query(), new Object[0], false, StatementResult.ALL_ROWS)) {
       var formatter =
           new CopyFormatter(result.getColumns(), copy.options(), settings.getOutputStyle());
       client.startCopyOut(result.getColumns().size(), copy.options().isBinary());
@@ -314,66 +311,16 @@ final class CommandExecutor {
     change.assignments().forEach(assignment -> block.assignSetting(assignment, change.isLocal()));
   }
 
-  /**
-   * A new lock's holder sees what the previous one committed, and an unlock takes effect at once.
-   */
-  private StatementResult executeWithAdvisoryLocks(
-      SqlStatement statement, @Nullable Object[] parameters, boolean isLastStatement) {
-    if (!statement.changesSession()) {
-      return executeStatement(statement, parameters, isLastStatement);
-    }
-    SessionLocks locks = context.getAdvisoryLocks();
-    long grantCount = locks.getGrantCount();
-    // A client repeats a call that has failed with a conflict or timeout, and then unlocks only
-    // once.
-    Runnable undoLocks = locks.saveLockCounts();
-    StatementResult result;
-    try {
-      result = executeStatement(statement, parameters, isLastStatement);
-    } catch (TransactionException e) {
-      undoLocks.run();
-      throw e;
-    } catch (SqlException e) {
-      if (e.getState() == SqlState.QUERY_CANCELED) {
-        undoLocks.run();
-      }
-      throw e;
-    }
-    try {
-      if (locks.getGrantCount() > grantCount
-          && !(isLastStatement && block.getStatus() == TransactionStatus.IMPLICIT)) {
-        block.materializePortals();
-        context.await(block.getReadTransaction().moveToCurrentSnapshot().thenApply(_ -> true));
-      }
-      releaseUnusedAdvisoryLocks(isLastStatement);
-    } catch (RuntimeException e) {
-      undoLocks.run();
-      result.close();
-      throw e;
-    }
-    if (locks.getGrantCount() > grantCount) {
-      context.suspendCancellationChecks();
-    }
-    return result;
-  }
-
-  /**
-   * A transaction that has written keeps its locks until it ends, because they may guard its
-   * writes. Row locks and {@code nextval} leave nothing to commit, so they do not count.
-   */
-  private void releaseUnusedAdvisoryLocks(boolean isLastStatement) {
-    SessionLocks locks = context.getAdvisoryLocks();
-    if ((block.getStorage().hasWritten() && context.hasModifiedData())
-        || locks.findUnusedLocks().isEmpty()) {
-      return;
-    }
-    if (block.getStatus() == TransactionStatus.EXPLICIT) {
-      block.getStorage().validateReads();
-      locks.releaseUnused();
-    } else if (!isLastStatement) {
-      block.getStorage().validateReads();
-      locks.retainUnusedLocks();
-    }
+  private StatementResult runFirstStep(
+      SqlStatement statement,
+      @Nullable Object[] parameters,
+      boolean isLastStatement,
+      long rowLimit) {
+    return steps.runStep(
+        statement,
+        isLastStatement,
+        () -> executeStatement(statement, parameters, isLastStatement, rowLimit),
+        StatementResult::close);
   }
 
   private void requireTransactionBlock(String commandName, boolean isInImplicitBlock) {
@@ -394,9 +341,7 @@ final class CommandExecutor {
             declare.isHoldable(),
             block.getLastSavepointNumber(),
             MemoryPool.estimateSizeBytes(parameters),
-            () ->
-                context.startCursor(
-                    () -> executeWithAdvisoryLocks(declare.query(), parameters, false)));
+            () -> runFirstStep(declare.query(), parameters, false, 0));
   }
 
   private StatementResult fetchRows(Command.Fetch fetch) {
@@ -411,10 +356,7 @@ final class CommandExecutor {
     preventRetryIfCursorsAreHeld();
     StatementResult rows =
         cursors.fetchRows(
-            fetch.cursorName(),
-            fetch.maxRowCount(),
-            fetch.isMove() ? "MOVE" : "FETCH",
-            engine.getMemoryPool());
+            fetch.cursorName(), fetch.maxRowCount(), fetch.isMove() ? "MOVE" : "FETCH", context);
     if (!fetch.isMove()) {
       return rows;
     }
@@ -459,7 +401,8 @@ final class CommandExecutor {
         description);
   }
 
-  private StatementResult executeNamedStatement(Command.Execute execute, boolean isLastStatement) {
+  private StatementResult executeNamedStatement(
+      Command.Execute execute, boolean isLastStatement, long rowLimit) {
     NamedStatements.Entry entry = namedStatements.getEntry(execute.name());
     List<SqlType> types = entry.description().parameterTypes();
     if (types.size() != execute.argumentTexts().size()) {
@@ -483,14 +426,18 @@ final class CommandExecutor {
     StatementResult result;
     long parameterBytes;
     try (StatementResult arguments =
-        executeStatement(engine.prepare(query.toString(), List.of()), new Object[0], false)) {
+        executeStatement(
+            engine.prepare(query.toString(), List.of()),
+            new Object[0],
+            false,
+            StatementResult.ALL_ROWS)) {
       @Nullable Object[] parameters = arguments.nextRow();
       if (parameters == null || arguments.nextRow() != null) {
         throw SqlException.createUnsupported(
             "a set-returning function in the parameters of EXECUTE");
       }
       parameterBytes = MemoryPool.estimateSizeBytes(parameters);
-      result = executeWithAdvisoryLocks(entry.statement(), parameters, isLastStatement);
+      result = runFirstStep(entry.statement(), parameters, isLastStatement, rowLimit);
     }
     if (!entry.statement().returnsRows()) {
       return result;

@@ -78,11 +78,6 @@ final class CursorFetch implements StatementResult {
   }
 
   @Override
-  public void hideLaterWrites() {
-    source.hideLaterWrites();
-  }
-
-  @Override
   public void close() {
     isClosed = true;
     bufferedRows.clear();

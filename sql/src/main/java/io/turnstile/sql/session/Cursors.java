@@ -40,15 +40,6 @@ final class Cursors {
     return cursorsByName.values().stream().anyMatch(cursor -> cursor.savepointNumber == COMMITTED);
   }
 
-  /** Returns whether a cursor from before {@code savepointNumber} has locked rows after it. */
-  boolean hasLockedSince(long savepointNumber) {
-    return cursorsByName.values().stream()
-        .anyMatch(
-            cursor ->
-                cursor.savepointNumber < savepointNumber
-                    && cursor.result.getLockSavepointNumber() >= savepointNumber);
-  }
-
   void declare(
       String name,
       boolean isHoldable,
@@ -76,7 +67,8 @@ final class Cursors {
   /**
    * Returns the next {@code maxRowCount} rows as they are read, under the tag {@code commandName}.
    */
-  StatementResult fetchRows(String name, long maxRowCount, String commandName, MemoryPool pool) {
+  StatementResult fetchRows(
+      String name, long maxRowCount, String commandName, StatementContext context) {
     Cursor cursor = getCursor(name);
     if (cursor.result.equals(failedResult)) {
       throw new SqlException(
@@ -86,9 +78,17 @@ final class Cursors {
     if (cursor.lastFetch != null) {
       cursor.lastFetch.finishReading();
     }
-    var fetch =
-        new CursorFetch(cursor.result, maxRowCount, commandName, pool, () -> fetchedResult = null);
     fetchedResult = cursor.result;
+    CursorFetch fetch =
+        context.runForPortal(
+            cursor.savepointNumber,
+            () ->
+                new CursorFetch(
+                    cursor.result,
+                    maxRowCount,
+                    commandName,
+                    context.getMemoryPool(),
+                    () -> fetchedResult = null));
     cursorsByName.put(
         name, new Cursor(cursor.result, cursor.isHoldable, cursor.savepointNumber, fetch));
     return fetch;
@@ -124,10 +124,6 @@ final class Cursors {
     closeMatching(cursor -> cursor.savepointNumber >= savepointNumber);
   }
 
-  void hideLaterWrites() {
-    cursorsByName.values().forEach(cursor -> cursor.result.hideLaterWrites());
-  }
-
   /** See {@link StatementResult#releaseRetainedWrites}. */
   boolean releaseRetainedWrites() {
     boolean hasReleased = false;
@@ -150,7 +146,7 @@ final class Cursors {
   }
 
   private static Cursor holdCursor(Cursor cursor, MemoryPool pool) {
-    cursor.result.prepareHold();
+    cursor.result.materialize();
     if (cursor.lastFetch != null) {
       cursor.lastFetch.finishReading();
     }

@@ -28,7 +28,7 @@ final class HeldResult implements StatementResult {
   private @Nullable SqlException failure;
 
   /**
-   * Takes the rows that {@link StatementResult#prepareHold} has buffered, and closes the source.
+   * Takes the rows that {@link StatementResult#materialize} has buffered, and closes the source.
    */
   HeldResult(StatementResult source, MemoryPool pool) {
     columns = source.getColumns();

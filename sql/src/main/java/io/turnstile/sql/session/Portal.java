@@ -15,17 +15,9 @@ public final class Portal implements AutoCloseable {
   private final StatementContext context;
   private final Set<Portal> openPortals;
 
-  /** The session's last savepoint number when the statement locked its rows, or 0. */
-  private final long lockSavepointNumber;
+  private long bindSavepointNumber = Long.MAX_VALUE;
 
-  private long bindSavepointNumber;
-
-  Portal(
-      StatementResult result,
-      StatementContext context,
-      Set<Portal> openPortals,
-      long lockSavepointNumber) {
-    this.lockSavepointNumber = lockSavepointNumber;
+  Portal(StatementResult result, StatementContext context, Set<Portal> openPortals) {
     this.result = result;
     this.context = context;
     this.openPortals = openPortals;
@@ -59,7 +51,17 @@ public final class Portal implements AutoCloseable {
 
   /** See {@link StatementResult#prepareFetch}. */
   public void prepareFetch(long rowCount) {
-    result.prepareFetch(rowCount);
+    try {
+      context.runForPortal(
+          bindSavepointNumber,
+          () -> {
+            result.prepareFetch(rowCount);
+            return true;
+          });
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
   }
 
   public String getCommandTag() {
@@ -81,16 +83,6 @@ public final class Portal implements AutoCloseable {
   /** Declares that a rollback to savepoint {@code number}, or an earlier one, closes the portal. */
   public void setBindSavepointNumber(long number) {
     bindSavepointNumber = number;
-  }
-
-  /** Returns whether it has locked rows since that savepoint, and survives a rollback to it. */
-  boolean hasLockedSince(long savepointNumber) {
-    return Math.max(lockSavepointNumber, result.getLockSavepointNumber()) >= savepointNumber
-        && bindSavepointNumber < savepointNumber;
-  }
-
-  void hideLaterWrites() {
-    result.hideLaterWrites();
   }
 
   boolean releaseRetainedWrites() {

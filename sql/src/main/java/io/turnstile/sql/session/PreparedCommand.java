@@ -19,7 +19,6 @@ public final class PreparedCommand {
   private final int characterOffset;
   private final boolean isPartOfScript;
   private final NamedStatements namedStatements;
-  private boolean isInReadOnlySuffix;
 
   PreparedCommand(
       String queryText,
@@ -52,26 +51,6 @@ public final class PreparedCommand {
   /** Returns whether the statement is a query without a data-modifying {@code WITH}. */
   public boolean isQuery() {
     return command instanceof Command.Engine engine && engine.statement().isQuery();
-  }
-
-  /** Returns whether the statement is a query that does not change the session. */
-  public boolean isPlainQuery() {
-    return command instanceof Command.Engine engine
-        && engine.statement().isReadOnly()
-        && !engine.statement().changesSession();
-  }
-
-  boolean isReadOnly() {
-    return command instanceof Command.Engine engine && engine.statement().isReadOnly();
-  }
-
-  /** Returns whether this statement and the rest of its query string are known to only read. */
-  boolean isInReadOnlySuffix() {
-    return isInReadOnlySuffix;
-  }
-
-  void markInReadOnlySuffix() {
-    isInReadOnlySuffix = true;
   }
 
   /** Returns whether the statement must be alone in an implicit transaction. */

@@ -6,7 +6,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.StatementDescription;
-import io.turnstile.sql.WriteBoundary;
+import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.activity.SessionActivity;
 import io.turnstile.sql.activity.Signal;
 import io.turnstile.sql.parser.Lexer;
@@ -15,7 +15,6 @@ import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
-import io.turnstile.transaction.Transaction;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,9 +90,6 @@ public final class Session implements AutoCloseable {
         throw shiftPosition(exception, fragment.characterOffset());
       }
     }
-    for (int index = commands.size() - 1; index > 0 && commands.get(index).isReadOnly(); index--) {
-      commands.get(index).markInReadOnlySuffix();
-    }
     return commands;
   }
 
@@ -134,9 +130,13 @@ public final class Session implements AutoCloseable {
    * Executes a statement up to its first row.
    *
    * @param isLastStatement whether {@link #commitImplicitTransaction} is known to follow
+   * @param rowLimit how many rows the first fetch requests, or {@link StatementResult#ALL_ROWS}
    */
   public Portal execute(
-      PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
+      PreparedCommand prepared,
+      @Nullable Object[] parameters,
+      boolean isLastStatement,
+      long rowLimit) {
     enterTransaction(prepared);
     if (prepared.getCommand() instanceof Command.Engine
         || prepared.getCommand() instanceof Command.Execute) {
@@ -149,25 +149,24 @@ public final class Session implements AutoCloseable {
     }
     queries.markExecuted();
     block.admitStatement(prepared);
-    return startPortal(prepared, parameters, isLastStatement);
+    return startPortal(prepared, parameters, isLastStatement, rowLimit);
   }
 
   /** Starts a portal on behalf of the running statement, or of {@link #execute}. */
   public Portal startPortal(
-      PreparedCommand prepared, @Nullable Object[] parameters, boolean isLastStatement) {
+      PreparedCommand prepared,
+      @Nullable Object[] parameters,
+      boolean isLastStatement,
+      long rowLimit) {
     context.setLastStatement(isLastStatement);
     // A retry repeats several statements without starting any.
     context.resumeCancellationChecks();
     try {
       var portal =
           new Portal(
-              executor.execute(prepared, parameters, isLastStatement),
+              executor.execute(prepared, parameters, isLastStatement, rowLimit),
               context,
-              block.getOpenPortals(),
-              prepared.getCommand() instanceof Command.Engine(SqlStatement statement)
-                      && statement.locksRows()
-                  ? block.getLastSavepointNumber()
-                  : 0);
+              block.getOpenPortals());
       prepared.checkResultColumns(portal.getColumns());
       return portal;
     } catch (SqlException exception) {
@@ -177,44 +176,22 @@ public final class Session implements AutoCloseable {
 
   /** Calls {@code start} for a portal that was bound after savepoint {@code savepointNumber}. */
   public Portal startBoundPortal(long savepointNumber, Supplier<Portal> start) {
-    Portal portal =
-        savepointNumber < block.getLastSavepointNumber()
-            ? context.getAdvisoryLocks().runForPortal(savepointNumber, start)
-            : start.get();
+    Portal portal = context.runForPortal(savepointNumber, start);
     portal.setBindSavepointNumber(savepointNumber);
     return portal;
   }
 
-  /** Calls {@code start} for a portal whose rows the client fetches with a row limit. */
-  public Portal startForFetching(Supplier<Portal> start) {
-    return context.startForFetching(start);
-  }
-
-  /** Starts a plain query before another statement writes, and computes none of its rows. */
+  /** Starts a query before another statement writes, and computes none of its rows. */
   public Portal startWithoutRows(PreparedCommand prepared, @Nullable Object[] parameters) {
+    // A locking query starts the other bound queries in turn.
+    boolean couldComputeRows = context.canComputeRows();
     context.setCanComputeRows(false);
     try {
-      Portal portal = startPortal(prepared, parameters, false);
+      Portal portal = startPortal(prepared, parameters, false, 0);
       portal.suspend();
       return portal;
     } finally {
-      context.setCanComputeRows(true);
-    }
-  }
-
-  /** Marks the writes so far, for a bound query whose effects must wait for its execution. */
-  public WriteBoundary createWriteBoundary() {
-    Transaction transaction = block.getReadTransaction();
-    return new WriteBoundary(transaction, transaction.createSavepoint());
-  }
-
-  /** Calls {@code start} for a query that sees no write after {@code boundary}, if there is one. */
-  public Portal startWithinBoundary(@Nullable WriteBoundary boundary, Supplier<Portal> start) {
-    context.setWriteBoundary(boundary);
-    try {
-      return start.get();
-    } finally {
-      context.setWriteBoundary(null);
+      context.setCanComputeRows(couldComputeRows);
     }
   }
 

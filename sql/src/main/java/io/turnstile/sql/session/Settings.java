@@ -109,14 +109,11 @@ final class Settings {
   }
 
   @Nullable String findValue(String name) {
-    return findValue(name, state);
-  }
 
-  @Nullable String findValue(String name, State source) {
     String key = Strings.toLowerCase(name);
-    String value = source.currentValues.get(key);
+    String value = state.currentValues.get(key);
     if (value == null && TRANSACTION_MODES.contains(key)) {
-      return findValue("default_" + key, source);
+      return findValue("default_" + key);
     }
     return value != null
         ? value

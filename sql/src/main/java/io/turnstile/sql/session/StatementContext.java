@@ -6,7 +6,7 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SessionSequenceValues;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.WriteBoundary;
+import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.activity.ClusterActivity;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
@@ -24,12 +24,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, deadline and cancellation of the running statement. Any thread may cancel. */
@@ -47,6 +46,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private final SessionMonitor monitor;
   private final MemoryPool pool;
   private BooleanSupplier mayHoldRowLocks = () -> false;
+  private BiConsumer<SqlStatement, Runnable> laterStepRunner = (_, step) -> step.run();
   private long statementTimestamp;
   private long transactionTimestamp;
   private boolean hasDeadline;
@@ -57,12 +57,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
   private boolean hasModifiedData;
   private boolean isLastStatement = true;
   private boolean canComputeRows = true;
-  private @Nullable WriteBoundary writeBoundary;
-  private boolean isFetchedInParts;
-  private boolean isDeclaringCursor;
-  private @Nullable CapturedSettings activeSnapshot;
   private long lastSavepointNumber;
-  private @Nullable RandomGenerator random;
 
   private volatile boolean isCancelRequested;
   private volatile boolean isTerminated;
@@ -127,7 +122,8 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     hasModifiedData = true;
   }
 
-  boolean hasModifiedData() {
+  @Override
+  public boolean hasModifiedData() {
     return hasModifiedData;
   }
 
@@ -158,95 +154,28 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
     return canComputeRows;
   }
 
-  void setWriteBoundary(@Nullable WriteBoundary boundary) {
-    writeBoundary = boundary;
+  void setLaterStepRunner(BiConsumer<SqlStatement, Runnable> runner) {
+    laterStepRunner = runner;
   }
 
   @Override
-  public @Nullable WriteBoundary findWriteBoundary() {
-    // The boundary does not apply to the other bound queries that its statement starts.
-    return canComputeRows ? writeBoundary : null;
+  public void runLaterStep(SqlStatement statement, Runnable step) {
+    laterStepRunner.accept(statement, step);
   }
 
-  /** Calls {@code start}, whose statement's rows the client may fetch only in part. */
-  <T> T startForFetching(Supplier<T> start) {
-    isFetchedInParts = true;
-    try {
-      return start.get();
-    } finally {
-      isFetchedInParts = false;
-    }
-  }
-
-  /** Like {@link #startForFetching}, for the query of {@code DECLARE}. */
-  <T> T startCursor(Supplier<T> start) {
-    isDeclaringCursor = true;
-    try {
-      return startForFetching(start);
-    } finally {
-      isDeclaringCursor = false;
-    }
-  }
-
-  @Override
-  public boolean isDeclaringCursor() {
-    return isDeclaringCursor;
-  }
-
-  private final class CapturedSettings implements SettingsSnapshot {
-    private final Settings.State state = settings.getState();
-    private final OutputStyle outputStyle = settings.getOutputStyle();
-
-    @Override
-    public boolean isCurrent() {
-      return state.equals(settings.getState());
-    }
-
-    @Override
-    public <T> T runWithin(Supplier<T> step) {
-      CapturedSettings previous = activeSnapshot;
-      activeSnapshot = this;
-      try {
-        return step.get();
-      } finally {
-        activeSnapshot = previous;
-      }
-    }
-  }
-
-  @Override
-  public SettingsSnapshot captureSettings() {
-    return new CapturedSettings();
-  }
-
-  @Override
-  public boolean isFetchedInParts() {
-    return isFetchedInParts;
+  /** Calls {@code step} for a portal or cursor that was opened after {@code savepointNumber}. */
+  <T> T runForPortal(long savepointNumber, Supplier<T> step) {
+    return savepointNumber < lastSavepointNumber
+        ? advisoryLocks.runForPortal(savepointNumber, step)
+        : step.get();
   }
 
   long allocateSavepointNumber() {
     return ++lastSavepointNumber;
   }
 
-  @Override
-  public long getLastSavepointNumber() {
+  long getLastSavepointNumber() {
     return lastSavepointNumber;
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return random != null ? random : ThreadLocalRandom.current();
-  }
-
-  @Override
-  public <T> T runWithRandom(RandomGenerator newRandom, Supplier<T> step) {
-    RandomGenerator previous = random;
-    random = newRandom;
-    try {
-      return step.get();
-    } finally {
-      random = previous;
-    }
   }
 
   void requestCancellation(boolean isPermanent) {
@@ -403,7 +332,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
 
   @Override
   public OutputStyle getOutputStyle() {
-    return activeSnapshot != null ? activeSnapshot.outputStyle : settings.getOutputStyle();
+    return settings.getOutputStyle();
   }
 
   @Override
@@ -423,8 +352,7 @@ final class StatementContext implements ExecutionContext, SessionLocks.Host {
 
   @Override
   public @Nullable String getSetting(String name) {
-    return settings.findValue(
-        name, activeSnapshot != null ? activeSnapshot.state : settings.getState());
+    return settings.findValue(name);
   }
 
   @Override

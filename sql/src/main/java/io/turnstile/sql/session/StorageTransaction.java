@@ -177,17 +177,12 @@ final class StorageTransaction {
   }
 
   /** Follows {@link #awaitLastCall}. */
-  void rollbackTo(Transaction.@Nullable Savepoint savepoint, boolean shouldKeepLocks) {
+  void rollbackTo(Transaction.@Nullable Savepoint savepoint) {
     if (transaction == null) {
       return;
     }
-    Transaction.Savepoint target = savepoint != null ? savepoint : requireNonNull(initialSavepoint);
-    if (shouldKeepLocks) {
-      transaction.rollbackWritesTo(target);
-    } else {
-      transaction.rollbackTo(target);
-      addLockRelease(transaction.confirmRelease());
-    }
+    transaction.rollbackTo(savepoint != null ? savepoint : requireNonNull(initialSavepoint));
+    addLockRelease(transaction.confirmRelease());
   }
 
   /** Releases the locks that {@link #rollbackTo} would, without a wait for the last call. */
@@ -255,9 +250,9 @@ final class StorageTransaction {
   }
 
   /** Prepares another attempt after a conflict or a deadlock. */
-  void restart() {
+  void restart(boolean canInheritLocks) {
     CompletableFuture<Transaction> retry =
-        transaction != null && hasCommitConflict ? transaction.retry() : null;
+        transaction != null && hasCommitConflict && canInheritLocks ? transaction.retry() : null;
     close();
     if (retry == null) {
       isStrictSnapshotRequired = true;

@@ -90,12 +90,6 @@ final class TransactionBlock {
             : StorageTransaction.Validation.BEFORE_STATEMENT);
   }
 
-  /** Keeps later writes out of the rows of the open portals and cursors. */
-  void hideLaterWrites() {
-    openPortals.forEach(Portal::hideLaterWrites);
-    cursors.hideLaterWrites();
-  }
-
   /** Stages the writes that open portals and cursors keep in memory, if they approach a limit. */
   void stageRetainedWrites() {
     boolean hasReleased = cursors.releaseRetainedWrites();
@@ -260,8 +254,10 @@ final class TransactionBlock {
       restoreSessionState.run();
     }
     discardSessionState();
+    // A wait for a released advisory lock beside inherited row locks would invert the lock order.
+    boolean canInheritLocks = !context.getAdvisoryLocks().hasReleasedLock();
     context.getAdvisoryLocks().retainLocksForRetry();
-    storage.restart();
+    storage.restart(canInheritLocks);
   }
 
   void fail() {
@@ -285,21 +281,10 @@ final class TransactionBlock {
     }
     // The failed subtransaction's statement_timeout must not apply to ROLLBACK TO.
     settings.restoreState(savepoints.getLast().settings);
-    if (!hasPortalLockedSince(savepoints.getLast().number)) {
-      storage.unlockKeysAfter(savepoints.getLast().writes);
-      storage.awaitLockRelease();
-    }
+    storage.unlockKeysAfter(savepoints.getLast().writes);
+    storage.awaitLockRelease();
     savepoints.getLast().restoreLocksAndConstraints.run();
     context.getAdvisoryLocks().releaseRetainedLocks();
-  }
-
-  /**
-   * A portal locks all its rows when it starts, and one that survives will return more of them. So
-   * will a cursor that has locked replacements for changed rows.
-   */
-  private boolean hasPortalLockedSince(long savepointNumber) {
-    return openPortals.stream().anyMatch(portal -> portal.hasLockedSince(savepointNumber))
-        || cursors.hasLockedSince(savepointNumber);
   }
 
   void createSavepoint(String name) {
@@ -353,8 +338,8 @@ final class TransactionBlock {
     long number = savepoints.getLast().number;
     cursors.closeSince(number);
     closePortalsSince.accept(number);
-    hideLaterWrites();
-    storage.rollbackTo(savepoints.getLast().writes, hasPortalLockedSince(number));
+
+    storage.rollbackTo(savepoints.getLast().writes);
     storage.awaitLockRelease();
     savepoints.getLast().restoreLocksAndConstraints.run();
     settings.restoreState(savepoints.getLast().settings);

@@ -1,6 +1,5 @@
 package io.turnstile.sql.systemcatalog;
 
-import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -49,7 +48,7 @@ final class Definitions {
   }
 
   private ExpressionResolver createResolver() {
-    return new ExpressionResolver(new Catalog(catalog.getTransaction()), LiteralContext.STORED);
+    return new ExpressionResolver(catalog.createStoredCatalog(), LiteralContext.STORED);
   }
 
   private TableDefinition resolveTable(TableDefinition table) {

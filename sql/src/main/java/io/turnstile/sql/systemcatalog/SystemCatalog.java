@@ -15,7 +15,6 @@ import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.SessionFunctions;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.SqlType;
-import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -53,7 +52,7 @@ public final class SystemCatalog {
     SqlType.getBuiltInTypes().forEach(this::addType);
     SystemRelations.getAll()
         .forEach(relation -> addRelation(RelationEntry.ofSystemRelation(relation)));
-    List<CatalogEntry> entries = new Catalog(frame.getTransaction()).inspectEntries();
+    List<CatalogEntry> entries = createStoredCatalog().inspectEntries();
     entries.forEach(this::addEntry);
     listUserObjects(TableDefinition.class).forEach(this::addPendingPrimaryKey);
     listUserObjects(TableDefinition.class).forEach(this::addConstraints);
@@ -203,8 +202,8 @@ public final class SystemCatalog {
     frame.reserveMemory(sizeBytes);
   }
 
-  Transaction getTransaction() {
-    return frame.getTransaction();
+  Catalog createStoredCatalog() {
+    return Catalog.createReadOnly(frame.getView());
   }
 
   Collection<RelationEntry> getRelations() {

@@ -5,6 +5,8 @@ import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The state and the snapshot of one attempt of a transaction. Thread-safe, because expiry comes
@@ -29,6 +31,9 @@ final class AttemptLifecycle {
   private volatile long deadlineNanos;
   private volatile Duration maxDuration = Origin.MAX_READER_DURATION;
   private boolean isCloseRequested;
+
+  /** One element for each {@link #pinSnapshot}. These stay open after their replacement. */
+  private final List<Snapshot> pinnedSnapshots = new ArrayList<>(0);
 
   /** Takes ownership of {@code snapshot}. {@code releaseResources} runs when the attempt ends. */
   AttemptLifecycle(
@@ -93,7 +98,26 @@ final class AttemptLifecycle {
     checkActiveOrCommitting();
     Snapshot previous = snapshot;
     snapshot = newSnapshot;
-    previous.close();
+    closeIfUnused(previous);
+  }
+
+  /** Keeps the present snapshot open until {@link #unpinSnapshot}, or the end of the attempt. */
+  synchronized Snapshot pinSnapshot() {
+    checkActive();
+    pinnedSnapshots.add(snapshot);
+    return snapshot;
+  }
+
+  synchronized void unpinSnapshot(Snapshot pinned) {
+    if (pinnedSnapshots.remove(pinned)) {
+      closeIfUnused(pinned);
+    }
+  }
+
+  private void closeIfUnused(Snapshot candidate) {
+    if (!candidate.equals(snapshot) && !pinnedSnapshots.contains(candidate)) {
+      candidate.close();
+    }
   }
 
   synchronized void beginCommit() {
@@ -138,6 +162,9 @@ final class AttemptLifecycle {
 
   private void endAttempt(State finalState) {
     state = finalState;
+    while (!pinnedSnapshots.isEmpty()) {
+      closeIfUnused(pinnedSnapshots.removeLast());
+    }
     snapshot.close();
     releaseResources.run();
   }

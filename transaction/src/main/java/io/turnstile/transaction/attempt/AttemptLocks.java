@@ -203,10 +203,11 @@ final class AttemptLocks {
         && remote.getLockedRelationIds().isEmpty();
   }
 
-  CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
+  CompletableFuture<Transaction.Selection> lockAvailable(
+      List<byte[]> candidateKeys, int count, long readPosition) {
     hasRequestedLocks = true;
     attempt.lifecycle().limitDuration();
-    return remote.lockAvailable(candidateKeys, count, attempt.getSnapshotPosition());
+    return remote.lockAvailable(candidateKeys, count, readPosition);
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {

@@ -6,8 +6,10 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.ClientHistory;
+import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Origin;
+import io.turnstile.transaction.PinnedView;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.contention.ContentionPolicy;
 import io.turnstile.transaction.snapshot.Keys;
@@ -15,7 +17,6 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,9 +30,6 @@ public final class OriginTransaction implements Transaction {
   /** On its way to the log a value is also in a record, in a frame and in a batch. */
   private static final long COPIES_PER_SENT_VALUE = 3;
 
-  /** A reader that lasts for hours must not keep the writers' memory. */
-  private static final long MAX_LONG_READER_BYTES = 1 << 20;
-
   private final Origin origin;
   private final OriginServices services;
   private final RemoteTransaction remote;
@@ -44,14 +42,10 @@ public final class OriginTransaction implements Transaction {
   private final SnapshotRefresher refresher;
   private final AttemptLocks locks;
   private final AttemptCommitter committer;
+  private final AttemptReader reader;
   private CompletableFuture<?> lastCall = DONE;
   private long statementId;
   private int largestValueBytes;
-
-  /** See {@link #discardReadsAtRollback}. */
-  private OptionalInt readCountAfterRollback = OptionalInt.empty();
-
-  private volatile boolean isLongReader;
 
   // Used only by checkTimeouts().
   private long observedReadNumber;
@@ -85,6 +79,8 @@ public final class OriginTransaction implements Transaction {
         new SnapshotRefresher(
             attempt, origin::requestReadIndex, freshness instanceof Freshness.Strict);
     locks = new AttemptLocks(attempt, refresher);
+    reader =
+        new AttemptReader(attempt, refresher, memory, this::tryReserveMemory, this::lockAvailable);
     committer = new AttemptCommitter(attempt, refresher, locks);
     if (freshness instanceof Freshness.Validated) {
       snapshot.setForwardedValues(remote.getForwardedValues());
@@ -98,52 +94,37 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return read(key, canTrackReads());
+    return reader.get(key, null);
   }
 
   @Override
   public byte @Nullable [] getRevocably(byte[] key) {
-    Snapshot current = getActiveSnapshot();
-    return (writes.findMutation(key) == null && canTrackReads())
-        ? reads.readRevocably(current, key)
-        : get(key);
+    return reader.getRevocably(key);
   }
 
   @Override
   public boolean containsKey(byte[] key) {
-    Snapshot current = getActiveSnapshot();
-    return (writes.findMutation(key) == null && canTrackReads())
-        ? reads.readExistence(current, key)
-        : get(key) != null;
+    return reader.containsKey(key);
   }
 
   @Override
   public byte @Nullable [] getUntracked(byte[] key) {
-    requireStrictSnapshot();
-    return read(key, false);
+    return reader.getUntracked(key, null);
   }
 
   @Override
   public KeyValueIterator scan(KeyRange range, boolean isReverse) {
-    return openIterator(
-        range, isReverse, false, canTrackReads() ? reads.startRangeRead(range, isReverse) : null);
+    return reader.scan(range, isReverse, null);
   }
 
   @Override
   public KeyValueIterator probeRange(KeyRange range, Runnable cancellationCheck) {
-    return openIterator(
-        range,
-        false,
-        false,
-        canTrackReads()
-            ? reads.startProbe(this::getActiveSnapshot, range, cancellationCheck)
-            : null);
+    return reader.probeRange(range, cancellationCheck);
   }
 
   @Override
   public KeyValueIterator scanUntracked(KeyRange range, boolean isReverse) {
-    requireStrictSnapshot();
-    return openIterator(range, isReverse, true, null);
+    return reader.scanUntracked(range, isReverse, null);
   }
 
   @Override
@@ -200,46 +181,26 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public @Nullable Savepoint hideWritesAfter(@Nullable Savepoint savepoint) {
-    return writes.hideWritesAfter((WriteSet.Mark) savepoint);
+  public CommandView openView() {
+    return reader.openView(writes.createMark(remote.getKeyLockCount()));
   }
 
   @Override
-  public boolean hasWritten(byte[] key) {
-    return writes.findMutation(key) != null;
-  }
-
-  @Override
-  public boolean hasHiddenChange(byte[] key) {
-    return writes.hasHiddenChange(key);
-  }
-
-  @Override
-  public WriteWatch watchWrites(Savepoint savepoint, List<byte[]> writtenKeys) {
-    return writes.watchWrites((WriteSet.Mark) savepoint, writtenKeys);
-  }
-
-  @Override
-  public boolean shouldReleaseSavepoint(Savepoint savepoint) {
-    return writes.shouldReleaseMark((WriteSet.Mark) savepoint, memory);
+  public PinnedView pinSnapshot() {
+    return reader.pinSnapshot(null);
   }
 
   @Override
   public void discardReadsAtRollback(Savepoint statementStart) {
-    readCountAfterRollback = OptionalInt.of(((WriteSet.Mark) statementStart).getReadCount());
-  }
-
-  @Override
-  public void rollbackWritesTo(Savepoint savepoint) {
-    readCountAfterRollback.ifPresent(reads::truncate);
-    readCountAfterRollback = OptionalInt.empty();
-    writes.rollbackTo((WriteSet.Mark) savepoint);
-    reads.revokeReadsFrom(((WriteSet.Mark) savepoint).getReadCount());
+    reader.markReadsFailed(((WriteSet.Mark) statementStart).getReadCount());
   }
 
   @Override
   public void rollbackTo(Savepoint savepoint) {
-    rollbackWritesTo(savepoint);
+    reader.discardFailedReads();
+    writes.rollbackTo((WriteSet.Mark) savepoint);
+    reads.revokeReadsFrom(((WriteSet.Mark) savepoint).getReadCount());
+
     remote.unlockKeysAfter(((WriteSet.Mark) savepoint).getKeyLockCount());
   }
 
@@ -296,10 +257,15 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
+    return lockAvailable(candidateKeys, count, getSnapshotPosition());
+  }
+
+  private CompletableFuture<Selection> lockAvailable(
+      List<byte[]> candidateKeys, int count, long readPosition) {
     return runWhileActive(
         () -> {
           reserveLockMemory();
-          return locks.lockAvailable(candidateKeys, count);
+          return locks.lockAvailable(candidateKeys, count, readPosition);
         });
   }
 
@@ -426,12 +392,7 @@ public final class OriginTransaction implements Transaction {
    */
   public void checkTimeouts(long nowNanos) {
     lifecycle.expireIfDue(nowNanos);
-    isLongReader = lifecycle.isLongReader(nowNanos);
-    if (memory.getChargedBytes() > MAX_LONG_READER_BYTES
-        && lifecycle.isLongReader(nowNanos - Origin.MAX_TRANSACTION_DURATION.toNanos())) {
-      // It has not read for five minutes, or it would have dropped its reads.
-      lifecycle.limitDuration();
-    }
+    reader.limitLongReader(nowNanos);
     locks.yieldIfIdleAt(nowNanos);
     yieldLocksIfReadsStall();
   }
@@ -469,35 +430,6 @@ public final class OriginTransaction implements Transaction {
         : origin.startRetry(services, remote, attempt.history(), retryFreshness);
   }
 
-  private byte @Nullable [] read(byte[] key, boolean isTracked) {
-    Snapshot current = getActiveSnapshot();
-    Mutation mutation = writes.findMutation(key);
-    if (mutation != null) {
-      return Keys.getResultingValue(mutation);
-    }
-    return isTracked ? reads.read(current, key) : current.get(key);
-  }
-
-  private KeyValueIterator openIterator(
-      KeyRange range, boolean isReverse, boolean isShared, ReadSet.@Nullable RangeRead read) {
-    lifecycle.checkActive();
-    return writes.overlay(
-        new SnapshotIterator(this::getActiveSnapshot, range, isReverse, isShared, read),
-        range,
-        isReverse);
-  }
-
-  /** A read-only transaction on a strict snapshot can read any amount; others fail later. */
-  private boolean canTrackReads() {
-    // This read can share its entry with one of a failed statement.
-    readCountAfterRollback = OptionalInt.empty();
-    if (!reads.isIncomplete() && !tryReserveMemory()) {
-      reads.markIncomplete();
-      tryReserveMemory();
-    }
-    return !reads.isIncomplete();
-  }
-
   private void write(Mutation mutation) {
     lifecycle.checkActive();
     lifecycle.limitDuration();
@@ -530,7 +462,7 @@ public final class OriginTransaction implements Transaction {
         .contention()
         .endAttempt(
             committer.hasCommittedWrites(),
-            key -> writes.hasStages() || writes.findMutation(key) != null);
+            key -> writes.hasStages() || writes.findMutation(key, null) != null);
     writes.close();
     memory.close();
     origin.removeTransaction(remote.getId(), this);
@@ -538,15 +470,6 @@ public final class OriginTransaction implements Transaction {
 
   private long getSnapshotPosition() {
     return lifecycle.getSnapshot().getPosition();
-  }
-
-  private Snapshot getActiveSnapshot() {
-    lifecycle.checkActive();
-    if (isLongReader && writes.isEmpty() && memory.getChargedBytes() > MAX_LONG_READER_BYTES) {
-      reads.markIncomplete();
-      tryReserveMemory();
-    }
-    return lifecycle.getSnapshot();
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> runWhileActive(
@@ -560,11 +483,5 @@ public final class OriginTransaction implements Transaction {
             });
     lastCall = call;
     return call;
-  }
-
-  private void requireStrictSnapshot() {
-    if (!isSnapshotStrict()) {
-      throw new IllegalStateException("an untracked read must follow moveToCurrentSnapshot()");
-    }
   }
 }

@@ -5,6 +5,7 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.PinnedView;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.Snapshot;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,7 +32,7 @@ public final class ReadSet {
   private static final int READ_OVERHEAD_BYTES = 112;
   private static final int MAX_CACHED_VALUE_BYTES = 256 << 10;
   private static final int MAX_RECORDED_PROBE_COUNT = 20_000;
-  private static final int RELATION_READ_SLICE_BYTES = 1 << 20;
+  private static final int READ_SLICE_BYTES = 1 << 20;
   private static final int MAX_RETAINED_READ_COUNT = 4096;
 
   /** One recorded read. */
@@ -161,11 +163,20 @@ public final class ReadSet {
     private final KeyRange range;
     private final boolean isReverse;
     private final long seed;
+
+    /** Selects the entries that must not change; null for all. */
+    private final @Nullable BiPredicate<byte[], byte[]> filter;
+
     private byte @Nullable [] lastKey;
     private boolean isComplete;
     private long digest;
 
-    private RangeRead(KeyRange range, boolean isReverse, long seed) {
+    private RangeRead(
+        KeyRange range,
+        boolean isReverse,
+        long seed,
+        @Nullable BiPredicate<byte[], byte[]> filter) {
+      this.filter = filter;
       this.range = range;
       this.isReverse = isReverse;
       this.seed = seed;
@@ -174,7 +185,9 @@ public final class ReadSet {
 
     /** Records the snapshot's next entry. */
     void addEntry(byte[] key, byte[] value) {
-      digest = digestEntry(digest, key, value);
+      if (filter == null || filter.test(key, value)) {
+        digest = digestEntry(digest, key, value);
+      }
       lastKey = key;
     }
 
@@ -196,7 +209,8 @@ public final class ReadSet {
     /** Returns a new read of the keys that this one has passed. */
     RangeRead startRepetition() {
       KeyRange passedRange = getPassedRange();
-      var repetition = new RangeRead(passedRange == null ? range : passedRange, isReverse, seed);
+      var repetition =
+          new RangeRead(passedRange == null ? range : passedRange, isReverse, seed, filter);
       repetition.isComplete = passedRange == null;
       return repetition;
     }
@@ -225,6 +239,12 @@ public final class ReadSet {
       return true;
     }
 
+    private void readAll(Supplier<Snapshot> snapshot, Runnable cancellationCheck) {
+      while (!readMore(snapshot.get(), READ_SLICE_BYTES)) {
+        cancellationCheck.run();
+      }
+    }
+
     boolean hasSameDigest(RangeRead other) {
       return digest == other.digest;
     }
@@ -232,7 +252,9 @@ public final class ReadSet {
     @Override
     public void addTo(CommitPlan plan) {
       KeyRange passedRange = getPassedRange();
-      if (passedRange != null) {
+      if (filter != null && Arrays.equals(range.end(), KeyLayout.getSuccessor(range.start()))) {
+        plan.addPointRead(range.start(), KeyHashes.hashKey(range.start()));
+      } else if (passedRange != null) {
         plan.addRangeRead(passedRange);
       }
     }
@@ -295,7 +317,7 @@ public final class ReadSet {
   OptionalLong findReadingStatement(byte[] key) {
     for (int i = 0; i < reads.size(); i++) {
       KeyRange range = reads.get(i).getPassedRange();
-      if (range != null && range.contains(key) && !(reads.get(i) instanceof ExistenceRead)) {
+      if (range != null && range.contains(key) && isValueRead(reads.get(i))) {
         int readIndex = i;
         return statementStarts.reversed().stream()
             .filter(start -> start.firstReadIndex() <= readIndex)
@@ -304,6 +326,11 @@ public final class ReadSet {
       }
     }
     return OptionalLong.empty();
+  }
+
+  private static boolean isValueRead(Read read) {
+    return !(read instanceof ExistenceRead)
+        && !(read instanceof RangeRead scan && scan.filter != null);
   }
 
   /** Returns the keys of the reads from {@code fromIndex} on. */
@@ -387,7 +414,7 @@ public final class ReadSet {
   }
 
   RangeRead startRangeRead(KeyRange range, boolean isReverse) {
-    var read = new RangeRead(range, isReverse, seed);
+    var read = new RangeRead(range, isReverse, seed, null);
     addRead(read);
     return read;
   }
@@ -401,12 +428,29 @@ public final class ReadSet {
     }
     if (!coveringReadsByRelationId.containsKey(relationId)) {
       RangeRead read = startRangeRead(Keys.getRelationRange(relationId), false);
-      while (!read.readMore(snapshot.get(), RELATION_READ_SLICE_BYTES)) {
-        cancellationCheck.run();
-      }
+      read.readAll(snapshot, cancellationCheck);
       coveringReadsByRelationId.put(relationId, read);
     }
     return null;
+  }
+
+  /** See {@link PinnedView#trackEntries}. */
+  void addFilteredRead(
+      Snapshot pinned,
+      Snapshot current,
+      KeyRange range,
+      BiPredicate<byte[], byte[]> filter,
+      Runnable cancellationCheck) {
+    var read = new RangeRead(range, false, seed, filter);
+    read.readAll(() -> pinned, cancellationCheck);
+    if (!pinned.equals(current)) {
+      RangeRead repetition = read.startRepetition();
+      repetition.readAll(() -> current, cancellationCheck);
+      if (!repetition.hasSameDigest(read)) {
+        throw TransactionException.createReadConflict(Keys.getRelationId(range.start()));
+      }
+    }
+    addRead(read);
   }
 
   /** Returns whether a point read of that key returned something other than {@code value}. */
@@ -461,7 +505,7 @@ public final class ReadSet {
         retainedCount++;
       } else if (read instanceof RevocableRead
           || (read instanceof RangeRead scan
-              && !(scan.isComplete && Keys.isPrefixRange(scan.range)))) {
+              && !(scan.isComplete && scan.filter == null && Keys.isPrefixRange(scan.range)))) {
         addRead(read);
       } else {
         removed.add(new PrefixRead(read));

@@ -112,14 +112,11 @@ public final class VersionedWrites {
     return findMutation(key, newestWrites.get(key), beforeVersion);
   }
 
-  /** Returns whether a write in {@code [fromVersion, beforeVersion)} affects {@code key}. */
-  boolean hasWriteBetween(byte[] key, int fromVersion, int beforeVersion) {
+  /** Returns whether a write from {@code fromVersion} on affects {@code key}. */
+  boolean hasWriteFrom(byte[] key, int fromVersion) {
     Write write = newestWrites.get(key);
-    while (write != null && write.version() >= beforeVersion) {
-      write = write.previous();
-    }
     return (write != null && write.version() >= fromVersion)
-        || isRangeDeleted(key, fromVersion - 1, beforeVersion);
+        || isRangeDeleted(key, fromVersion - 1, history.size());
   }
 
   /** Returns {@code lower} with the writes so far applied to it. Later writes stay invisible. */

@@ -4,6 +4,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.protocol.StagedWrites;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
@@ -16,11 +17,8 @@ import io.turnstile.transaction.staging.StageWriter;
 import io.turnstile.transaction.staging.StagedKeyScan;
 import io.turnstile.transaction.staging.StagedKeySummary;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -42,7 +40,7 @@ final class WriteSet implements AutoCloseable {
     private final int readCount;
     private final int keyLockCount;
     private final long bufferedBytes;
-    private final @Nullable Mark previous;
+    private @Nullable Mark previous;
     private boolean isReleased;
 
     private Mark(
@@ -68,40 +66,6 @@ final class WriteSet implements AutoCloseable {
 
     int getReadCount() {
       return readCount;
-    }
-  }
-
-  /** See {@link Transaction#watchWrites}. */
-  private final class Watch implements Transaction.WriteWatch {
-    private static final Long NO_WRITE = Long.MAX_VALUE;
-
-    /** For each key with an earlier write, {@code totalWriteCount} at its first later write. */
-    private final Map<byte[], Long> writeNumbers = new TreeMap<>(Arrays::compareUnsigned);
-
-    private long maxWriteNumber = -1;
-
-    void recordWrite(byte[] key, long writeNumber) {
-      if (writeNumbers.replace(key, NO_WRITE, writeNumber)) {
-        maxWriteNumber = Math.max(maxWriteNumber, writeNumber);
-      }
-    }
-
-    void discardWritesFrom(long writeNumber) {
-      if (maxWriteNumber >= writeNumber) {
-        writeNumbers.replaceAll((_, number) -> number >= writeNumber ? NO_WRITE : number);
-        maxWriteNumber = writeNumber - 1;
-      }
-    }
-
-    @Override
-    public boolean hasLaterWrite(byte[] key) {
-      Long writeNumber = writeNumbers.get(key);
-      return writeNumber == null ? findMutation(key) != null : !writeNumber.equals(NO_WRITE);
-    }
-
-    @Override
-    public void close() {
-      watches.remove(this);
     }
   }
 
@@ -132,14 +96,12 @@ final class WriteSet implements AutoCloseable {
   private Set<Long> stageIds = Set.of();
   private Set<Long> lockedRelationIds = Set.of();
   private Mark statementStart = new Mark(0, 0, 0, 0, 0, 0, null);
-  private @Nullable Mark visibleEnd;
   private long bufferedBytes;
   private long bufferedWriteCount;
 
   /** The number of buffered and staged writes that were not rolled back. */
   private long totalWriteCount;
 
-  private final List<Watch> watches = new ArrayList<>(0);
   private int lastStagedReadIndex;
 
   /** The number of key hashes that the writers of {@link #layers} retain for the commit. */
@@ -206,13 +168,16 @@ final class WriteSet implements AutoCloseable {
     getTopBuffer().add(mutation);
     bufferedBytes += sizeBytes;
     bufferedWriteCount++;
-    for (int i = 0; i < watches.size(); i++) {
-      watches.get(i).recordWrite(mutation.key(), totalWriteCount);
-    }
     totalWriteCount++;
   }
 
   Mark createMark(int keyLockCount) {
+    // Overlapping views would otherwise retain all released marks.
+    for (Mark older = statementStart.previous;
+        older != null && older.isReleased;
+        older = older.previous) {
+      statementStart.previous = older.previous;
+    }
     statementStart =
         new Mark(
             layers.size() - 1,
@@ -233,7 +198,7 @@ final class WriteSet implements AutoCloseable {
     }
   }
 
-  /** See {@link Transaction#shouldReleaseSavepoint}. Only the top buffer can be staged. */
+  /** See {@link CommandView#shouldRelease}. Only the top buffer can be staged. */
   boolean shouldReleaseMark(Mark mark, MemoryAccount memory) {
     if (mark.layerIndex != layers.size() - 1) {
       return false;
@@ -263,7 +228,6 @@ final class WriteSet implements AutoCloseable {
     updateBufferedBytes();
     statementStart = mark;
     totalWriteCount = mark.writeCount;
-    watches.forEach(watch -> watch.discardWritesFrom(mark.writeCount));
   }
 
   /** Returns the first {@code count} keys that the top buffer received. */
@@ -271,26 +235,14 @@ final class WriteSet implements AutoCloseable {
     return getTopBuffer().getFirstWrittenKeys(count);
   }
 
-  /** Limits {@link #findMutation} and {@link #overlay} to the writes before {@code mark}. */
-  @Nullable Mark hideWritesAfter(@Nullable Mark mark) {
-    Mark previous = visibleEnd;
-    visibleEnd = mark;
-    return previous;
+  boolean hasWriteAfter(Mark start) {
+    return totalWriteCount > start.writeCount;
   }
 
-  boolean hasHiddenChange(byte[] key) {
-    return visibleEnd != null && hasWriteBetween(key, visibleEnd, null);
-  }
-
-  /** A null {@code end} stands for the last write. */
-  private boolean hasWriteBetween(byte[] key, Mark start, @Nullable Mark end) {
-    int lastIndex = end == null ? layers.size() - 1 : end.layerIndex;
-    for (int i = lastIndex; i >= start.layerIndex; i--) {
+  boolean hasWriteAfter(byte[] key, Mark start) {
+    for (int i = layers.size() - 1; i >= start.layerIndex; i--) {
       Layer layer = layers.get(i);
-      int fromVersion = i == start.layerIndex ? start.writeVersion : 0;
-      int endVersion =
-          end != null && i == lastIndex ? end.writeVersion : layer.buffer().getVersion();
-      if (layer.buffer().hasWriteBetween(key, fromVersion, endVersion)
+      if (layer.buffer().hasWriteFrom(key, i == start.layerIndex ? start.writeVersion : 0)
           || (i > start.layerIndex
               && layer.staged() != null
               && layer.staged().findMutation(key) != null)) {
@@ -300,50 +252,21 @@ final class WriteSet implements AutoCloseable {
     return false;
   }
 
-  Transaction.WriteWatch watchWrites(Mark start, List<byte[]> writtenKeys) {
-    var watch = new Watch();
-    if (writtenKeys.isEmpty()) {
-      return watch;
-    }
-    List<Mark> laterMarks = new ArrayList<>();
-    for (Mark mark = statementStart;
-        mark != null && mark.writeCount > start.writeCount;
-        mark = mark.previous) {
-      if (!mark.isReleased) {
-        laterMarks.add(mark);
-      }
-    }
-    for (byte[] key : writtenKeys) {
-      watch.writeNumbers.put(key, Watch.NO_WRITE);
-      if (hasWriteBetween(key, start, null)) {
-        // A rollback ends at a mark, so the last mark before the write can stand for its number.
-        Mark precedingMark =
-            laterMarks.stream()
-                .filter(mark -> !hasWriteBetween(key, start, mark))
-                .findFirst()
-                .orElse(start);
-        watch.recordWrite(key, precedingMark.writeCount);
-      }
-    }
-    watches.add(watch);
-    return watch;
+  private int getVisibleLayerCount(@Nullable Mark end) {
+    return end == null ? layers.size() : end.layerIndex + 1;
   }
 
-  private int getVisibleLayerCount() {
-    return visibleEnd == null ? layers.size() : visibleEnd.layerIndex + 1;
-  }
-
-  private int getVisibleVersion(int layerIndex) {
-    return visibleEnd != null && visibleEnd.layerIndex == layerIndex
-        ? visibleEnd.writeVersion
+  private int getVisibleVersion(int layerIndex, @Nullable Mark end) {
+    return end != null && end.layerIndex == layerIndex
+        ? end.writeVersion
         : layers.get(layerIndex).buffer().getVersion();
   }
 
-  /** Returns the transaction's last mutation that affects {@code key}. */
-  @Nullable Mutation findMutation(byte[] key) {
-    for (int i = getVisibleLayerCount() - 1; i >= 0; i--) {
+  /** Returns the last mutation of {@code key} before {@code end}, or of all if that is null. */
+  @Nullable Mutation findMutation(byte[] key, @Nullable Mark end) {
+    for (int i = getVisibleLayerCount(end) - 1; i >= 0; i--) {
       Layer layer = layers.get(i);
-      Mutation mutation = layer.buffer().findMutation(key, getVisibleVersion(i));
+      Mutation mutation = layer.buffer().findMutation(key, getVisibleVersion(i, end));
       if (mutation == null && layer.staged() != null) {
         mutation = layer.staged().findMutation(key);
       }
@@ -354,15 +277,16 @@ final class WriteSet implements AutoCloseable {
     return null;
   }
 
-  /** Returns {@code lower} with the writes so far applied to it. */
-  KeyValueIterator overlay(KeyValueIterator lower, KeyRange range, boolean isReverse) {
+  /** Returns {@code lower} with the writes before {@code end} applied, or all if that is null. */
+  KeyValueIterator overlay(
+      KeyValueIterator lower, KeyRange range, boolean isReverse, @Nullable Mark end) {
     KeyValueIterator entries = lower;
-    for (int i = 0; i < getVisibleLayerCount(); i++) {
+    for (int i = 0; i < getVisibleLayerCount(end); i++) {
       Layer layer = layers.get(i);
       if (layer.staged() != null) {
         entries = layer.staged().overlay(entries, range, isReverse);
       }
-      entries = layer.buffer().overlay(entries, range, isReverse, getVisibleVersion(i));
+      entries = layer.buffer().overlay(entries, range, isReverse, getVisibleVersion(i, end));
     }
     return entries;
   }

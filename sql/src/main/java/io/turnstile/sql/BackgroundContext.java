@@ -1,9 +1,5 @@
-package io.turnstile.sql.ddl;
+package io.turnstile.sql;
 
-import io.turnstile.sql.DeferredConstraints;
-import io.turnstile.sql.ExecutionContext;
-import io.turnstile.sql.SessionSequenceValues;
-import io.turnstile.sql.SqlException;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.expression.MemoryPool;
@@ -16,29 +12,32 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The context of a catalog change that can outlast its statement. It shares no mutable state with
- * the session, and cannot be interrupted.
+ * The context of a catalog change or a validation that can outlast its statement. It shares no
+ * mutable state with the session, and cannot be interrupted.
  */
-final class BackgroundContext implements ExecutionContext {
+public final class BackgroundContext implements ExecutionContext {
   private final String userName;
   private final OutputStyle outputStyle;
   private final long transactionTimestamp;
+  private final long statementTimestamp;
   private final MemoryPool pool;
   private final DeferredConstraints deferredConstraints;
 
-  BackgroundContext(ExecutionContext session) {
+  public BackgroundContext(ExecutionContext session) {
     userName = session.getUserName();
     outputStyle = session.getOutputStyle();
     transactionTimestamp = session.getTransactionTimestamp();
+    statementTimestamp = session.getStatementTimestamp();
     pool = session.getMemoryPool();
     deferredConstraints = new DeferredConstraints(pool);
   }
 
   /** For work that no session has started. */
-  BackgroundContext(MemoryPool pool) {
+  public BackgroundContext(MemoryPool pool) {
     userName = "";
     outputStyle = OutputStyle.CANONICAL;
     transactionTimestamp = 0;
+    statementTimestamp = 0;
     this.pool = pool;
     deferredConstraints = new DeferredConstraints(pool);
   }
@@ -60,7 +59,7 @@ final class BackgroundContext implements ExecutionContext {
 
   @Override
   public long getStatementTimestamp() {
-    return transactionTimestamp;
+    return statementTimestamp;
   }
 
   @Override
@@ -135,6 +134,6 @@ final class BackgroundContext implements ExecutionContext {
   }
 
   private static IllegalStateException createSessionAccessError() {
-    return new IllegalStateException("a background catalog change has no session state");
+    return new IllegalStateException("a background task has no session state");
   }
 }

@@ -1,0 +1,122 @@
+package io.turnstile.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which concurrent writes conflict with a {@code SKIP LOCKED} query. */
+final class SkipLockedIsolationTest {
+  private static final String SKIP_LOCKED = " FOR UPDATE SKIP LOCKED";
+
+  @AutoClose private final TestDatabase database = new TestDatabase();
+
+  @BeforeEach
+  void createSeats() {
+    database.query(
+        "CREATE TABLE seat (id int PRIMARY KEY, hall int, status text, due timestamptz)");
+    database.query("CREATE INDEX ON seat (hall)");
+    database.query("CREATE TABLE receipt (id int PRIMARY KEY)");
+    database.query(
+        "INSERT INTO seat SELECT g, 1, 'free', '2020-01-01' FROM generate_series(1, 3) g");
+  }
+
+  /** PostgreSQL at {@code SERIALIZABLE} also aborts one transaction in each case. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+seat WHERE status = 'held' LIMIT 1                 | INSERT INTO seat VALUES (10 + %d, 1, 'held')
+seat WHERE status = 'held'                         | UPDATE seat SET status = 'held' WHERE id = %d
+seat WHERE status IN ('held', 'sold') ORDER BY -id | UPDATE seat SET status = 'held' WHERE id = %d
+seat WHERE hall = 2 LIMIT 1                        | INSERT INTO seat VALUES (10 + %d, 2, 'free')
+seat WHERE hall = 1 AND status = 'held' LIMIT 1    | UPDATE seat SET status = 'held' WHERE id = %d
+seat WHERE hall = 2 OR id = 9                      | UPDATE seat SET hall = 2 WHERE id = %d
+seat WHERE id IN (11, 12)                          | INSERT INTO seat VALUES (10 + %d, 1, 'free')
+seat WHERE status = 'free' LIMIT 5                 | INSERT INTO seat VALUES (10 + %d, 1, 'free')
+seat WHERE due > now()                             | UPDATE seat SET due = 'infinity' WHERE id = %d
+seat WHERE status = (SELECT 'held')                | UPDATE seat SET status = 'held' WHERE id = %d
+seat WHERE status = current_setting('search_path') | UPDATE seat SET status = 'public' WHERE id = %d
+generate_series(11, 12) g JOIN seat ON id = g      | INSERT INTO seat VALUES (10 + %d, 1, 'free')
+""")
+  void shortResultPreventsWriteSkew(String source, String write) {
+    try (Transaction first = database.begin();
+        Transaction second = database.begin()) {
+      database.query(first, "SELECT id FROM " + source + SKIP_LOCKED);
+      database.query(second, "SELECT id FROM " + source + SKIP_LOCKED);
+      database.query(first, write.formatted(1));
+      database.query(second, write.formatted(2));
+      commit(first);
+      assertConflicts(second);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id > 0", "hall = 1", "due < now()"})
+  void buyerOfTheLastSeatConflictsWithNoOtherSale(String condition) {
+    database.query("INSERT INTO seat VALUES (4, 1, 'held', '2020-01-01')");
+    try (Transaction first = database.begin();
+        Transaction second = database.begin();
+        Transaction third = database.begin()) {
+      assertThat(holdSeats(first, condition)).isEqualTo("1;2");
+      assertThat(holdSeats(second, condition)).isEqualTo("3");
+      assertThat(holdSeats(third, condition)).isEmpty();
+      database.query(third, "INSERT INTO receipt VALUES (1)");
+      commit(first);
+      database.query("UPDATE seat SET status = 'sold' WHERE id IN (1, 4)");
+      commit(second);
+      commit(third);
+    }
+  }
+
+  @Test
+  void skippedRowCanChangeAndStillMatch() {
+    try (Transaction holder = database.begin();
+        Transaction buyer = database.begin()) {
+      database.query(holder, "SELECT FROM seat WHERE id < 3 FOR UPDATE");
+      database.query(holder, "UPDATE seat SET due = now() WHERE id < 3");
+      assertThat(holdSeats(buyer, "true")).isEqualTo("3");
+      commit(holder);
+      commit(buyer);
+    }
+  }
+
+  @Test
+  void filledLimitConflictsWithNoNewRow() {
+    try (Transaction buyer = database.begin()) {
+      assertThat(holdSeats(buyer, "true")).isEqualTo("1;2");
+      database.query("INSERT INTO seat VALUES (0, 1, 'free')");
+      commit(buyer);
+    }
+  }
+
+  private String holdSeats(Transaction transaction, String condition) {
+    return database.query(
+        transaction,
+        "UPDATE seat SET status = 'held' WHERE id = ANY (ARRAY(SELECT id FROM seat WHERE status = 'free' AND "
+            + condition
+            + " ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)) RETURNING id");
+  }
+
+  private static void commit(Transaction transaction) {
+    InternalTransactions.await(transaction.commit());
+  }
+
+  private static void assertConflicts(Transaction transaction) {
+    assertThatThrownBy(() -> commit(transaction))
+        .isInstanceOfSatisfying(
+            TransactionException.class,
+            failure ->
+                assertThat(failure.getReason()).isEqualTo(TransactionException.Reason.CONFLICT));
+  }
+}

@@ -1,0 +1,300 @@
+package io.turnstile.transaction.attempt;
+
+import io.turnstile.log.KeyRange;
+import io.turnstile.log.Mutation;
+import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.CommandView;
+import io.turnstile.transaction.Origin;
+import io.turnstile.transaction.PinnedView;
+import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.Transaction.Selection;
+import io.turnstile.transaction.snapshot.Keys;
+import io.turnstile.transaction.snapshot.Snapshot;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one attempt's snapshot beneath its writes, and records those reads. Each parameter {@code
+ * end} excludes the writes from that mark on, or none if it is null.
+ */
+final class AttemptReader {
+  /** Locks like {@link Transaction#lockAvailable}, for keys that were read at a given position. */
+  interface CandidateLocker {
+    CompletableFuture<Selection> lockAvailable(
+        List<byte[]> candidateKeys, int count, long readPosition);
+  }
+
+  /** A reader that lasts for hours must not keep the writers' memory. */
+  private static final long MAX_LONG_READER_BYTES = 1 << 20;
+
+  private final AttemptLifecycle lifecycle;
+  private final ReadSet reads;
+  private final WriteSet writes;
+  private final SnapshotRefresher refresher;
+  private final MemoryAccount memory;
+
+  /** Charges the attempt's present size to {@code memory}, and returns whether it fits. */
+  private final BooleanSupplier memoryReservation;
+
+  private final CandidateLocker locker;
+
+  /** See {@link Transaction#discardReadsAtRollback}. */
+  private OptionalInt readCountAfterRollback = OptionalInt.empty();
+
+  private volatile boolean isLongReader;
+
+  AttemptReader(
+      Attempt attempt,
+      SnapshotRefresher refresher,
+      MemoryAccount memory,
+      BooleanSupplier memoryReservation,
+      CandidateLocker locker) {
+    lifecycle = attempt.lifecycle();
+    reads = attempt.reads();
+    writes = attempt.writes();
+    this.refresher = refresher;
+    this.memory = memory;
+    this.memoryReservation = memoryReservation;
+    this.locker = locker;
+  }
+
+  byte @Nullable [] get(byte[] key, WriteSet.@Nullable Mark end) {
+    return read(getActiveSnapshot(), key, canTrackReads(), end);
+  }
+
+  byte @Nullable [] getRevocably(byte[] key) {
+    Snapshot current = getActiveSnapshot();
+    return (writes.findMutation(key, null) == null && canTrackReads())
+        ? reads.readRevocably(current, key)
+        : get(key, null);
+  }
+
+  boolean containsKey(byte[] key) {
+    Snapshot current = getActiveSnapshot();
+    return (writes.findMutation(key, null) == null && canTrackReads())
+        ? reads.readExistence(current, key)
+        : get(key, null) != null;
+  }
+
+  byte @Nullable [] getUntracked(byte[] key, WriteSet.@Nullable Mark end) {
+    requireStrictSnapshot();
+    return read(getActiveSnapshot(), key, false, end);
+  }
+
+  KeyValueIterator scan(KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
+    return scanTracked(
+        range, isReverse, canTrackReads() ? reads.startRangeRead(range, isReverse) : null, end);
+  }
+
+  KeyValueIterator probeRange(KeyRange range, Runnable cancellationCheck) {
+    return scanTracked(
+        range,
+        false,
+        canTrackReads()
+            ? reads.startProbe(this::getActiveSnapshot, range, cancellationCheck)
+            : null,
+        null);
+  }
+
+  KeyValueIterator scanUntracked(KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
+    requireStrictSnapshot();
+    return scanShared(this::getActiveSnapshot, range, isReverse, end);
+  }
+
+  /** Takes ownership of {@code end}. */
+  CommandView openView(WriteSet.Mark end) {
+    return new MarkedView(end);
+  }
+
+  PinnedView pinSnapshot(WriteSet.@Nullable Mark end) {
+    requireStrictSnapshot();
+    return new SnapshotView(lifecycle.pinSnapshot(), end);
+  }
+
+  /**
+   * Makes {@link #discardFailedReads} keep {@code readCount} reads, unless another read follows.
+   */
+  void markReadsFailed(int readCount) {
+    readCountAfterRollback = OptionalInt.of(readCount);
+  }
+
+  void discardFailedReads() {
+    readCountAfterRollback.ifPresent(reads::truncate);
+    readCountAfterRollback = OptionalInt.empty();
+  }
+
+  /** The origin's event loop calls this. */
+  void limitLongReader(long nowNanos) {
+    isLongReader = lifecycle.isLongReader(nowNanos);
+    if (memory.getChargedBytes() > MAX_LONG_READER_BYTES
+        && lifecycle.isLongReader(nowNanos - Origin.MAX_TRANSACTION_DURATION.toNanos())) {
+      // It has not read for five minutes, or it would have dropped its reads.
+      lifecycle.limitDuration();
+    }
+  }
+
+  private byte @Nullable [] read(
+      Snapshot snapshot, byte[] key, boolean isTracked, WriteSet.@Nullable Mark end) {
+    Mutation mutation = writes.findMutation(key, end);
+    if (mutation != null) {
+      return Keys.getResultingValue(mutation);
+    }
+    return isTracked ? reads.read(snapshot, key) : snapshot.get(key);
+  }
+
+  private KeyValueIterator scanTracked(
+      KeyRange range,
+      boolean isReverse,
+      ReadSet.@Nullable RangeRead read,
+      WriteSet.@Nullable Mark end) {
+    lifecycle.checkActive();
+    return writes.overlay(
+        new SnapshotIterator(this::getActiveSnapshot, range, isReverse, false, read),
+        range,
+        isReverse,
+        end);
+  }
+
+  private KeyValueIterator scanShared(
+      Supplier<Snapshot> snapshot, KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
+    lifecycle.checkActive();
+    return writes.overlay(
+        new SnapshotIterator(snapshot, range, isReverse, true, null), range, isReverse, end);
+  }
+
+  /** A read-only transaction on a strict snapshot can read any amount; others fail later. */
+  private boolean canTrackReads() {
+    // This read can share its entry with one of a failed statement.
+    readCountAfterRollback = OptionalInt.empty();
+    if (!reads.isIncomplete() && !memoryReservation.getAsBoolean()) {
+      dropReads();
+    }
+    return !reads.isIncomplete();
+  }
+
+  private Snapshot getActiveSnapshot() {
+    lifecycle.checkActive();
+    if (isLongReader && writes.isEmpty() && memory.getChargedBytes() > MAX_LONG_READER_BYTES) {
+      dropReads();
+    }
+    return lifecycle.getSnapshot();
+  }
+
+  private void dropReads() {
+    reads.markIncomplete();
+    var _ = memoryReservation.getAsBoolean();
+  }
+
+  private void requireStrictSnapshot() {
+    if (!refresher.isSnapshotStrict()) {
+      throw new IllegalStateException("an untracked read must follow moveToCurrentSnapshot()");
+    }
+  }
+
+  private final class MarkedView implements CommandView {
+    private final WriteSet.Mark end;
+
+    MarkedView(WriteSet.Mark end) {
+      this.end = end;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return AttemptReader.this.get(key, end);
+    }
+
+    @Override
+    public KeyValueIterator scan(KeyRange range, boolean isReverse) {
+      return AttemptReader.this.scan(range, isReverse, end);
+    }
+
+    @Override
+    public boolean isSnapshotStrict() {
+      return refresher.isSnapshotStrict();
+    }
+
+    @Override
+    public byte @Nullable [] getUntracked(byte[] key) {
+      return AttemptReader.this.getUntracked(key, end);
+    }
+
+    @Override
+    public KeyValueIterator scanUntracked(KeyRange range, boolean isReverse) {
+      return AttemptReader.this.scanUntracked(range, isReverse, end);
+    }
+
+    @Override
+    public PinnedView pinSnapshot() {
+      return AttemptReader.this.pinSnapshot(end);
+    }
+
+    @Override
+    public boolean hasLaterWrites() {
+      return writes.hasWriteAfter(end);
+    }
+
+    @Override
+    public boolean hasLaterWrite(byte[] key) {
+      return writes.hasWriteAfter(key, end);
+    }
+
+    @Override
+    public boolean shouldRelease() {
+      return writes.shouldReleaseMark(end, memory);
+    }
+
+    @Override
+    public void close() {
+      writes.releaseMark(end);
+    }
+  }
+
+  private final class SnapshotView implements PinnedView {
+    private final Snapshot snapshot;
+    private final WriteSet.@Nullable Mark end;
+
+    SnapshotView(Snapshot snapshot, WriteSet.@Nullable Mark end) {
+      this.snapshot = snapshot;
+      this.end = end;
+    }
+
+    private Snapshot getSnapshot() {
+      lifecycle.checkActive();
+      return snapshot;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return read(getSnapshot(), key, false, end);
+    }
+
+    @Override
+    public KeyValueIterator scan(KeyRange range, boolean isReverse) {
+      return scanShared(this::getSnapshot, range, isReverse, end);
+    }
+
+    @Override
+    public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
+      return locker.lockAvailable(candidateKeys, count, snapshot.getPosition());
+    }
+
+    @Override
+    public void trackEntries(
+        KeyRange range, BiPredicate<byte[], byte[]> filter, Runnable cancellationCheck) {
+      Snapshot current = getActiveSnapshot();
+      if (canTrackReads()) {
+        reads.addFilteredRead(snapshot, current, range, filter, cancellationCheck);
+      }
+    }
+
+    @Override
+    public void close() {
+      lifecycle.unpinSnapshot(snapshot);
+    }
+  }
+}
