@@ -54,7 +54,8 @@ unreadable batch makes the whole response malformed. After a failed read it ther
 Its first run lost nothing, but 4 connection attempts failed over 14 restarts. A drain refused the clients that had connected and not yet logged
 in, and closing the listener reset its backlog. HAProxy redirects only a connection that it could not open. `LoadBalancerTest` had missed both, because
 HikariCP connects in the background and retries. A drain now takes the backlog, and waits up to 2 s for those logins. Waiting for the load
-balancer's next check instead would have added a fixed delay to every stop.
+balancer's next check instead would have added a fixed delay to every stop. The next two runs had no failure in 34,580 and 31,509 writes, not even at the sequencer's kill, because
+HAProxy gives the sequencer no new connections.
 
 ## Left open
 
