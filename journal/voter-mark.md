@@ -80,6 +80,11 @@ Those are single runs on a machine with a load average above 50. Polls that wait
 Each log fsync of a voter is followed by one write of the mark: 2.2 us of CPU time, or 3.8 us with the second file in a state directory on another device (300,000 writes, three runs each).
 There is no further fsync or message. A store into a mapped page would be cheaper, but [ends the process if the file is truncated](bug-truncated-commit-mark.md).
 
+The simulator's `progress` invariant now allows every restart beside a faulty minority, and its operator runs `recover` only without an intact majority.
+Of 300 seeds, `IGNORED_DISK_CONFIRMATION` fails 3, `MARK_WITHOUT_ENTRY` 1 and `NO_STOP_FILE` none. Such rates are too low for CI, so directed tests detect most of the new defects.
+
+`models/check` took 444 s of user time before, and 554 s with the 17 new cases after a first trim. Searching only one of each set of symmetric elections brought it to 409 s.
+
 ## The only voter
 
 Its directory now records the machine on which it last ran. `/etc/machine-id` is no evidence, because a disk image has it. The system UUID is readable only by root, so the permanent addresses

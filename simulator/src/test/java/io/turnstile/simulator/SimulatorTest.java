@@ -182,12 +182,6 @@ class SimulatorTest {
   }
 
   @Test
-  @WithDefect(Defect.GATED_VOTER_IS_CURRENT)
-  void detectsAPollThatTrustsRestartedVoters() {
-    checkThatASeedViolates("leader completeness", "state machine safety");
-  }
-
-  @Test
   @WithDefect(Defect.UNUSED_VOTER_MARK)
   void detectsARestartThatNeedsAnOperator() {
     checkThatASeedViolates("progress", "liveness");

@@ -69,6 +69,13 @@ final class VoterMarkSimulationTest {
   }
 
   @Test
+  @WithDefect(Defect.NO_STOP_FILE)
+  void cleanRebootBesideADeadVoterNeedsTheOperatorWithoutTheStopFile() {
+    assertThatThrownBy(() -> rollingRestartBesideDeadVotersNeedsNoOperator(3, true))
+        .hasMessageContaining("recovery gate: no answer");
+  }
+
+  @Test
   void majorityThatIsKilledAtOnceResumesInTheSameBoot() {
     List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 1);
     voters.forEach(SimulatedNode::killProcess);
@@ -118,6 +125,14 @@ final class VoterMarkSimulationTest {
   @WithDefect(Defect.MARK_WITHOUT_ENTRY)
   void oldDiskLosesACommitIfItsLogNeedNotReachTheMark() {
     restoreHolderOfBareMajorityCommit(/* isRebooted= */ false);
+
+    assertThatThrownBy(this::checkNoLeaderIsElected).hasMessageContaining("leader completeness");
+  }
+
+  @Test
+  @WithDefect(Defect.GATED_VOTER_IS_CURRENT)
+  void oldDiskLosesACommitIfAPollCountsGatedVotersAsCurrent() {
+    restoreHolderOfBareMajorityCommit(/* isRebooted= */ true);
 
     assertThatThrownBy(this::checkNoLeaderIsElected).hasMessageContaining("leader completeness");
   }
