@@ -68,6 +68,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Reusing files in the transfer](file-reuse.md)
 - [Reuse without the original source](range-digests.md)
 - [Rejoining by the log or by the files](rejoin-choice.md)
+- [Storage generations: build the successor first, and delete last](storage-generations.md)
 - [Distributing chunks: claims, chains or trees](chunk-distribution.md)
 - [Mechanisms of the join: verdicts](join-deletions.md)
 - [Deciding which copy is right](verify-disputes.md)
@@ -220,7 +221,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [`node confirm-move` reported no lost commits after a reboot](bug-confirm-move-after-reboot.md)
 - [Two races left a commit to the sequencer although its origin could count the majority](bug-origin-quorum-races.md)
 - [The peer list kept 0.2.0 from starting on its own backup](bug-peer-list-blocks-rollback.md)
-- [One dead voter and one behind the retention stop writes (open)](bug-purged-voter-stops-writes.md)
+- [One dead voter and one behind the retention stop writes](bug-purged-voter-stops-writes.md)
 - [`/readyz` stayed 200 while the only voter's fsync hung](bug-ready-while-fsync-hangs.md)
 - [`recover` commits transactions whose clients got `40001`](bug-recover-commits-refused-transaction.md)
 - [`recover` promised transactions that it did not keep](bug-recover-overstates-kept-commits.md)

@@ -1,5 +1,7 @@
 # A damaged backlog stalled a returning replica
 
+With [storage generations](storage-generations.md), the replica no longer waits for a member that is down.
+
 Found by an independent tester (a model). A replica was down during 60 MB of commits, and one bit of a closed segment changed on the only voter, whose
 shards were intact and flushed. The replica stayed in `CATCHING_UP` for all 150 s of the run, and retried every second with `refusal=DAMAGED`. By reading,
 that lasts until the voter purges the segment. Three voters with the same damage have the same effect, also in 0.3.0. No data is lost.

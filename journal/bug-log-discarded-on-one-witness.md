@@ -1,5 +1,7 @@
 # Voters deleted their intact logs on the answer of one peer
 
+[Storage generations](storage-generations.md) have since replaced the quorum rule, and the deletion before the copy.
+
 Found by an independent tester (a model), in the [previous fix](bug-read-error-discarded-log.md).
 
 | How it showed | Cause | Fix |

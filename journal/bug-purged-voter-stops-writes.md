@@ -1,4 +1,4 @@
-# One dead voter and one behind the retention stop writes (open)
+# One dead voter and one behind the retention stop writes
 
 Found by an independent tester (a model). Two of three voters run and nothing is lost, but writes wait for the third voter, a new node, or `recover`.
 
@@ -18,4 +18,6 @@ Only the leader had data, and the loss of its disk lost every row, in 2 of 2 run
 **Why safety needs the wait.** An acknowledgment promises a second copy. A voter without shards holds a commit only in its log, so that copy would be split between it and the absent voter, which does not know that its
 old shards are needed. It cannot learn that reliably either: a voter that does not serve may be copying, restarting or dead, and waiting for it would stop ordinary rejoins.
 
-**Tests.** `PurgedMajorityTest.keepsTheLaggingVotersLogWhileAnotherIsDown` requires the wait again. `commitsWithALaggingVoterWhileAnotherIsDown` marks the missing availability as a known issue.
+**Fix.** The voter [installs a complete copy first](storage-generations.md), which needs no commit, and acknowledges only afterward.
+
+**Tests.** `PurgedMajorityTest` has both lost sequences, and `commitsWithALaggingVoterWhileAnotherIsDown`.

@@ -1,5 +1,7 @@
 # A repair deletes a shard's table files before it has a replacement
 
+[Storage generations](storage-generations.md) have since removed the limits below, except that of an unverified copy.
+
 Found by an independent tester (a model), on real processes.
 
 - **The sources are lost during the copy** (3 of 3 runs). One node's table reads got `EIO` for under a second, and no file changed. The node began to copy the shard, and its

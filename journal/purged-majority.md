@@ -1,5 +1,7 @@
 # A majority that needs purged batches
 
+The skip has been replaced by [storage generations](storage-generations.md).
+
 ## Problem
 
 A voter behind the retention of all logs copies the data again, after its demotion. The demotion is a commit. If two of three voters are that far behind, for

@@ -13,6 +13,7 @@ import io.turnstile.server.backup.RemovalGuard.MissingLog;
 import io.turnstile.server.backup.RetainedLog;
 import io.turnstile.server.http.NodeRoutes.ConfirmedDisks;
 import io.turnstile.server.http.NodeRoutes.CopyRate;
+import io.turnstile.server.http.NodeRoutes.DiscardedShards;
 import io.turnstile.server.http.NodeRoutes.MoveConfirmation;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
 import io.turnstile.snapshot.CopyLimits;
@@ -383,6 +384,36 @@ final class NodeCommand {
               nodeIds.isEmpty()
                   ? "The cluster has a sequencer, so no disk needs a confirmation."
                   : "Confirmed the disks of nodes " + nodeIds + ", which now elect a sequencer.");
+    }
+  }
+
+  @Command(
+      name = "discard-old-data",
+      description =
+          "Delete the old shards of one node whose copy waits for disk space. If the other nodes are lost before the copy ends, 'recover' can no longer use this node.",
+      defaultValueProvider = OptionDefaults.class)
+  void discardOldData(@Mixin EndpointOptions endpoints) {
+    List<Address> addresses = endpoints.getEndpoints();
+    if (addresses.size() != 1) {
+      throw Options.createUsageError(
+          "--endpoints must name exactly the node whose data is deleted, but has " + addresses);
+    }
+    try (NodeClient client = endpoints.createClient()) {
+      List<Integer> shardIndexes =
+          client
+              .post(
+                  addresses.getFirst(),
+                  "/discard-old-data",
+                  Map.of(),
+                  DiscardedShards.class,
+                  CONFIRMATION_TIMEOUT)
+              .shardIndexes();
+      spec.commandLine()
+          .getOut()
+          .println(
+              shardIndexes.isEmpty()
+                  ? addresses.getFirst() + " has no old shard to delete; add disk space."
+                  : "Deleted the old shards " + shardIndexes + " of " + addresses.getFirst());
     }
   }
 

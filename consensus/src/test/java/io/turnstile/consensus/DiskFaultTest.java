@@ -59,36 +59,6 @@ final class DiskFaultTest {
     cluster.waitForConvergence();
   }
 
-  /** The paused voter answers heartbeats, but cannot commit the lagging one's demotion. */
-  @Test
-  void leaderOffersNoSkipWhileTheOtherVoterTakesNoBatches() {
-    var cluster = new TestCluster(1, 3, Duration.ofSeconds(15), 100_000);
-    List<Integer> followerIds = cluster.getFollowerIds();
-    int pausedId = followerIds.getLast();
-    cluster.stopNode(pausedId);
-    cluster.pausedLogNodeIds.add(pausedId);
-    cluster.startNode(pausedId);
-    cluster.pausedLogNodeIds.clear();
-    cluster.simulation.runFor(Duration.ofSeconds(5));
-    TestNode leader = cluster.waitForLeader();
-    TestNode lagging = cluster.getNode(followerIds.getFirst());
-    cluster.isolate(List.of(lagging.nodeId));
-    for (int i = 0; i < 100; i++) {
-      cluster.commitValue(50_000);
-    }
-    cluster.simulation.runFor(Duration.ofSeconds(10));
-    cluster.isTailEnabled = false;
-    cluster.heal();
-    cluster.pausedLogNodeIds.add(pausedId);
-    var _ = leader.proposeValue(100);
-    cluster.waitUntil("the stall", () -> leader.getWaitReason().contains("turnstile recover"));
-
-    assertThat(cluster.simulation.await(lagging.consensus.findSkipPoint())).isEmpty();
-
-    cluster.pausedLogNodeIds.clear();
-    cluster.commitValue(100);
-  }
-
   @Test
   void voterAcknowledgesNothingUntilAFailedWriteSucceeds() {
     var cluster = new TestCluster(1, 3);

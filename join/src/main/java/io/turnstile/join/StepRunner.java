@@ -23,7 +23,7 @@ public final class StepRunner {
 
   private final EventLoop loop;
   private final Predicate<Throwable> handleFatalFailure;
-  private long generation;
+  private long epoch;
 
   /** Creates a runner that stops retrying a step if {@code handleFatalFailure} returns true. */
   public StepRunner(EventLoop loop, Predicate<Throwable> handleFatalFailure) {
@@ -33,32 +33,44 @@ public final class StepRunner {
 
   public <T extends @Nullable Object> void runStep(
       String description, Supplier<CompletableFuture<T>> step, Consumer<T> onSuccess) {
-    runAttempt(description, step, onSuccess, generation, FIRST_RETRY_DELAY);
+    runAttempt(description, step, onSuccess, epoch, FIRST_RETRY_DELAY);
+  }
+
+  /** Runs {@code action} after {@code delay}, unless the steps are cancelled first. */
+  public void runStepAfter(Duration delay, Runnable action) {
+    long stepEpoch = epoch;
+    loop.schedule(
+        delay,
+        () -> {
+          if (stepEpoch == epoch) {
+            action.run();
+          }
+        });
   }
 
   /** Ignores the outcome of every step that has been started. */
   public void cancelSteps() {
-    generation++;
+    epoch++;
   }
 
   private <T extends @Nullable Object> void runAttempt(
       String description,
       Supplier<CompletableFuture<T>> step,
       Consumer<T> onSuccess,
-      long stepGeneration,
+      long stepEpoch,
       Duration retryDelay) {
-    if (stepGeneration != generation) {
+    if (stepEpoch != epoch) {
       return;
     }
     loop.onCompletion(
         step.get(),
         result -> {
-          if (stepGeneration == generation) {
+          if (stepEpoch == epoch) {
             onSuccess.accept(result);
           }
         },
         failure -> {
-          if (stepGeneration == generation && !handleFatalFailure.test(failure)) {
+          if (stepEpoch == epoch && !handleFatalFailure.test(failure)) {
             logger.info(
                 "Retrying to {} in {} ms: {}",
                 description,
@@ -67,8 +79,7 @@ public final class StepRunner {
             Duration nextDelay =
                 Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
             loop.schedule(
-                retryDelay,
-                () -> runAttempt(description, step, onSuccess, stepGeneration, nextDelay));
+                retryDelay, () -> runAttempt(description, step, onSuccess, stepEpoch, nextDelay));
           }
         });
   }

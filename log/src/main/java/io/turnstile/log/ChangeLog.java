@@ -153,20 +153,18 @@ public interface ChangeLog {
   Optional<Bounds> getOfferedBounds();
 
   /**
-   * Purges through the damaged segment, when no peer retains it. Pins prevent that, unless an
-   * irrevocable one needs the damaged batches, and would wait without end. Ends that segment, so
-   * that the peer and the pins can pass it before a later call. Blocks.
-   *
-   * @param peerPositions nothing after the highest is purged. A segment that the shards need and
-   *     that has an I/O error, which can end, must also be within the quorum's position.
-   * @param appliedPosition what this node's shards have applied. If that includes the damage, pins
-   *     keep the segment, because a peer may have discarded its own log on the evidence of these
-   *     shards.
-   * @param canRevokePins whether batches that a revocable pin keeps may be purged. An archive's pin
-   *     is never overridden.
+   * Returns a position at or after the end of the damage that {@link #findDamage} reports. A shard
+   * at an earlier position cannot pass the damage.
    */
-  void discardDamage(
-      PeerPositions peerPositions, LogPosition appliedPosition, boolean canRevokePins);
+  Optional<LogPosition> findDamageEnd();
+
+  /**
+   * Purges through the damaged segment, when no peer retains it and no pin keeps any of it. Ends
+   * that segment, so that the peer and the pins can pass it before a later call. Blocks.
+   *
+   * @param peerPosition a peer durably has all commits through here; nothing after it is purged
+   */
+  void discardDamage(LogPosition peerPosition);
 
   /**
    * Calls {@code listener} serially and in order for each committed batch. It must return quickly.

@@ -27,6 +27,16 @@ public record CommitPoint(
         .orElse(TermHistory.Comparison.UNKNOWN);
   }
 
+  /** Takes what no batch of this log has established from {@code earlier}, a point of that log. */
+  CommitPoint completeFrom(CommitPoint earlier) {
+    return new CommitPoint(
+        cursor,
+        term == 0 ? earlier.term : term,
+        voters.isEmpty() ? earlier.voters : voters,
+        membership.or(earlier::membership),
+        initialVoters.or(earlier::initialVoters));
+  }
+
   CommitPoint advanceOver(Batch batch) {
     return new CommitPoint(
         batch.getEndCursor(),

@@ -15,8 +15,17 @@ public interface ConsensusLog extends ChangeLog {
 
   CommitPoint getCommitPoint();
 
-  /** Like {@link #reset}, but the log keeps the term and the voters of {@code point}. Blocks. */
-  void skipTo(CommitPoint point);
+  /**
+   * Closes the files, runs {@code whileClosed}, and recovers the log that the directory then holds,
+   * if any. Unsynced batches are dropped. Readers see it as a {@link #reset}. Blocks.
+   */
+  void reopen(Runnable whileClosed);
+
+  /**
+   * Durably takes from {@code point} the term, voters and view that this log lacks because they
+   * precede its start. The log must have committed {@code point.cursor()}. Blocks.
+   */
+  void completeCommitPoint(CommitPoint point);
 
   /** Returns whether {@code cursor} is a boundary of the batches in memory, committed or not. */
   boolean contains(Cursor cursor);

@@ -40,6 +40,9 @@ record LogManifest(
    */
   static final int FORMAT_VERSION = 4;
 
+  /** Matches the manifest and its copy. */
+  static final String NAME_PATTERN = "manifest(\\.spare)?";
+
   static LogManifest create(List<Segment> segments, CommitPoint point) {
     return new LogManifest(
         segments, point.membership(), point.term(), point.voters(), point.initialVoters());

@@ -22,7 +22,7 @@ final class LogRecovery {
   private static final Logger logger = LoggerFactory.getLogger(LogRecovery.class);
   private static final int REWRITE_BUFFER_BYTES = 1 << 20;
   private static final String COPY_SUFFIX = ".copy";
-  private static final String COPY_NAME_PATTERN =
+  static final String COPY_NAME_PATTERN =
       "(partial|" + SegmentFile.NAME_PATTERN + "\\.\\d+)" + Pattern.quote(COPY_SUFFIX);
 
   /**
@@ -63,6 +63,9 @@ final class LogRecovery {
   }
 
   private Result recoverLog() {
+    if (!disk.exists(directory)) {
+      return new Result(List.of(), LogManifest.EMPTY, suffix, boundaries, pendingRewrite);
+    }
     loadManifest();
     if (!segments.isEmpty()) {
       dropPurgedPrefix();

@@ -3,7 +3,6 @@ package io.turnstile.log;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,34 +138,6 @@ final class SegmentReader {
     Path path = SegmentFile.getPath(directory, segment.start());
     try (var scanner = new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
       return scanner.readNext(location.cursor) != null;
-    } catch (UncheckedIOException e) {
-      logger.debug("Cannot read path={}: {}", path, e.getMessage());
-      return false;
-    }
-  }
-
-  /**
-   * Returns whether the file of {@code segment} is missing, or reads without any I/O error and has
-   * a corrupt entry at {@code location}.
-   */
-  boolean isPermanentlyDamaged(Segment segment, Location location) {
-    Path path = SegmentFile.getPath(directory, segment.start());
-    try {
-      if (!disk.exists(path)) {
-        return true;
-      }
-      try (DiskFile file = disk.openForReading(path)) {
-        long sizeBytes = Math.min(segment.sizeBytes(), file.getSizeBytes());
-        ByteBuffer buffer = ByteBuffer.allocate(1 << INDEX_INTERVAL_SHIFT);
-        for (long offset = 0; offset < sizeBytes; offset += buffer.capacity()) {
-          int length = (int) Math.min(buffer.capacity(), sizeBytes - offset);
-          file.readFully(buffer.clear().limit(length), offset);
-        }
-      }
-      try (var scanner =
-          new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
-        return scanner.readNext(location.cursor) == null;
-      }
     } catch (UncheckedIOException e) {
       logger.debug("Cannot read path={}: {}", path, e.getMessage());
       return false;

@@ -60,24 +60,38 @@ final class SegmentWriter {
   private volatile boolean hasSpareFile;
 
   /** See {@link LogRecovery.Result}. */
-  private Optional<Runnable> pendingRewrite;
+  private Optional<Runnable> pendingRewrite = Optional.empty();
 
   SegmentWriter(
       Environment environment,
       Path directory,
       long segmentBytes,
       SegmentReader reader,
-      BatchCache cache,
-      LogRecovery.Result recovered) {
+      BatchCache cache) {
     this.environment = environment;
     disk = environment.getDisk();
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     this.reader = reader;
     this.cache = cache;
+  }
+
+  /** Continues the files of {@code recovered}. Follows the construction or {@link #unloadFiles}. */
+  synchronized void loadFiles(LogRecovery.Result recovered) {
     segments = recovered.segments();
     boundaries.addAll(recovered.boundaries());
     pendingRewrite = recovered.pendingRewrite();
+  }
+
+  /** Closes and forgets all segment files, and leaves them on disk. */
+  synchronized void unloadFiles() {
+    closeFile();
+    pendingRewrite = Optional.empty();
+    segments = List.of();
+    boundaries.clear();
+    isDirectoryDirty = false;
+    reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
+    deleteSpareFile();
   }
 
   /** Must precede the first write. */
@@ -155,15 +169,10 @@ final class SegmentWriter {
 
   /** Deletes all files, and starts again at {@code cursor}. */
   synchronized void reset(Cursor cursor) {
-    closeFile();
-    pendingRewrite = Optional.empty();
-    segments = List.of();
-    reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
+    unloadFiles();
     SegmentFile.listFiles(disk, directory).forEach(disk::deleteRecursively);
-    deleteSpareFile();
     syncDirectory();
     segments = List.of(Segment.createEmpty(cursor));
-    boundaries.clear();
     boundaries.add(segments.getLast());
   }
 

@@ -52,6 +52,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private record UnrepairableDamage(
       SegmentReader.Location location, Cursor end, int resetSequence) {}
 
+  private final Environment environment;
   private final Disk disk;
   private final Path directory;
   private final long maxUnwrittenBytes;
@@ -68,7 +69,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private final Object appendLock = new Object();
   private final Object maintenanceLock = new Object();
   private final AtomicBoolean isMaintenanceRequested = new AtomicBoolean();
-  private volatile LogPosition durablePosition;
+  private volatile LogPosition durablePosition = LogPosition.ZERO;
   private volatile LogPosition consensusPosition = LogPosition.ZERO;
   private volatile long freeBytes = Long.MAX_VALUE;
   private volatile long dataBytes = Long.MAX_VALUE;
@@ -101,6 +102,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       Path directory,
       ChangeLogConfiguration configuration,
       LogRecovery.Result recovered) {
+    this.environment = environment;
     disk = environment.getDisk();
     clock = environment.getClock();
     versionGate = environment.getVersionGate();
@@ -109,13 +111,16 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     eventLoop = environment.createEventLoop("change-log");
     cache = new BatchCache(configuration.cacheBytes());
     reader = new SegmentReader(disk, directory);
-    writer =
-        new SegmentWriter(
-            environment, directory, configuration.segmentBytes(), reader, cache, recovered);
+    writer = new SegmentWriter(environment, directory, configuration.segmentBytes(), reader, cache);
     retention = new RetentionPolicy(clock, configuration);
     minFreeBytes = configuration.minFreeBytes();
     segmentBytes = configuration.segmentBytes();
     lastMarkNanos = clock.getMonotonicNanos();
+    loadFiles(recovered);
+  }
+
+  private void loadFiles(LogRecovery.Result recovered) {
+    writer.loadFiles(recovered);
     cache.reset(recovered.manifest().getCommitPoint(), recovered.suffix());
     durablePosition = cache.getCommitPoint().cursor().position();
     if (recovered.pendingRewrite().isPresent()) {
@@ -127,16 +132,31 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   public static SegmentedChangeLog open(
       Environment environment, Path directory, ChangeLogConfiguration configuration) {
     Disk disk = environment.getDisk();
-    if (!disk.exists(directory)) {
-      disk.createDirectories(directory);
-      disk.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
-    }
+    createDirectoryIfAbsent(disk, directory);
     var log =
         new SegmentedChangeLog(
             environment, directory, configuration, LogRecovery.recover(environment, directory));
     log.updateAppendLimit(disk.getFreeBytes(directory));
     log.eventLoop.scheduleRepeatedly(MARK_INTERVAL, () -> log.runMaintenance(true));
     return log;
+  }
+
+  private static void createDirectoryIfAbsent(Disk disk, Path directory) {
+    if (!disk.exists(directory)) {
+      disk.createDirectories(directory);
+      disk.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+    }
+  }
+
+  /** Returns the files that make up the log in {@code directory}, which can also hold others. */
+  public static List<Path> listFiles(Disk disk, Path directory) {
+    return disk.listDirectory(
+        directory,
+        String.join(
+            "|",
+            SegmentFile.NAME_PATTERN,
+            LogRecovery.COPY_NAME_PATTERN,
+            LogManifest.NAME_PATTERN));
   }
 
   /**
@@ -216,19 +236,41 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   @Override
   public void reset(Cursor cursor) {
-    // The empty manifest comes first, so that recovery chains no old file to the new start.
-    replaceLog(CommitPoint.createInitial(cursor), LogManifest.EMPTY);
+    replaceLog(
+        () -> {
+          CommitPoint point = CommitPoint.createInitial(cursor);
+          createDirectoryIfAbsent(disk, directory);
+          deleteManifestCopy();
+          // The empty manifest comes first, so that recovery chains no old file to the new start.
+          LogManifest.getFile(disk, directory).write(LogManifest.EMPTY);
+          writer.reset(cursor);
+          writeManifest(LogManifest.create(writer.getSegments(), point));
+          cache.reset(point, List.of());
+          retention.enablePurging();
+        });
   }
 
-  /** A voter must never be without a log. No old file continues {@code point}, which is ahead. */
   @Override
-  public void skipTo(CommitPoint point) {
-    replaceLog(point, LogManifest.create(List.of(Segment.createEmpty(point.cursor())), point));
+  public void reopen(Runnable whileClosed) {
+    replaceLog(
+        () -> {
+          writer.unloadFiles();
+          whileClosed.run();
+          loadFiles(LogRecovery.recover(environment, directory));
+        });
   }
 
-  /** A crash leaves the old log, or that of {@code firstManifest}, or the new one. */
-  private void replaceLog(CommitPoint point, LogManifest firstManifest) {
+  @Override
+  public void completeCommitPoint(CommitPoint point) {
     point.membership().map(Membership::clusterVersion).ifPresent(versionGate::admitVersion);
+    synchronized (appendLock) {
+      cache.setCommitPoint(cache.getCommitPoint().completeFrom(point));
+    }
+    sync();
+  }
+
+  /** The log has no bounds until {@code replacement} has filled the cache again. */
+  private void replaceLog(Runnable replacement) {
     synchronized (appendLock) {
       synchronized (maintenanceLock) {
         getBounds().ifPresent(bounds -> boundsBeforeReset = bounds);
@@ -236,13 +278,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         try {
           cache.reset(LogManifest.EMPTY.getCommitPoint(), List.of());
           manifest = LogManifest.EMPTY;
+          copiedSegment = null;
           durablePosition = LogPosition.ZERO;
-          deleteManifestCopy();
-          LogManifest.getFile(disk, directory).write(firstManifest);
-          writer.reset(point.cursor());
-          writeManifest(LogManifest.create(writer.getSegments(), point));
-          cache.reset(point, List.of());
-          retention.enablePurging();
+          replacement.run();
         } finally {
           resetSequence.incrementAndGet();
         }
@@ -625,20 +663,18 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
-  public void discardDamage(
-      PeerPositions peerPositions, LogPosition appliedPosition, boolean canRevokePins) {
+  public Optional<LogPosition> findDamageEnd() {
+    return findDamage()
+        .flatMap(damage -> listCursorsAfter(damage.position()).stream().findFirst())
+        .map(Cursor::position);
+  }
+
+  @Override
+  public void discardDamage(LogPosition peerPosition) {
     synchronized (maintenanceLock) {
-      Optional<SegmentReader.Location> location = Optional.ofNullable(reader.getDamage());
-      Optional<LogPosition> damaged = location.map(damage -> damage.cursor().position());
+      Optional<LogPosition> damaged = findDamage().map(Cursor::position);
       Segment segment = damaged.flatMap(writer::findSegment).orElse(null);
       if (segment == null) {
-        return;
-      }
-      LogPosition damageEnd = listCursorsAfter(damaged.get()).getFirst().position();
-      boolean isDamageAwaited =
-          retention.getPinnedPosition().isBefore(damageEnd) && appliedPosition.isBefore(damageEnd);
-      if (!isDamageAwaited && retention.hasPinBefore(segment.end().position())) {
-        // The intact entries can be the only durable copy of their commits.
         return;
       }
       if (segment.start().equals(writer.getSegments().getLast().start())) {
@@ -647,16 +683,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       sync();
       // A concurrent flush can have extended the segment.
       LogPosition end = writer.findSegment(damaged.get()).orElseThrow().end().position();
-      if (end.isAfter(peerPositions.highest())
-          || end.isAfter(retention.getArchivePinPosition())
-          || (!isDamageAwaited && retention.hasPinBefore(end))
-          || (!canRevokePins && retention.hasRevocablePinBefore(end))) {
-        return;
-      }
-      if (retention.hasPinBefore(end)
-          && end.isAfter(peerPositions.quorum())
-          && !reader.isPermanentlyDamaged(segment, location.orElseThrow())) {
-        // The file can be intact, and the peer can fail before the shards are copied.
+      if (end.isAfter(peerPosition) || retention.hasPinBefore(end)) {
+        // The intact entries can be the only durable copy of their commits.
         return;
       }
       // A segment that still has uncommitted batches is the manifest's last, until a later call.
@@ -833,7 +861,6 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   private void deleteManifestCopy() {
-    copiedSegment = null;
     Path path = LogManifest.getCopyFile(disk, directory).path();
     if (disk.exists(path)) {
       disk.deleteRecursively(path);

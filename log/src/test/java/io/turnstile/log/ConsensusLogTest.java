@@ -285,24 +285,34 @@ final class ConsensusLogTest {
   }
 
   @Test
-  void powerLossInsideASkipLeavesTheOldLogOrTheNewOne() {
-    for (int seed = 0; seed < 200; seed++) {
-      createLog(seed);
-      appendAfter(0, 1);
-      log.flush();
-      var cursor = new Cursor(INITIAL.clusterId(), new LogPosition(1_000), 7);
-      List<Voter> voters = List.of(new Voter(1, new Address("node", 1)));
-      process.crashAfterDiskChanges(seed % 20, () -> {});
-      process.runStep(
-          () -> log.skipTo(new CommitPoint(cursor, 3, voters, Optional.empty(), Optional.empty())));
-      disk.losePower();
-      openLog();
+  void completedCommitPointSurvivesAReopening() {
+    createLog(1);
+    List<Voter> voters = List.of(new Voter(1, new Address("node", 1)));
 
-      assertThat(log.getState().last()).as("seed=%d", seed).isIn(getCursor(1), cursor);
-      if (log.getState().last().equals(cursor)) {
-        assertThat(log.getState().voters()).isEqualTo(voters);
-      }
-    }
+    log.completeCommitPoint(
+        new CommitPoint(INITIAL, 3, voters, Optional.empty(), Optional.empty()));
+    log.reopen(disk::losePower);
+
+    assertThat(log.getState().voters()).isEqualTo(voters);
+    assertThat(log.getState().lastTerm()).isEqualTo(3);
+  }
+
+  @Test
+  void completionKeepsTheTermAndTheVotersOfTheLogsOwnBatches() {
+    createLog(1);
+    List<Voter> voters = List.of(new Voter(2, new Address("node", 2)));
+    log.append(Batch.create(5, INITIAL, List.of(new LogRecord.VoterChange(voters))));
+
+    log.completeCommitPoint(
+        new CommitPoint(
+            INITIAL,
+            3,
+            List.of(new Voter(1, new Address("node", 1))),
+            Optional.empty(),
+            Optional.empty()));
+
+    assertThat(log.getCommitPoint().voters()).isEqualTo(voters);
+    assertThat(log.getCommitPoint().term()).isEqualTo(5);
   }
 
   @Test

@@ -301,80 +301,42 @@ class SegmentedChangeLogTest {
   }
 
   @Test
-  void discardKeepsPinnedEntriesUnlessAnIrrevocablePinNeedsTheDamagedOne() {
+  void discardKeepsTheIntactEntriesUntilTheShardsAreReplaced() {
+    createLogWithDamageInSecondEntry(20);
+    ChangeLog.Pin pin = log.createPin(LogPosition.ZERO);
+
+    log.discardDamage(LogPosition.MAX);
+    assertThat(getBounds().start()).isEqualTo(INITIAL);
+    assertReadable(0);
+
+    pin.moveTo(LogPosition.MAX);
+    log.discardDamage(LogPosition.MAX);
+    assertThat(log.read(INITIAL, 1)).isInstanceOf(ReadResult.Purged.class);
+  }
+
+  @Test
+  void discardKeepsEntriesAfterTheDamageThatAnyPinNeeds() {
     for (boolean isRevocable : List.of(false, true)) {
       createLogWithDamageInSecondEntry(20);
       LogPosition position = chain.get(2).getPreviousCursor().position();
-      ChangeLog.Pin pin = isRevocable ? log.createRevocablePin(position) : log.createPin(position);
+      var _ = isRevocable ? log.createRevocablePin(position) : log.createPin(position);
 
-      log.discardDamage(
-          new PeerPositions(LogPosition.MAX, LogPosition.MAX),
-          LogPosition.ZERO,
-          /* canRevokePins= */ true);
+      log.discardDamage(LogPosition.MAX);
+
       assertReadable(2);
-
-      pin.moveTo(isRevocable ? LogPosition.MAX : LogPosition.ZERO);
-      log.discardDamage(
-          new PeerPositions(LogPosition.MAX, LogPosition.MAX),
-          LogPosition.ZERO,
-          /* canRevokePins= */ false);
-      assertThat(log.read(INITIAL, 1)).isInstanceOf(ReadResult.Purged.class);
     }
   }
 
   @Test
   void discardKeepsASegmentThatEndsAfterThePeerPosition() {
     createLogWithDamageInSecondEntry(20);
-    var _ = log.createPin(LogPosition.ZERO);
     LogPosition end = SegmentFile.getStart(SegmentFile.listFiles(disk, DIRECTORY).get(1));
 
-    log.discardDamage(
-        new PeerPositions(end.plus(-1), end.plus(-1)), LogPosition.ZERO, /* canRevokePins= */ true);
+    log.discardDamage(end.plus(-1));
     assertReadable(0);
 
-    log.discardDamage(
-        new PeerPositions(end, LogPosition.ZERO), LogPosition.ZERO, /* canRevokePins= */ true);
+    log.discardDamage(end);
     assertThat(getBounds().start().position()).isEqualTo(end);
-  }
-
-  @Test
-  void discardKeepsTheIntactEntriesUntilTheShardsAreReplaced() {
-    createLogWithDamageInSecondEntry(20);
-    var _ = log.createPin(LogPosition.ZERO);
-
-    log.discardDamage(
-        new PeerPositions(LogPosition.MAX, LogPosition.ZERO),
-        LogPosition.ZERO,
-        /* canRevokePins= */ false);
-
-    KnownIssue.expectFailure(() -> assertThat(getBounds().start()).isEqualTo(INITIAL));
-  }
-
-  @Test
-  void discardWithoutAQuorumKeepsASegmentThatIsIntactAgain() {
-    createLogWithDamageInSecondEntry(20);
-    var _ = log.createPin(LogPosition.ZERO);
-    corruptEntry(1);
-
-    log.discardDamage(
-        new PeerPositions(LogPosition.MAX, LogPosition.ZERO),
-        LogPosition.ZERO,
-        /* canRevokePins= */ true);
-
-    assertThat(getBounds().start()).isEqualTo(INITIAL);
-  }
-
-  @Test
-  void discardKeepsWhatTheShardsHaveAppliedButNotFlushed() {
-    createLogWithDamageInSecondEntry(20);
-    var _ = log.createPin(LogPosition.ZERO);
-
-    log.discardDamage(
-        new PeerPositions(LogPosition.MAX, LogPosition.MAX),
-        getBounds().end().position(),
-        /* canRevokePins= */ true);
-
-    assertReadable(0);
   }
 
   @Test

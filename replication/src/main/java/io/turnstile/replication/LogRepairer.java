@@ -7,7 +7,6 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
-import io.turnstile.log.PeerPositions;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,10 +24,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces damaged entries of the change log with a peer's. It asks the members in turn; if none
- * has the entry, it reads the entry again. If the damage lasts, a serving member has purged the
- * entry, and a peer's shards have applied this whole log, the damaged part of the log is purged
- * here too. Damage that stays is marked unrepairable, so that peers copy the shards instead of
- * waiting. Confined to the tail's event loop.
+ * has the entry, it reads the entry again. If the damage lasts and a serving member has purged the
+ * entry, this node's shards that need it are copied, and the damaged segment is purged here too
+ * once nothing pins it. Damage that stays is marked unrepairable, so that peers copy the shards
+ * instead of waiting. Confined to the tail's event loop.
  */
 final class LogRepairer {
   private static final Logger logger = LoggerFactory.getLogger(LogRepairer.class);
@@ -45,8 +44,8 @@ final class LogRepairer {
   private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
 
   /**
-   * A read error can end. Damage that would cost the log that a joiner pins is discarded or marked
-   * unrepairable only after this time. An archive's pin has no timeout.
+   * A read error can end. Damage that would cost the log that a joiner pins is marked unrepairable
+   * only after this time. An archive's pin has no timeout.
    */
   private static final Duration PIN_REVOCATION_TIMEOUT = Duration.ofMinutes(5);
 
@@ -85,17 +84,16 @@ final class LogRepairer {
           new ArrayList<>(
               context.membershipView().getMembership().map(Membership::members).orElse(List.of()));
       Collections.shuffle(members, context.environment().getRandom());
-      askNext(damage.get(), members.iterator(), false, true);
+      askNext(damage.get(), members.iterator(), /* isPurgedOnPeer= */ false);
     } else if (!isRepairing) {
       retryPeriodsByDamage.clear();
       pinnedPeriod = null;
     }
   }
 
-  private void askNext(
-      Cursor cursor, Iterator<Member> members, boolean isPurgedOnPeer, boolean haveAllAnswered) {
+  private void askNext(Cursor cursor, Iterator<Member> members, boolean isPurgedOnPeer) {
     if (!members.hasNext()) {
-      Runnable finishRound = () -> finishFailedRound(cursor, haveAllAnswered);
+      Runnable finishRound = () -> finishFailedRound(cursor);
       recheckDamage(isPurgedOnPeer ? () -> discardIfReplaceable(cursor, finishRound) : finishRound);
       return;
     }
@@ -118,7 +116,7 @@ final class LogRepairer {
                 modifyLog(
                     cursor,
                     () -> context.changeLog().repair(batches, response.sharedCursors()),
-                    () -> askNext(cursor, members, isPurgedOnPeer, false));
+                    () -> askNext(cursor, members, isPurgedOnPeer));
               } else {
                 // Shards from before this log's forced recovery cannot replace this node's.
                 boolean hasCurrentHistory =
@@ -129,13 +127,12 @@ final class LogRepairer {
                 askNext(
                     cursor,
                     members,
-                    isPurgedOnPeer || (member.isServing() && isPurged && hasCurrentHistory),
-                    haveAllAnswered);
+                    isPurgedOnPeer || (member.isServing() && isPurged && hasCurrentHistory));
               }
             },
             _ -> {
               readBytes = MIN_READ_BYTES;
-              askNext(cursor, members, isPurgedOnPeer, false);
+              askNext(cursor, members, isPurgedOnPeer);
             });
   }
 
@@ -161,15 +158,13 @@ final class LogRepairer {
       onUnchanged.run();
       return;
     }
-    Consumer<PeerPositions> discard =
-        peerPositions -> {
+    log.findDamageEnd().ifPresent(copies::handleUnrepairableDamage);
+    Consumer<LogPosition> discard =
+        peerPosition -> {
           log.recheckDamage();
           if (log.findDamage().equals(Optional.of(cursor))
               && log.getRecoveryCount() == recoveryCount) {
-            log.discardDamage(
-                peerPositions,
-                copies.getAppliedPosition(),
-                hasLasted(period, PIN_REVOCATION_TIMEOUT));
+            log.discardDamage(peerPosition);
           }
         };
     context
@@ -178,8 +173,8 @@ final class LogRepairer {
             copies.findPeerPosition(end.get()),
             result ->
                 result.ifPresentOrElse(
-                    peerPositions ->
-                        modifyLog(cursor, () -> discard.accept(peerPositions), onUnchanged),
+                    peerPosition ->
+                        modifyLog(cursor, () -> discard.accept(peerPosition), onUnchanged),
                     onUnchanged),
             _ -> onUnchanged.run());
   }
@@ -206,7 +201,7 @@ final class LogRepairer {
             });
   }
 
-  private void finishFailedRound(Cursor cursor, boolean haveAllAnswered) {
+  private void finishFailedRound(Cursor cursor) {
     long nowNanos = context.environment().getClock().getMonotonicNanos();
     var delay = new RetryPeriod(nowNanos, nowNanos + RETRY_DELAY.toNanos());
     boolean hasWarned = hasLasted(retryPeriodsByDamage.get(cursor), REPAIR_TIMEOUT);
@@ -214,11 +209,11 @@ final class LogRepairer {
     LogPosition archivePosition = context.changeLog().getArchivePinPosition();
     if (!hasWarned && hasLasted(period, REPAIR_TIMEOUT)) {
       logger.warn(
-          "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards once every member has answered that it has no part of it. After an I/O error, a voter keeps a segment that its shards need until a majority of other nodes, at least two, have applied it",
+          "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards",
           cursor.position());
       if (archivePosition.isBefore(LogPosition.MAX)) {
         logger.warn(
-            "An archive has not read the change log after position={}, so no damaged segment with later entries is discarded. If a node waits for that, run the archiver; if that cannot pass the damage, stop it and give up its unread log with `turnstile log release`",
+            "An archive has not read the change log after position={}, so peers that need the damaged entries wait for their repair. If a node waits, run the archiver; if that cannot pass the damage, stop it and give up its unread log with `turnstile log release`",
             archivePosition);
       }
     }
@@ -231,8 +226,7 @@ final class LogRepairer {
             .isPresent();
     Duration timeout =
         context.changeLog().isStartRevocablyPinned() ? PIN_REVOCATION_TIMEOUT : REPAIR_TIMEOUT;
-    // A member whose log ends inside the damage would discard the last copy of those entries.
-    if (isStartArchived && hasLasted(period, timeout) && haveAllAnswered) {
+    if (isStartArchived && hasLasted(period, timeout)) {
       context.changeLog().markUnrepairable(cursor);
       boolean isPinned =
           context

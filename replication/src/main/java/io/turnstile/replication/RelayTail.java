@@ -1,11 +1,12 @@
 package io.turnstile.replication;
 
 import io.turnstile.log.ChangeLog;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.Membership;
 import io.turnstile.runtime.Environment;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.TrafficClass;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,7 +31,7 @@ public final class RelayTail implements Tail {
       Network network,
       ChangeLog changeLog,
       MembershipView membershipView) {
-    context =
+    this(
         new TailContext(
             environment,
             network,
@@ -38,12 +39,51 @@ public final class RelayTail implements Tail {
             membershipView,
             network.createEventLoop(environment, "tail", TrafficClass.LOG),
             environment.createWorkerPool("tail-reader", DISK_READER_COUNT),
-            new BatchAppender(changeLog));
-    server = new TailServer(changeLog, context.diskReaders(), this::getKnownCommittedPosition);
-    repairer = new LogRepairer(context);
+            new BatchAppender(changeLog)));
     server.register(network);
     LogReader.register(network, changeLog, context.diskReaders());
+  }
+
+  private RelayTail(TailContext context) {
+    this.context = context;
+    server =
+        new TailServer(context.changeLog(), context.diskReaders(), this::getKnownCommittedPosition);
+    repairer = new LogRepairer(context);
     context.eventLoop().scheduleRepeatedly(TailProtocol.TICK, this::runTick);
+  }
+
+  /**
+   * Returns a tail on the same threads for another log of this node, which no peer can read. Damage
+   * in that log that no peer repairs counts as the loss of its tail.
+   */
+  public Tail createTailFor(ChangeLog changeLog) {
+    var tail =
+        new RelayTail(
+            new TailContext(
+                context.environment(),
+                context.network(),
+                changeLog,
+                context.membershipView(),
+                context.eventLoop(),
+                context.diskReaders(),
+                new BatchAppender(changeLog)));
+    tail.enableDamageDiscard(
+        new ShardCopies() {
+          @Override
+          public void handleUnrepairableDamage(LogPosition damageEnd) {
+            Optional.ofNullable(tail.follower)
+                .ifPresent(
+                    current ->
+                        current.reportLoss(
+                            "no node can repair the change log before position=" + damageEnd));
+          }
+
+          @Override
+          public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+        });
+    return tail;
   }
 
   /** Lets the log discard damage that no peer repairs, if a peer's shards can replace it. */
@@ -70,14 +110,6 @@ public final class RelayTail implements Tail {
               follower = started;
               started.runTick();
             });
-  }
-
-  @Override
-  public CompletableFuture<Boolean> probeContinuation(int nodeId, Membership view, Loss loss) {
-    return CompletableFuture.allOf()
-        .thenComposeAsync(
-            _ -> new ContinuationProbe(context, nodeId, view, loss).probeCandidates(),
-            context.eventLoop());
   }
 
   @Override

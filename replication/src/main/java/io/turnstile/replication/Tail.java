@@ -1,8 +1,6 @@
 package io.turnstile.replication;
 
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.Membership;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -12,14 +10,8 @@ public interface Tail {
    * Why the log does not continue.
    *
    * @param hasDiverged whether the sequencer's log contradicts this node's committed log
-   * @param position the end of this node's log at the time of the loss
-   * @param contradictingNodeIds the peers whose logs contradict this node's, whatever their bounds
    */
-  record Loss(
-      String reason,
-      boolean hasDiverged,
-      LogPosition position,
-      Set<Integer> contradictingNodeIds) {}
+  record Loss(String reason, boolean hasDiverged) {}
 
   /**
    * Follows the log from the change log's end cursor. Can be called again after {@link #stop}.
@@ -28,14 +20,6 @@ public interface Tail {
    *     the subscription; unreachable nodes alone never cause this
    */
   void start(int nodeId, Consumer<Loss> onTailLost);
-
-  /**
-   * Probes all upstream candidates of {@code nodeId} in {@code view}, and completes with whether
-   * one can continue its log after {@code loss}. A voter that neither serves nor answers may have
-   * the only such log. The probe then fails, unless the complete copies that answer are as many as
-   * a majority of the voters.
-   */
-  CompletableFuture<Boolean> probeContinuation(int nodeId, Membership view, Loss loss);
 
   /** Completes when no further batch will be appended, so that the change log can be reset. */
   CompletableFuture<Void> stop();

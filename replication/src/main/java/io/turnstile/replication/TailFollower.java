@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +94,11 @@ final class TailFollower implements Subscription.Listener {
     if (search != null) {
       search.cancel();
     }
+  }
+
+  /** Ends the tail for a cause outside the subscription. */
+  void reportLoss(String reason) {
+    onTailLost.accept(new Tail.Loss(reason, /* hasDiverged= */ false));
   }
 
   void runTick() {
@@ -282,17 +285,11 @@ final class TailFollower implements Subscription.Listener {
     if (tickCount - firstRefusalTick
         >= (refused.isUnanimous() ? UNANIMOUS_REFUSAL_TICKS : PARTIAL_REFUSAL_TICKS)) {
       Membership view = Objects.requireNonNull(membership);
-      Set<Integer> contradictingNodeIds =
-          view.members().stream()
-              .filter(member -> penalties.findRefusal(member).equals(Optional.of(Refusal.DIVERGED)))
-              .map(Member::nodeId)
-              .collect(Collectors.toUnmodifiableSet());
-      onTailLost.accept(
-          new Tail.Loss(
-              refused.reason(),
-              contradictingNodeIds.contains(view.sequencerNodeId()),
-              refused.position(),
-              contradictingNodeIds));
+      boolean hasDiverged =
+          view.findMember(view.sequencerNodeId())
+              .flatMap(penalties::findRefusal)
+              .equals(Optional.of(Refusal.DIVERGED));
+      onTailLost.accept(new Tail.Loss(refused.reason(), hasDiverged));
     }
   }
 

@@ -7,7 +7,6 @@ import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogRecord;
-import io.turnstile.log.Membership;
 import io.turnstile.log.Terms;
 import io.turnstile.replication.TestCluster.Node;
 import io.turnstile.runtime.Disk;
@@ -181,7 +180,7 @@ class RelayTailTest {
   }
 
   @Test
-  void probeFindsAContinuationBesideAPeerThatContradictsTheLog() {
+  void restartedTailFindsAContinuationBesideAPeerThatContradictsTheLog() {
     cluster.start(2, 2, 0);
     cluster.waitUntilCurrent(cluster.nodes);
     Node diverged = cluster.getNode(3);
@@ -204,15 +203,11 @@ class RelayTailTest {
     returning.tail.start(returning.nodeId, lossReport::complete);
     Tail.Loss loss = lossReport.orTimeout(2, TimeUnit.MINUTES).join();
     assertThat(loss.hasDiverged()).isFalse();
-    assertThat(loss.contradictingNodeIds()).containsExactly(diverged.nodeId);
-    Membership view = returning.view.getMembership().orElseThrow();
-    assertThat(returning.tail.probeContinuation(returning.nodeId, view, loss).join()).isFalse();
 
     logHolder.network.resumption().get().complete(null);
+    returning.startTail();
 
-    waitUntil(
-        "the probe finds the continuation",
-        () -> returning.tail.probeContinuation(returning.nodeId, view, loss).join());
+    cluster.waitUntilCurrent(List.of(returning));
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Mutation;
 import io.turnstile.log.NodeDescriptor;
-import io.turnstile.log.PeerPositions;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.transport.Address;
@@ -160,12 +159,10 @@ final class TestCluster implements AutoCloseable {
     /** Stands for shards that apply each log at once. */
     private final class LogEndShardCopies implements ShardCopies {
       @Override
-      public LogPosition getAppliedPosition() {
-        return getEnd().position();
-      }
+      public void handleUnrepairableDamage(LogPosition damageEnd) {}
 
       @Override
-      public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
+      public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
         return CompletableFuture.completedFuture(
             nodes.stream()
                 .filter(
@@ -173,7 +170,7 @@ final class TestCluster implements AutoCloseable {
                         peer.nodeId != nodeId
                             && !peer.getEnd().position().isBefore(cursor.position()))
                 .findAny()
-                .map(_ -> new PeerPositions(cursor.position(), cursor.position())));
+                .map(_ -> cursor.position()));
       }
     }
 

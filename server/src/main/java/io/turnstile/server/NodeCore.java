@@ -6,13 +6,13 @@ import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.VoterMarkStore;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.migration.RatisMigration;
+import io.turnstile.join.generation.Generation;
+import io.turnstile.join.generation.GenerationHost;
 import io.turnstile.join.lifecycle.NodeLifecycle;
 import io.turnstile.log.ChangeLogConfiguration;
-import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
-import io.turnstile.log.PeerPositions;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
@@ -35,6 +35,7 @@ import io.turnstile.sequencer.SequencerClient.NodeStart;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.retention.RetentionService;
 import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.storage.GenerationFiles;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardedStore;
 import io.turnstile.storage.StoreTuning;
@@ -97,18 +98,13 @@ public final class NodeCore {
     VersionGate versionGate = environment.getVersionGate();
     OfflineIdentity.checkVersion(environment.getDisk(), directory, versionGate.getRelease());
     versionGate.attachMarker(new VersionMarker(environment.getDisk(), directory));
-    changeLog =
-        SegmentedChangeLog.open(environment, directory.resolve("log"), configuration.changeLog());
-    changeLog.enableManifestCopy();
+    var files = new GenerationFiles(environment, directory);
+    files.finishInstallation();
+    changeLog = openLog(environment, files.getLogDirectory(), configuration);
     RatisMigration.migrate(environment.getDisk(), changeLog, directory.resolve("consensus"));
     store =
-        new ShardedStore(
-            environment,
-            changeLog,
-            engineFactory,
-            directory.resolve("shards"),
-            StoreTuning.DEFAULT.withChecksumSegmentBytes(
-                configuration.copyLimits().chunkSizeBytes()));
+        createStore(
+            environment, changeLog, engineFactory, files.getShardsDirectory(), configuration);
     membershipView =
         PersistentMembershipView.open(
             environment,
@@ -169,6 +165,7 @@ public final class NodeCore {
             configuration.copyLimits(),
             configuration.seedAddresses(),
             liveness,
+            new NodeGenerationHost(environment, engineFactory, configuration, files),
             new LifecycleListener());
     tail.enableDamageDiscard(new NodeShardCopies());
     lifecycle.setUnarchivedLogCheck(retention::checkUnarchivedLog);
@@ -191,6 +188,28 @@ public final class NodeCore {
                     failure ->
                         new CursorCheck.Failed(
                             String.valueOf(Futures.unwrapFailure(failure).getMessage()))));
+  }
+
+  private static SegmentedChangeLog openLog(
+      Environment environment, Path directory, Configuration configuration) {
+    SegmentedChangeLog log =
+        SegmentedChangeLog.open(environment, directory, configuration.changeLog());
+    log.enableManifestCopy();
+    return log;
+  }
+
+  private static ShardedStore createStore(
+      Environment environment,
+      SegmentedChangeLog log,
+      ShardEngine.Factory engineFactory,
+      Path directory,
+      Configuration configuration) {
+    return new ShardedStore(
+        environment,
+        log,
+        engineFactory,
+        directory,
+        StoreTuning.DEFAULT.withChecksumSegmentBytes(configuration.copyLimits().chunkSizeBytes()));
   }
 
   /**
@@ -256,13 +275,57 @@ public final class NodeCore {
 
   private final class NodeShardCopies implements ShardCopies {
     @Override
-    public LogPosition getAppliedPosition() {
-      return store.getAppliedPosition();
+    public void handleUnrepairableDamage(LogPosition damageEnd) {
+      lifecycle.handleUnrepairableDamage(damageEnd);
     }
 
     @Override
-    public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
+    public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
       return lifecycle.findPeerPosition(cursor);
+    }
+  }
+
+  private final class NodeGenerationHost implements GenerationHost {
+    private final Environment environment;
+    private final ShardEngine.Factory engineFactory;
+    private final Configuration configuration;
+    private final GenerationFiles files;
+
+    NodeGenerationHost(
+        Environment environment,
+        ShardEngine.Factory engineFactory,
+        Configuration configuration,
+        GenerationFiles files) {
+      this.environment = environment;
+      this.engineFactory = engineFactory;
+      this.configuration = configuration;
+      this.files = files;
+    }
+
+    @Override
+    public GenerationFiles getFiles() {
+      return files;
+    }
+
+    @Override
+    public Generation createSuccessor() {
+      SegmentedChangeLog log =
+          openLog(environment, files.getSuccessorLogDirectory(), configuration);
+      Path directory = files.getSuccessorShardsDirectory();
+      return new Generation(
+          log,
+          createStore(environment, log, engineFactory, directory, configuration),
+          tail.createTailFor(log));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isElected() {
+      return consensus.isElected();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> installLog(Cursor expectedEnd, Runnable replaceLog) {
+      return consensus.installLog(expectedEnd, replaceLog);
     }
   }
 
@@ -298,21 +361,6 @@ public final class NodeCore {
     @Override
     public void onStarted(NodeStart start) {
       origin.start(start);
-    }
-
-    @Override
-    public CompletableFuture<Optional<CommitPoint>> findSkipPoint() {
-      return consensus.findSkipPoint();
-    }
-
-    @Override
-    public CompletableFuture<List<Integer>> listLeaderShards() {
-      return consensus.listLeaderShards();
-    }
-
-    @Override
-    public CompletableFuture<Void> skipLogTo(CommitPoint point) {
-      return consensus.skipLogTo(point);
     }
 
     @Override

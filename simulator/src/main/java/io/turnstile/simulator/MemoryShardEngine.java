@@ -1,7 +1,9 @@
 package io.turnstile.simulator;
 
+import io.turnstile.log.Cursor;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
@@ -117,6 +119,16 @@ final class MemoryShardEngine implements BaseEngine {
     }
     state = manifest.state();
     nextFileNumber = manifest.nextFileNumber();
+  }
+
+  /** Returns the cursor from which the shard in {@code directory} would continue after a crash. */
+  static Cursor readDurableCursor(Disk disk, Path directory) {
+    var reader = new BinaryReader(readManifest(disk, directory).state());
+    // The format version, the shard index and the shard count precede the cursor.
+    for (int i = 0; i < 3; i++) {
+      var _ = reader.readInt();
+    }
+    return Cursor.CODEC.read(reader);
   }
 
   /** Applies {@code mutation} to {@code entries}. */

@@ -18,6 +18,7 @@ final class NodeChecker {
   private final SimulatedNode node;
   private final NodeCore core;
   private final Runnable checkLog;
+  private final DeletionChecker deletionChecker;
 
   /** What was committed when the read gate last closed; the node must not serve without it. */
   private LogPosition requiredVersion;
@@ -33,6 +34,7 @@ final class NodeChecker {
     this.node = node;
     this.core = core;
     checkLog = cluster.getRaftChecker().observeLog(node, core.getChangeLog());
+    deletionChecker = new DeletionChecker(cluster, node, core.getChangeLog());
     requiredVersion = model.getVersion();
   }
 
@@ -46,6 +48,7 @@ final class NodeChecker {
       return;
     }
     checkLog.run();
+    deletionChecker.checkStep();
     if (heldNodeId == 0) {
       checkSingleHolder();
     }

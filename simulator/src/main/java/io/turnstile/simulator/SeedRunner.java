@@ -28,6 +28,7 @@ final class SeedRunner {
   private SeedRunner(Simulation simulation, Scenario scenario) {
     this.simulation = simulation;
     cluster = new SimulatedCluster(simulation, scenario);
+    cluster.enableDeletionCheck();
     operator = new Operator(cluster);
   }
 

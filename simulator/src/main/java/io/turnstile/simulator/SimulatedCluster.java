@@ -34,6 +34,7 @@ final class SimulatedCluster {
   private long probedElectionCount;
   private boolean hasFaultedEstablishedNode;
   private long shardDiskBytes;
+  private boolean isDeletionCheckEnabled;
 
   SimulatedCluster(Simulation simulation, Scenario scenario) {
     this.simulation = simulation;
@@ -92,6 +93,15 @@ final class SimulatedCluster {
 
   List<SimulatedNode> getNodes() {
     return nodes;
+  }
+
+  /** Enables the {@link DeletionChecker}, for a run in which no command deletes a shard. */
+  void enableDeletionCheck() {
+    isDeletionCheckEnabled = true;
+  }
+
+  boolean isDeletionCheckEnabled() {
+    return isDeletionCheckEnabled;
   }
 
   List<SimulatedNode> listRunningNodes() {

@@ -3,6 +3,7 @@ package io.turnstile.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
@@ -14,6 +15,7 @@ import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** A restarted voter cannot read its only log segment, which began before its peers joined. */
@@ -119,11 +121,28 @@ final class DamageDiscardTest {
   }
 
   @Test
-  void joinerOnlyDelaysTheDiscardOfAPermanentlyUnreadableSegment() {
+  void voterServesBesideAnUnreadableSegmentThatAJoinerPins() {
     SimulatedNode voter = restartWithReadErrorsAndCurrentPeers();
     var _ = getLog(voter).createRevocablePin(LogPosition.ZERO);
 
-    assertServesAfterDiscard(voter, Duration.ofMinutes(10));
+    simulation.runUntil(voter::isServing, TIMEOUT);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getLogStart(voter).position()).isEqualTo(LogPosition.ZERO);
+    voter.checkContents();
+  }
+
+  @Test
+  void damagedSegmentStaysUntilTheShardsThatNeedItAreReplaced() {
+    SimulatedNode voter = restartWithReadErrorsAndCurrentPeers();
+    voter.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1));
+
+    simulation.runFor(TIMEOUT);
+
+    assertThat(voter.getStatus().orElseThrow().phase()).isEqualTo(Phase.COPYING);
+    assertThat(getLogStart(voter).position()).isEqualTo(LogPosition.ZERO);
+    voter.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty());
+    assertServesAfterDiscard(voter, TIMEOUT);
   }
 
   @Test
@@ -144,7 +163,7 @@ final class DamageDiscardTest {
     var peerPosition = nodes.getFirst().getCore().getLifecycle().findPeerPosition(end);
     simulation.runUntil(peerPosition::isDone, TIMEOUT);
 
-    assertThat(peerPosition.join().orElseThrow().highest())
+    assertThat(peerPosition.join().orElseThrow())
         .isEqualTo(peerLog.getDurablePosition())
         .isLessThan(end.position());
   }
@@ -153,13 +172,15 @@ final class DamageDiscardTest {
     List<SimulatedNode> voters = startNodesInSequence(nodeCount).subList(0, nodeCount - 1);
     voters.forEach(SimulatedNode::killProcess);
     voters.forEach(this::startWithReadErrors);
+    // Once a copy from that peer is installed, the segment would be discarded.
+    voters.forEach(voter -> voter.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1)));
 
     assertLogsSurviveReadErrors(voters);
   }
 
   private void assertServesAfterDiscard(SimulatedNode node, Duration timeout) {
-    simulation.runUntil(node::isServing, timeout);
-    assertThat(getLogStart(node).position()).isGreaterThan(LogPosition.ZERO);
+    simulation.runUntil(
+        () -> node.isServing() && getLogStart(node).position().isAfter(LogPosition.ZERO), timeout);
     node.checkContents();
   }
 
@@ -186,6 +207,7 @@ final class DamageDiscardTest {
   /** Of two nodes, the second does not vote. */
   private List<SimulatedNode> startNodesInSequence(int nodeCount) {
     cluster.markEstablishedNodeFaulted();
+    cluster.enableDeletionCheck();
     for (int i = 0; i < nodeCount; i++) {
       if (nodeCount == 2 && i == 1) {
         cluster.addNonVoters(1, 0);

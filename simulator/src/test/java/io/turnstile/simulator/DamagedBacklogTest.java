@@ -9,7 +9,6 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
@@ -85,7 +84,7 @@ final class DamagedBacklogTest {
   }
 
   @Test
-  void voterSkipsADamagedBacklogIfTheLeaderCannotCommitWithoutIt() {
+  void voterCopiesInsteadOfADamagedBacklogIfTheLeaderCannotCommitWithoutIt() {
     cluster.markEstablishedNodeFaulted();
     cluster.addNodes(1, 2);
     operator.waitForAll(SimulatedNode::isServing, "serve");
@@ -111,9 +110,9 @@ final class DamagedBacklogTest {
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
-  /** The stopped replica could have the last copy of some entries, and discard it at its return. */
   @Test
-  void damageDoesNotCountAsPurgedWhileAMemberIsDown() {
+  void voterServesWhileAMemberIsDownIfItsBacklogIsDamagedOnAllOthers() {
+    cluster.enableDeletionCheck();
     cluster.addNodes(1, 1);
     operator.waitForAll(SimulatedNode::isServing, "serve");
     cluster.addNodes(3, 0);
@@ -144,8 +143,8 @@ final class DamagedBacklogTest {
     boolean isServing = simulation.pollUntil(returning::isServing, Duration.ofMinutes(1));
 
     assertThat(log.findDamage()).isPresent();
-    assertThat(log.getOfferedBounds()).isEqualTo(log.getBounds());
-    KnownIssue.expectFailure(() -> assertThat(isServing).isTrue());
+    assertThat(isServing).isTrue();
+    returning.checkContents();
     stopped.startProcess();
     simulation.runUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing), TIMEOUT);
   }
@@ -162,7 +161,7 @@ final class DamagedBacklogTest {
   private SimulatedNode restartReplica(boolean corruptsBacklog) {
     cluster.addNodes(1, 1);
     operator.waitForAll(SimulatedNode::isServing, "serve");
-    cluster.addNodes(1, 0);
+    cluster.addNonVoters(1, 0);
     operator.waitForAll(SimulatedNode::isServing, "serve");
     SimulatedNode voter = cluster.getNodes().getFirst();
     SimulatedNode replica = cluster.getNodes().getLast();

@@ -2,7 +2,6 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.recovery.RecoveryPlan;
@@ -12,8 +11,8 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.storage.ShardException;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
@@ -340,11 +339,17 @@ final class DamagedSurvivorTest {
   }
 
   @Test
-  void repairsAShardThatTheDiskCannotHoldTwice() {
+  void repairsAShardThatTheDiskCannotHoldTwiceOnlyAfterTheCommand() {
     SimulatedNode survivor = startRepairOfLargeShards(1, LARGE_ROW_BYTES / 2);
+    simulation.runFor(TIMEOUT.multipliedBy(5));
+    assertThat(getStatus(survivor).copyLimit()).isEqualTo(CopyLimit.DISK_SPACE);
+    assertThat(getStatus(survivor).copyWaitReason()).contains("turnstile node discard-old-data");
 
+    List<Integer> discardedIndexes =
+        simulation.await(survivor.runCommand(core -> core.getLifecycle().discardOldData()));
+
+    assertThat(discardedIndexes).containsExactly(0);
     simulation.runUntil(survivor::isServing, TIMEOUT);
-
     assertThat(getStatus(survivor).snapshotBytesReceived()).isGreaterThan(LARGE_ROW_BYTES);
     survivor.checkContents();
   }
@@ -352,15 +357,14 @@ final class DamagedSurvivorTest {
   @Test
   void shardThatTheDiskCannotHoldTwiceSurvivesTheLossOfItsSource() {
     SimulatedNode survivor = startRepairOfLargeShards(1, LARGE_ROW_BYTES / 2);
-    simulation.runUntil(
-        () -> getStatus(survivor).snapshotBytesReceived() > LARGE_ROW_BYTES * 3 / 4, TIMEOUT);
+    cluster.enableDeletionCheck();
+    simulation.runFor(TIMEOUT);
+    assertThat(getStatus(survivor).copyLimit()).isEqualTo(CopyLimit.DISK_SPACE);
+
     nodes.getFirst().killProcess();
     restartNode(survivor);
 
-    Throwable failure = catchThrowable(() -> planRecovery(survivor));
-
-    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContaining("no complete and verified copy");
+    recoverAndCheckContents(List.of(survivor));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.recovery.RecoveryPlan;
@@ -11,13 +10,11 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,87 +91,59 @@ final class PendingDiscardTest {
     voter.killProcess();
     simulation.runFor(TIMEOUT);
 
-    Throwable failure = catchThrowable(() -> planRecovery(replica));
+    recoverFrom(replica);
 
-    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContaining("no complete and verified copy");
+    waitUntilServing(replica);
+    replica.checkContents();
   }
 
-  @Test
-  void voterSkipsNoLogWhileItsReplacementIsDown() {
-    startNodes(3);
-    List<SimulatedNode> lagging = List.of(nodes.get(2));
-    List<Integer> resetCounts = listResetCounts(lagging);
-    LogPosition position = getEnd(nodes.getFirst()).position();
-    lagging.getFirst().getProcess().setPaused(true);
-    purgeBeyond(nodes.getFirst(), position.plus(100));
-    purgeBeyond(nodes.get(1), position.plus(100));
-    cluster.addNodes(1, 0);
-    waitUntilServing(nodes.getLast());
-    nodes.getLast().getProcess().setPaused(true);
-    nodes.get(1).getProcess().setPaused(true);
-    lagging.getFirst().getProcess().setPaused(false);
-    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
-        .contains(lagging.getFirst().getHeldNodeId());
-
-    simulation.runFor(TIMEOUT);
-
-    assertThat(listResetCounts(lagging)).isEqualTo(resetCounts);
-    assertThat(lagging.getFirst().getCore().getStore().findShardCursor(0)).isPresent();
-    nodes.getLast().getProcess().setPaused(false);
-    lagging.forEach(this::waitUntilServing);
-  }
-
-  @Test
-  void voterSkipsNoLogWhileTheDiskOfItsReplacementIsFull() {
-    checkSkipWaitsForReplacement(
-        replica -> replica.getDisk().setFull(true), replica -> replica.getDisk().setFull(false));
-  }
-
-  /** The replica's repair needs a commit, so it ends only after the absent voter has returned. */
-  @Test
-  void voterSkipsNoLogWhileItsReplacementLacksShards() {
-    checkSkipWaitsForReplacement(
-        replica ->
-            simulation.await(
-                replica.runCommand(
-                    core -> core.getLifecycle().replaceShards(List.of(1), "it is damaged"))),
-        _ -> nodes.get(1).getProcess().setPaused(false));
-  }
-
-  /** A restarted replica serves only after a commit, which needs the skip. */
-  @Test
-  void voterSkipsItsLogIfItsReplacementHasRestarted() {
+  @ParameterizedTest
+  @ValueSource(strings = {"paused", "full disk", "missing shard", "restarted"})
+  void laggingVoterCatchesUpWhateverTheStateOfTheReplica(String replicaState) {
     startNodes(3);
     SimulatedNode lagging = nodes.get(2);
     SimulatedNode replica = addReplicaWhileLagging(lagging, List.copyOf(nodes.subList(0, 2)));
     nodes.get(1).getProcess().setPaused(true);
-    replica.killProcess();
-    replica.startProcess();
+    switch (replicaState) {
+      case "paused" -> replica.getProcess().setPaused(true);
+      case "full disk" -> replica.getDisk().setFull(true);
+      case "missing shard" ->
+          simulation.await(
+              replica.runCommand(
+                  core -> core.getLifecycle().replaceShards(List.of(1), "it is damaged")));
+      default -> {
+        replica.killProcess();
+        replica.startProcess();
+      }
+    }
+    cluster.enableDeletionCheck();
 
     lagging.getProcess().setPaused(false);
 
-    waitUntilServing(replica);
+    simulation.runUntil(() -> !lagging.isServing(), TIMEOUT);
     waitUntilServing(lagging);
+    lagging.checkContents();
+    replica.getProcess().setPaused(false);
+    replica.getDisk().setFull(false);
+    waitUntilServing(replica);
   }
 
-  /** The replica's recovery gate needs a commit, so it refuses appends until the skip. */
+  /** The replica's recovery gate needs a commit, so it refuses appends until the installation. */
   @Test
-  void replacementIsNotExcludedFromPromotionAfterTheSkip() {
+  void replicaReplacesTheAbsentVoterAfterTheInstallation() {
     startNodes(3);
-    SimulatedNode skipping = nodes.get(2);
-    List<Integer> resetCounts = listResetCounts(List.of(skipping));
-    SimulatedNode replica = addReplicaWhileLagging(skipping, List.copyOf(nodes.subList(0, 2)));
+    SimulatedNode installing = nodes.get(2);
+    List<Integer> resetCounts = listResetCounts(List.of(installing));
+    SimulatedNode replica = addReplicaWhileLagging(installing, List.copyOf(nodes.subList(0, 2)));
     nodes.get(1).getProcess().setPaused(true);
-    skipping.getProcess().setPaused(false);
-    simulation.runUntil(() -> !listResetCounts(List.of(skipping)).equals(resetCounts), TIMEOUT);
+    installing.getProcess().setPaused(false);
+    simulation.runUntil(() -> !listResetCounts(List.of(installing)).equals(resetCounts), TIMEOUT);
 
-    simulation.runFor(SETTLING_TIME);
-
-    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
-        .contains(replica.getHeldNodeId());
-    waitUntilServing(skipping);
-    skipping.checkContents();
+    simulation.runUntil(
+        () -> cluster.getRaftChecker().getCommittedVoterNodeIds().contains(replica.getHeldNodeId()),
+        TIMEOUT);
+    waitUntilServing(installing);
+    installing.checkContents();
   }
 
   /** Of five voters, only the leader would have data, although three have acknowledged it. */
@@ -184,7 +153,6 @@ final class PendingDiscardTest {
     SimulatedNode leader = nodes.getFirst();
     SimulatedNode logHolder = nodes.get(1);
     List<SimulatedNode> lagging = List.copyOf(nodes.subList(3, 5));
-    List<Integer> resetCounts = listResetCounts(lagging);
     LogPosition position = getEnd(leader).position();
     lagging.forEach(node -> node.getProcess().setPaused(true));
     startEndlessRepair(logHolder);
@@ -192,11 +160,11 @@ final class PendingDiscardTest {
     purgeBeyond(nodes.get(2), position.plus(100));
     startEndlessRepair(nodes.get(2));
     logHolder.getProcess().setPaused(true);
+    cluster.enableDeletionCheck();
 
     lagging.forEach(node -> node.getProcess().setPaused(false));
     simulation.runFor(TIMEOUT);
 
-    assertThat(listResetCounts(lagging)).isEqualTo(resetCounts);
     assertThat(lagging).allMatch(node -> node.getCore().getStore().findShardCursor(0).isPresent());
     logHolder.getProcess().setPaused(false);
     nodes.forEach(node -> node.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty()));
@@ -204,39 +172,37 @@ final class PendingDiscardTest {
     nodes.forEach(SimulatedNode::checkContents);
   }
 
-  /** The absent voter's shards and the skipping voter's log are then the second copy. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void secondCopyRemainsIfTheReplacementFailsAfterTheSkip(boolean isAbsentVoterRestarted) {
+  void secondCopyRemainsIfTheReplacementFailsAfterTheInstallation(boolean isAbsentVoterRestarted) {
     startNodes(3);
     SimulatedNode leader = nodes.getFirst();
     SimulatedNode absent = nodes.get(1);
-    SimulatedNode skipping = nodes.get(2);
-    List<Integer> resetCounts = listResetCounts(List.of(skipping));
-    SimulatedNode replica = addReplicaWhileLagging(skipping, List.of(leader, absent));
+    SimulatedNode installing = nodes.get(2);
+    List<Integer> resetCounts = listResetCounts(List.of(installing));
+    SimulatedNode replica = addReplicaWhileLagging(installing, List.of(leader, absent));
     // After a restart, the absent voter no longer knows that its last batches have committed.
     if (isAbsentVoterRestarted) {
       absent.killProcess();
     } else {
       absent.getProcess().setPaused(true);
     }
-    skipping.getProcess().setPaused(false);
-    simulation.runUntil(() -> !listResetCounts(List.of(skipping)).equals(resetCounts), TIMEOUT);
+    installing.getProcess().setPaused(false);
+    simulation.runUntil(() -> !listResetCounts(List.of(installing)).equals(resetCounts), TIMEOUT);
     replica.killProcess();
     purgeBeyond(leader, getEnd(leader).position().plus(100));
     Cursor acknowledged = commitBarriers(leader, 3);
     assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
         .hasSize(3)
-        .contains(skipping.getHeldNodeId());
+        .contains(installing.getHeldNodeId());
 
     if (isAbsentVoterRestarted) {
-      skipping.getProcess().setPaused(true);
+      installing.getProcess().setPaused(true);
       absent.startProcess();
-      List<Integer> absentResetCounts = listResetCounts(List.of(absent));
+      cluster.enableDeletionCheck();
       simulation.runFor(TIMEOUT);
-      skipping.getProcess().setPaused(false);
+      installing.getProcess().setPaused(false);
       waitUntilServing(absent);
-      assertThat(listResetCounts(List.of(absent))).isEqualTo(absentResetCounts);
     } else {
       leader.killProcess();
       absent.getProcess().setPaused(false);
@@ -250,7 +216,7 @@ final class PendingDiscardTest {
   }
 
   @Test
-  void voterServesAgainAfterACanceledSkipAlthoughItCannotBeDemoted() {
+  void voterServesAgainAfterACanceledReplacementAlthoughItCannotBeDemoted() {
     startNodes(3);
     SimulatedNode leader = nodes.getFirst();
     SimulatedNode logHolder = nodes.get(1);
@@ -259,6 +225,8 @@ final class PendingDiscardTest {
     List<Integer> resetCounts = listResetCounts(List.of(lagging));
     SimulatedNode replica = addReplicaWhileLagging(lagging, List.of(leader));
     cluster.separateNodes(List.of(logHolder));
+    // The successor cannot be created, so only the returning log can end the replacement.
+    lagging.getDisk().injectErrors((_, path) -> path.endsWith("log/successor"));
     lagging.getProcess().setPaused(false);
     simulation.runUntil(() -> getPhase(lagging) == Phase.STARTING_TAIL, TIMEOUT);
 
@@ -270,26 +238,6 @@ final class PendingDiscardTest {
 
     waitUntilServing(lagging);
     assertThat(listResetCounts(List.of(lagging))).isEqualTo(resetCounts);
-  }
-
-  private void checkSkipWaitsForReplacement(
-      Consumer<SimulatedNode> injectFault, Consumer<SimulatedNode> resumeCommits) {
-    startNodes(3);
-    SimulatedNode lagging = nodes.get(2);
-    List<Integer> resetCounts = listResetCounts(List.of(lagging));
-    SimulatedNode replica = addReplicaWhileLagging(lagging, List.copyOf(nodes.subList(0, 2)));
-    nodes.get(1).getProcess().setPaused(true);
-    injectFault.accept(replica);
-    lagging.getProcess().setPaused(false);
-
-    simulation.runFor(TIMEOUT);
-
-    assertThat(listResetCounts(List.of(lagging))).isEqualTo(resetCounts);
-    assertThat(lagging.getCore().getStore().findShardCursor(0)).isPresent();
-    resumeCommits.accept(replica);
-    waitUntilServing(lagging);
-    waitUntilServing(replica);
-    lagging.checkContents();
   }
 
   /** Pauses {@code lagging}, and returns before the new replica could replace it as a voter. */

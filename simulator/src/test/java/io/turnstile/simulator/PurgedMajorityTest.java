@@ -3,10 +3,11 @@ package io.turnstile.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Origin;
@@ -16,6 +17,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +62,7 @@ final class PurgedMajorityTest {
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
-  /** The leader cannot register, and so opens no shard, before the skip. */
+  /** No node can register before the copy, which only the leader can provide. */
   @Test
   void continuesWithoutRecoveryAfterARestartOfAllVoters() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();
@@ -76,7 +78,7 @@ final class PurgedMajorityTest {
   }
 
   @Test
-  void skipsNoLogWhileTheLeaderLacksAShard() {
+  void laggingVotersKeepTheirShardsWhileTheLeaderLacksOne() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();
     nodes.get(1).killProcess();
     nodes.get(1).restoreImage(/* isWholeMachine= */ true);
@@ -96,35 +98,86 @@ final class PurgedMajorityTest {
     }
   }
 
-  /** The lagging voter could not be demoted, so only the leader would hold the data. */
   @Test
-  void keepsTheLaggingVotersLogWhileAnotherIsDown() {
+  void laggingVoterAcknowledgesNothingUntilItsCopyIsInstalled() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();
-    nodes.get(1).killProcess();
     SimulatedNode lagging = nodes.get(2);
-    int resetCount = lagging.getCore().getChangeLog().getState().resetCount();
-    lagging.getProcess().setPaused(false);
+    ConsensusLog log = lagging.getCore().getChangeLog();
+    int resetCount = log.getState().resetCount();
+    lagging.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1));
+    LogPosition position = replaceRunningFollower(nodes);
 
     simulation.runFor(Duration.ofMinutes(1));
 
-    assertThat(lagging.getCore().getChangeLog().getState().resetCount()).isEqualTo(resetCount);
-    assertThat(nodes.getFirst().getCore().getConsensus().getWaitReason().orElseThrow())
-        .contains("turnstile recover");
+    assertThat(lagging.getStatus().orElseThrow().phase()).isEqualTo(Phase.COPYING);
+    assertThat(cluster.getModel().getCommittedPosition()).isEqualTo(position);
+    assertThat(log.getState().resetCount()).isEqualTo(resetCount);
+    long term = lagging.getCore().getConsensus().getStatus().term();
+    lagging.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty());
+    waitForCommitAfter(position);
+    // An election, or a poll of a closed gate, would have raised the term.
+    assertThat(lagging.getCore().getConsensus().getStatus().term()).isEqualTo(term);
+    assertThat(log.getState().committedVoters()).hasSize(3);
+    assertThat(lagging.getCore().getStore().getShardDigests().values())
+        .hasSize(3)
+        .noneMatch(shard -> shard.cursor().position().isBefore(position));
+  }
+
+  /** Earlier designs let the voter acknowledge without shards, and lost data in this sequence. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsSurviveTheLossOfTheLeadersDiskAfterTheInstallation(boolean hasAbsentVoterReturned) {
+    List<SimulatedNode> nodes = startWithLaggingLastVoter();
+    SimulatedNode absent = nodes.get(1);
+    SimulatedNode lagging = nodes.get(2);
+    LogPosition position = replaceRunningFollower(nodes);
+    simulation.runUntil(() -> hasPurged(lagging, position.plus(100)), TIMEOUT);
+    if (hasAbsentVoterReturned) {
+      lagging.getProcess().setPaused(true);
+      absent.startProcess();
+      simulation.runUntil(() -> absent.getStatus().orElseThrow().phase() == Phase.COPYING, TIMEOUT);
+      lagging.getProcess().setPaused(false);
+    }
+    LogPosition acknowledged = cluster.getModel().getCommittedPosition();
+
+    nodes.getFirst().killProcess();
+    absent.startProcess();
+
+    for (SimulatedNode node : List.of(absent, lagging)) {
+      simulation.runUntil(
+          () ->
+              node.isServing()
+                  && node.getCore().getStore().getAppliedPosition().isAfter(acknowledged),
+          TIMEOUT);
+      node.checkContents();
+    }
+  }
+
+  @Test
+  void commitsSurviveTheLossOfTheLeadersDiskDuringTheCopy() {
+    List<SimulatedNode> nodes = startWithLaggingLastVoter();
+    SimulatedNode lagging = nodes.get(2);
+    lagging.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1));
+    var _ = replaceRunningFollower(nodes);
+    simulation.runUntil(() -> lagging.getStatus().orElseThrow().phase() == Phase.COPYING, TIMEOUT);
+
+    nodes.getFirst().killProcess();
+    nodes.get(1).startProcess();
+    lagging.getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty());
+
+    for (SimulatedNode node : nodes.subList(1, 3)) {
+      simulation.runUntil(node::isServing, TIMEOUT);
+      node.checkContents();
+    }
   }
 
   @Test
   void commitsWithALaggingVoterWhileAnotherIsDown() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();
-    nodes.get(1).killProcess();
-    simulation.runFor(Duration.ofSeconds(1));
-    LogPosition position = cluster.getModel().getCommittedPosition();
-    nodes.get(2).getProcess().setPaused(false);
+    cluster.enableDeletionCheck();
 
-    boolean hasCommitted =
-        simulation.pollUntil(
-            () -> cluster.getModel().getCommittedPosition().isAfter(position), TIMEOUT);
+    waitForCommitAfter(replaceRunningFollower(nodes));
 
-    KnownIssue.expectFailure(() -> assertThat(hasCommitted).isTrue());
     nodes.get(1).startProcess();
     waitUntilAllServeAndVote();
     nodes.forEach(SimulatedNode::checkContents);
@@ -139,6 +192,7 @@ final class PurgedMajorityTest {
     Transaction transaction = simulation.await(origin.begin(new Freshness.Strict()));
     transaction.put(WritePrograms.SEAT_RANGE.end(), new byte[] {7});
     nodes.get(1).killProcess();
+    nodes.get(2).getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1));
     nodes.get(2).getProcess().setPaused(false);
 
     CompletableFuture<LogPosition> commit = transaction.commit();
@@ -146,10 +200,26 @@ final class PurgedMajorityTest {
     assertThat(waitForFailure(commit)).isEqualTo(Reason.OUTCOME_UNKNOWN);
     // The commit can still take effect, so no read may suggest that it has not.
     assertThat(waitForFailure(origin.begin(new Freshness.Strict()))).isEqualTo(Reason.NOT_SERVING);
+    nodes.get(2).getCore().getLifecycle().setMaxCopyRate(OptionalLong.empty());
     nodes.get(1).startProcess();
     waitUntilAllServeAndVote();
     simulation.await(origin.begin(new Freshness.Strict())).close();
     nodes.forEach(SimulatedNode::checkContents);
+  }
+
+  /**
+   * Kills the current follower and resumes the lagging one. Returns the last commit before that.
+   */
+  private LogPosition replaceRunningFollower(List<SimulatedNode> nodes) {
+    nodes.get(1).killProcess();
+    simulation.runFor(Duration.ofSeconds(1));
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    nodes.get(2).getProcess().setPaused(false);
+    return position;
+  }
+
+  private void waitForCommitAfter(LogPosition position) {
+    simulation.runUntil(() -> cluster.getModel().getCommittedPosition().isAfter(position), TIMEOUT);
   }
 
   private Reason waitForFailure(CompletableFuture<?> future) {

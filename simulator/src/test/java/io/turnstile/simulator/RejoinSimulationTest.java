@@ -365,6 +365,13 @@ final class RejoinSimulationTest {
     for (Path path : disk.listNonEmptyFiles(SimulatedNode.DATA_DIRECTORY.resolve("shards"))) {
       disk.writeAtomically(path, disk.readAllBytes(path));
     }
+    // The files of an open shard would also be read by the shard itself.
+    for (Path shard :
+        disk.listDirectory(SimulatedNode.DATA_DIRECTORY.resolve("shards"), "shard-\\d+")) {
+      Path spareRoot = Path.of(shard.toString().replace("/shard-", "/spare-"));
+      disk.createDirectories(spareRoot);
+      disk.rename(shard, spareRoot.resolve("discarded"));
+    }
     var errorCount = new AtomicInteger();
     disk.injectErrors(
         (operation, path) -> {

@@ -8,7 +8,7 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.snapshot.CopyContext;
-import io.turnstile.testing.KnownIssue;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
@@ -98,6 +98,11 @@ final class RepairDiskSpaceTest {
 
     setFreeBytesBesideReserve(-SHARD_BYTES);
     removeCopyRateLimit();
+    if (damagedShardCount > 0) {
+      assertThat(discardAfterWaitForSpace())
+          .isNotEmpty()
+          .allMatch(index -> index < damagedShardCount);
+    }
 
     simulation.runUntil(
         () -> {
@@ -125,6 +130,7 @@ final class RepairDiskSpaceTest {
             : Set.of(SimulatedDisk.Operation.READ),
         "");
     removeCopyRateLimit();
+    assertThat(discardAfterWaitForSpace()).containsExactly(0);
 
     assertThat(simulation.pollUntil(getReplica()::isServing, TIMEOUT))
         .as(getReplica()::describeState)
@@ -150,7 +156,7 @@ final class RepairDiskSpaceTest {
   }
 
   @Test
-  void keepsAShardWhoseReadErrorsEndAfterItsOnlyReopening() {
+  void keepsAShardWhoseReadErrorsEndAfterAFailedReopening() {
     setFreeBytesBesideReserve(SHARD_BYTES / 2);
     startRepair(1, 0);
     getDisk()
@@ -163,10 +169,35 @@ final class RepairDiskSpaceTest {
     getDisk().clearErrors();
     assertThat(getDisk().exists(getShardDirectory(0))).isTrue();
 
-    boolean isDiscarded =
-        simulation.pollUntil(() -> !getDisk().exists(getShardDirectory(0)), Duration.ofMinutes(1));
+    simulation.runUntil(
+        () -> {
+          assertThat(getDisk().exists(getShardDirectory(0))).isTrue();
+          return getReplica().isServing();
+        },
+        Duration.ofMinutes(1));
+    getReplica().checkContents();
+  }
 
-    KnownIssue.expectFailure(() -> assertThat(isDiscarded).isFalse());
+  @Test
+  void reopensAShardThatIsQueuedBehindEightThatDoNotOpen() {
+    startRepair(SHARD_COUNT, SHARD_COUNT - 1);
+
+    getSource().killProcess();
+
+    simulation.runUntil(
+        () -> getReplica().getCore().getStore().findShardCursor(SHARD_COUNT - 1).isPresent(),
+        TIMEOUT);
+    assertThat(getReplica().getCore().getStore().findShardCursor(0)).isEmpty();
+  }
+
+  /**
+   * Checks that the replica waits with all its shards, and returns those that the command deletes.
+   */
+  private List<Integer> discardAfterWaitForSpace() {
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(getReplica().getStatus().orElseThrow().copyLimit()).isEqualTo(CopyLimit.DISK_SPACE);
+    assertThat(getDisk().listDirectory(SHARDS_DIRECTORY, "shard-\\d+")).hasSize(SHARD_COUNT);
+    return simulation.await(getReplica().runCommand(core -> core.getLifecycle().discardOldData()));
   }
 
   /** The lost shards from {@code damagedShardCount} on have only had transient read errors. */

@@ -164,7 +164,7 @@ final class RepairingVoterLogTest {
 
   /** Its shards and the repairing voter's log are the only reachable copy beside the leader's. */
   @Test
-  void returningReplicaReplaysALongBacklogInsteadOfDiscardingItsShards() {
+  void returningReplicaKeepsItsShardsWhileItCopiesInsteadOfALongBacklog() {
     startThreeVoters();
     SimulatedNode leader = cluster.findLeader().orElseThrow();
     List<SimulatedNode> followers =
@@ -186,11 +186,19 @@ final class RepairingVoterLogTest {
     simulation.runUntil(() -> leaderLog.estimateBytesAfter(position) > 100_000, TIMEOUT);
 
     replica.startProcess();
-    simulation.runUntil(replica::isServing, TIMEOUT);
+    simulation.runUntil(
+        () -> {
+          assertThat(
+                  replica
+                      .getDisk()
+                      .listDirectory(SimulatedNode.DATA_DIRECTORY.resolve("shards"), "shard-\\d+"))
+              .hasSize(SHARD_COUNT);
+          return replica.isServing();
+        },
+        TIMEOUT);
 
     JoinStatus status = replica.getStatus().orElseThrow();
     assertThat(status.lastRestartReason()).contains("copying is faster than replay");
-    assertThat(status.snapshotBytesReceived() + status.reusedBytes()).isZero();
     replica.checkContents();
   }
 

@@ -72,6 +72,7 @@ class SimulatorTest {
     for (String name :
         List.of(
             "copyRestarts",
+            "checkedDeletions",
             "reusedBytes",
             "refreshes",
             "stagedCommits",
@@ -119,6 +120,12 @@ class SimulatorTest {
   @WithDefect(Defect.REPEATED_BATCH)
   void detectsRepeatedBatch() {
     checkThatAWrongBatchIsDetected();
+  }
+
+  @Test
+  @WithDefect(Defect.DISCARD_BEFORE_COPY)
+  void detectsADeletionBeforeItsReplacement() {
+    checkThatASeedViolates("recoverable position");
   }
 
   @Test

@@ -46,6 +46,12 @@ public record CopyContext(
     return Math.clamp(storeBytes / 16, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
   }
 
+  /** Returns the context of a copy into another log and store of this node. */
+  public CopyContext withTarget(ChangeLog targetLog, Store targetStore) {
+    return new CopyContext(
+        transfer, dataDirectory, ownAddress, localNode, targetLog, targetStore, membershipView);
+  }
+
   public EventLoop getLoop() {
     return transfer.loop();
   }

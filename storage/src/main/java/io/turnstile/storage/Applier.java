@@ -34,6 +34,7 @@ final class Applier {
   private final EventLoop eventLoop;
   private final ShardEngine.Factory engineFactory;
   private final BiConsumer<Shard, ShardException> onShardFailed;
+  private final BiConsumer<Shard, ShardException> onReadDamaged;
   private final ApplyGroup headGroup;
   private final ApplyGroup catchUpGroup;
   private final BarrierTable barriers;
@@ -54,17 +55,22 @@ final class Applier {
   private volatile @Nullable StoreSnapshot newestSnapshot;
   private volatile LogPosition appliedPosition = LogPosition.ZERO;
 
-  /** {@code onShardFailed} runs on the event loop, after the shard has been detached. */
+  /**
+   * Both callbacks run on the event loop: {@code onShardFailed} after the shard has been detached,
+   * and {@code onReadDamaged} while it stays attached.
+   */
   Applier(
       Environment environment,
       EventLoop eventLoop,
       ChangeLog changeLog,
       ShardEngine.Factory engineFactory,
       StoreTuning tuning,
-      BiConsumer<Shard, ShardException> onShardFailed) {
+      BiConsumer<Shard, ShardException> onShardFailed,
+      BiConsumer<Shard, ShardException> onReadDamaged) {
     this.eventLoop = eventLoop;
     this.engineFactory = engineFactory;
     this.onShardFailed = onShardFailed;
+    this.onReadDamaged = onReadDamaged;
     headGroup =
         new ApplyGroup(
             changeLog,
@@ -81,7 +87,7 @@ final class Applier {
             environment.createWorkerPool("store-catch-up", tuning.applyThreadCount()),
             false,
             this::finishCatchUpPass);
-    barriers = new BarrierTable(environment.getClock(), this::reportFailure);
+    barriers = new BarrierTable(environment.getClock(), this::reportReadFailure);
   }
 
   void attachShard(Shard shard) {
@@ -141,6 +147,20 @@ final class Applier {
     if (failure.getKind().requiresClose()) {
       eventLoop.execute(() -> detachFailedShard(shard, failure));
     }
+  }
+
+  /** A damaged block fails only the reads that need it, so the shard stays attached. */
+  private void reportReadFailure(Shard shard, ShardException failure) {
+    if (failure.getKind() != ShardException.Kind.DAMAGED) {
+      reportFailure(shard, failure);
+      return;
+    }
+    eventLoop.execute(
+        () -> {
+          if (shards.contains(shard)) {
+            onReadDamaged.accept(shard, failure);
+          }
+        });
   }
 
   /** Any thread may call it. */
@@ -276,7 +296,7 @@ final class Applier {
       }
     }
     publishedPosition = cursor.position();
-    replaceSnapshot(new StoreSnapshot(cursor, parts, this::reportFailure));
+    replaceSnapshot(new StoreSnapshot(cursor, parts, this::reportReadFailure));
     return true;
   }
 

@@ -1,6 +1,7 @@
 package io.turnstile.storage;
 
 import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.Environment;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardDirectories {
   private static final Logger logger = LoggerFactory.getLogger(ShardDirectories.class);
+
+  static final String SHARD_NAME_PATTERN = "shard-\\d+";
 
   private final FileContext context;
   private final Disk disk;
@@ -150,11 +153,15 @@ final class ShardDirectories {
   }
 
   private void removeDirectory(Path directory) {
-    Path deletedDirectory =
-        rootDirectory.resolve("deleted-" + context.environment().generateUuid());
+    Path deletedDirectory = allocateDeletedPath(context.environment(), rootDirectory);
     disk.rename(directory, deletedDirectory);
     disk.syncDirectory(rootDirectory);
     deleteInBackground(List.of(deletedDirectory));
+  }
+
+  /** Returns an unused path whose contents {@link #resumeDeletions} deletes. */
+  static Path allocateDeletedPath(Environment environment, Path rootDirectory) {
+    return rootDirectory.resolve("deleted-" + environment.generateUuid());
   }
 
   /** Continues the deletions that a restart interrupted. */

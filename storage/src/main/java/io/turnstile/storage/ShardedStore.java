@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,9 @@ public final class ShardedStore implements Store, AutoCloseable {
   private static final Duration MIN_REOPEN_INTERVAL = Duration.ofMinutes(1);
 
   private static final Duration LOST_SHARD_RETRY_INTERVAL = Duration.ofSeconds(5);
+
+  /** Every read of a damaged block fails, so their reports are at least this far apart. */
+  private static final Duration READ_DAMAGE_REPORT_INTERVAL = Duration.ofSeconds(5);
 
   private record OpenArguments(int shardCount, Listener listener) {}
 
@@ -88,6 +92,7 @@ public final class ShardedStore implements Store, AutoCloseable {
   private final List<Listener> damageListeners = new CopyOnWriteArrayList<>();
   private final Map<Integer, CompletableFuture<?>> lastOperationByShard = new TreeMap<>();
   private final Map<Integer, Long> reopenNanosByShard = new TreeMap<>();
+  private final Map<Integer, Long> readDamageNanosByShard = new TreeMap<>();
 
   /** The shards that are detached and still open. The first operation on one closes it. */
   private final Map<Integer, FailedShard> failedShards = new TreeMap<>();
@@ -126,7 +131,13 @@ public final class ShardedStore implements Store, AutoCloseable {
     tableFileChecker = new TableFileChecker(context);
     applier =
         new Applier(
-            environment, eventLoop, changeLog, engineFactory, tuning, this::closeFailedShard);
+            environment,
+            eventLoop,
+            changeLog,
+            engineFactory,
+            tuning,
+            this::closeFailedShard,
+            this::reportReadDamage);
     maintenance =
         new ShardMaintenance(context, eventLoop, applier, changeLog, this::reportScrubFailure);
   }
@@ -155,15 +166,94 @@ public final class ShardedStore implements Store, AutoCloseable {
           openArguments = new OpenArguments(shardCount, listener);
           var _ = changeLog.addListener(_ -> applier.schedulePass());
           maintenance.start(() -> isServing);
-          // Purging must wait until every shard has its own pin.
-          ChangeLog.Pin pin = changeLog.createPin(LogPosition.ZERO);
-          Set<Integer> absentIndexes = new TreeSet<>();
-          directories.resumeDeletions();
-          return runForEachShard(
-                  shardCount, index -> recoverShard(index, shouldVerify, absentIndexes::add))
-              .whenComplete((_, _) -> pin.cancel())
-              .thenApply(_ -> List.copyOf(absentIndexes));
+          return recoverShards(shouldVerify, CompletableFuture.allOf());
         });
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> reopenShards(Supplier<CompletableFuture<?>> whileClosed) {
+    return callOnEventLoop(
+        () -> {
+          CompletableFuture<Void> action =
+              runForEachShard(
+                      getOpenArguments().shardCount(), index -> removeShard(index, () -> {}))
+                  .thenCompose(_ -> CompletableFuture.allOf(whileClosed.get()));
+          return recoverShards(/* shouldVerify= */ false, action.exceptionally(_ -> null))
+              .thenCombine(action, (absentIndexes, _) -> absentIndexes);
+        });
+  }
+
+  /** Opens all shards after {@code precondition}, and returns the indexes of the absent ones. */
+  private CompletableFuture<List<Integer>> recoverShards(
+      boolean shouldVerify, CompletableFuture<Void> precondition) {
+    // Purging must wait until every shard has its own pin.
+    ChangeLog.Pin pin = changeLog.createPin(LogPosition.ZERO);
+    Set<Integer> absentIndexes = new TreeSet<>();
+    CompletableFuture<Void> start = precondition.thenRun(directories::resumeDeletions);
+    return runForEachShard(
+            getOpenArguments().shardCount(),
+            index ->
+                start.thenComposeAsync(
+                    _ -> recoverShard(index, shouldVerify, absentIndexes::add), eventLoop))
+        .whenComplete((_, _) -> pin.cancel())
+        .thenApply(_ -> List.copyOf(absentIndexes));
+  }
+
+  @Override
+  public CompletableFuture<Void> flushShards() {
+    return callOnEventLoop(
+        () ->
+            runForEachShard(
+                getOpenArguments().shardCount(),
+                index ->
+                    applier
+                        .waitForShard(index, LogPosition.ZERO)
+                        .thenAcceptAsync(this::flushShard, workers)));
+  }
+
+  private void flushShard(Shard shard) {
+    try {
+      shard.flush();
+    } catch (ShardException e) {
+      applier.reportFailure(shard, e);
+      throw e;
+    }
+  }
+
+  @Override
+  public SortedMap<Integer, ShardDigest> getShardDigests() {
+    SortedMap<Integer, ShardDigest> digests = new TreeMap<>();
+    for (Shard shard : applier.getShards()) {
+      ShardState state = shard.getState();
+      digests.put(state.shardIndex(), new ShardDigest(state.cursor(), state.digest()));
+    }
+    return digests;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> matchesDigest(int shardIndex, ShardDigest expected) {
+    return callOnEventLoop(() -> applier.waitForShard(shardIndex, expected.cursor().position()))
+        .thenApplyAsync(
+            shard -> {
+              ShardState state = shard.getState();
+              boolean isMatch =
+                  DigestReplay.areConsistent(
+                      changeLog,
+                      new ShardState(
+                          shardIndex, state.shardCount(), expected.cursor(), expected.digest()),
+                      state);
+              if (!isMatch) {
+                checkLogContains(expected.cursor());
+              }
+              return isMatch;
+            },
+            workers);
+  }
+
+  private void checkLogContains(Cursor cursor) {
+    if (!(changeLog.read(cursor, 0) instanceof ChangeLog.ReadResult.Batches)) {
+      throw new IllegalStateException("the change log does not contain cursor=" + cursor);
+    }
   }
 
   @Override
@@ -474,13 +564,7 @@ public final class ShardedStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<Optional<Long>> getShardDigest(int shardIndex, Cursor cursor) {
     return callOnEventLoop(() -> applier.waitForShard(shardIndex, cursor.position()))
-        .thenRunAsync(
-            () -> {
-              if (!(changeLog.read(cursor, 0) instanceof ChangeLog.ReadResult.Batches)) {
-                throw new IllegalStateException("the change log does not contain cursor=" + cursor);
-              }
-            },
-            workers)
+        .thenRunAsync(() -> checkLogContains(cursor), workers)
         .thenApplyAsync(_ -> applier.findShardDigest(shardIndex, cursor), eventLoop);
   }
 
@@ -746,6 +830,23 @@ public final class ShardedStore implements Store, AutoCloseable {
     damageCount.increment();
     logger.warn("shardIndex={} is lost: {}", shardIndex, reason);
     getOpenArguments().listener().onShardLost(shardIndex, reason);
+  }
+
+  private void reportReadDamage(Shard shard, ShardException failure) {
+    int shardIndex = shard.getIndex();
+    long nowNanos = environment.getClock().getMonotonicNanos();
+    Long previousNanos = readDamageNanosByShard.get(shardIndex);
+    if (previousNanos != null && nowNanos - previousNanos < READ_DAMAGE_REPORT_INTERVAL.toNanos()) {
+      return;
+    }
+    readDamageNanosByShard.put(shardIndex, nowNanos);
+    String reason = String.valueOf(failure.getMessage());
+    // The repair's operations follow this one, so they do not reuse the file.
+    var _ =
+        enqueueOperation(
+            shardIndex, () -> runOnWorker(() -> shard.getInventory().suspectCauses(failure)));
+    recordDamage(shardIndex, reason);
+    getOpenArguments().listener().onReadFailure(shardIndex, reason);
   }
 
   private void reportScrubFailure(int shardIndex, String reason) {

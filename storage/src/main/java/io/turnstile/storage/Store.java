@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A node's shards. Each open shard applies exactly the batches after its own cursor from the change
@@ -21,6 +23,11 @@ public interface Store {
      * continue from its cursor. {@link #acquireView} fails until the shard is installed again.
      */
     void onShardLost(int shardIndex, String reason);
+
+    /** A read has found a damaged block. The shard stays open, and only such reads fail. */
+    default void onReadFailure(int shardIndex, String reason) {
+      onShardLost(shardIndex, reason);
+    }
 
     /** Only for damage listeners: the scrub has found the damage, and will report it again. */
     default void onScrubFailure(int shardIndex, String reason) {
@@ -42,6 +49,9 @@ public interface Store {
 
   /** Every shard's running digest of its applied mutations, at a barrier. */
   record Digests(Cursor cursor, List<Long> shardDigests) {}
+
+  /** One shard's running digest at {@code cursor}, which need not be a barrier. */
+  record ShardDigest(Cursor cursor, long digest) {}
 
   /** Creates empty, durable shards at {@code cursor} for a new cluster, without opening them. */
   CompletableFuture<Void> createShards(int shardCount, Cursor cursor);
@@ -66,6 +76,25 @@ public interface Store {
    *     changed since; otherwise damage is found by a read or by the background scrub
    */
   CompletableFuture<List<Integer>> open(int shardCount, boolean shouldVerify, Listener listener);
+
+  /**
+   * Closes all shards without a flush, waits for {@code whileClosed}, and opens those that are then
+   * on disk, also if it has failed. No other operation on a shard runs in between. The result is as
+   * in {@link #open}, which must precede it.
+   */
+  CompletableFuture<List<Integer>> reopenShards(Supplier<CompletableFuture<?>> whileClosed);
+
+  /** Makes all that the shards have applied durable. Fails unless every shard is open. */
+  CompletableFuture<Void> flushShards();
+
+  /** Returns the present cursor and digest of each open shard, by shard index. */
+  SortedMap<Integer, ShardDigest> getShardDigests();
+
+  /**
+   * Waits until the shard has applied the cursor of {@code expected}, and returns whether it had
+   * that digest there. Fails if the shard is not open, or the change log lacks that cursor.
+   */
+  CompletableFuture<Boolean> matchesDigest(int shardIndex, ShardDigest expected);
 
   /**
    * Adds a listener for damaged files that the background scrub finds. The shard stays open, since

@@ -12,7 +12,6 @@ import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
-import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -319,13 +318,9 @@ final class FileReuseTest {
     flipBitSilently(findLargestTables(getShardDirectory()).getFirst());
     assertThatThrownBy(() -> joiner.checkContents(history)).isInstanceOf(ShardException.class);
     waitUntil(() -> joiner.lostShards.containsKey(0));
-    // The store makes no attempt during its LOST_SHARD_RETRY_INTERVAL.
-    long lossNanos = System.nanoTime();
-    waitUntil(() -> System.nanoTime() - lossNanos > Duration.ofSeconds(5).toNanos());
 
-    boolean isOpen = getResult(joiner.store.tryReopenShard(0));
-
-    KnownIssue.expectFailure(() -> assertThat(isOpen).isTrue());
+    assertThat(getResult(joiner.store.tryReopenShard(0))).isTrue();
+    assertThat(joiner.store.findShardCursor(0)).isPresent();
   }
 
   @Test

@@ -184,7 +184,20 @@ final class StoreFaultTest {
     assertThat(source.open()).isEmpty();
     assertThatThrownBy(() -> source.checkContents(history)).isInstanceOf(ShardException.class);
     waitUntil(() -> source.lostShards.containsKey(3));
-    assertThatThrownBy(source.store::acquireView).isInstanceOf(IllegalStateException.class);
+    // The shard stays open: only the keys of the damaged block fail, and they fail each time.
+    assertThatThrownBy(() -> source.checkContents(history)).isInstanceOf(ShardException.class);
+    int failedReadCount = 0;
+    try (ReadView view = source.store.acquireView()) {
+      for (Mutation row : rows) {
+        try {
+          assertThat(view.get(row.key())).isEqualTo(row.value());
+        } catch (ShardException e) {
+          assertThat(e.getKind()).isEqualTo(ShardException.Kind.DAMAGED);
+          failedReadCount++;
+        }
+      }
+    }
+    assertThat(failedReadCount).isBetween(1, rows.size() / 10);
   }
 
   @Test

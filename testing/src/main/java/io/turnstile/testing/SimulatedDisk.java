@@ -52,6 +52,7 @@ public final class SimulatedDisk implements Disk {
   private final Set<Path> pathsDamagedBelowCache = new HashSet<>();
   private final DirectoryTree tree;
   private Consumer<Operation> operationListener = _ -> {};
+  private Consumer<Path> removalListener = _ -> {};
   private BiPredicate<Operation, Path> errorCondition = (_, _) -> false;
   private long capacityBytes = UNLIMITED_BYTES;
   private long readBytes;
@@ -132,6 +133,16 @@ public final class SimulatedDisk implements Disk {
     getFile(path).corruptByte((int) offset, mask);
   }
 
+  /** Returns the same files, without injected errors, listeners or counted reads. */
+  public SimulatedDisk createInspectionView() {
+    return new SimulatedDisk(simulation, tree);
+  }
+
+  /** Sets what runs just before a path is deleted or renamed. */
+  public void setRemovalListener(Consumer<Path> listener) {
+    removalListener = listener;
+  }
+
   void setOperationListener(Consumer<Operation> listener) {
     operationListener = listener;
   }
@@ -206,6 +217,7 @@ public final class SimulatedDisk implements Disk {
     listDirectory(path).forEach(this::deleteRecursively);
     if (tree.findInode(path) != null) {
       beginOperation(Operation.CHANGE_DIRECTORY, path);
+      removalListener.accept(path);
       tree.applyOperation(new Assignment(getEntry(path), null));
     }
   }
@@ -217,6 +229,7 @@ public final class SimulatedDisk implements Disk {
       throw new UncheckedIOException(new DirectoryNotEmptyException(target.toString()));
     }
     Inode inode = getInode(source, Inode.class);
+    removalListener.accept(source);
     tree.applyOperation(
         new Assignment(getEntry(source), null), new Assignment(getEntry(target), inode));
   }

@@ -1,7 +1,6 @@
 package io.turnstile.consensus.core;
 
 import io.turnstile.log.Batch;
-import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
@@ -64,12 +63,6 @@ public final class ConsensusProtocol {
   public static final RpcMethod<TermRequest, TermResponse> GET_TERM =
       RpcMethod.of(
           "consensus.getTerm", TrafficClass.READ_INDEX, TermRequest.class, TermResponse.class);
-
-  public static final RpcMethod<SkipRequest, SkipResponse> SKIP =
-      RpcMethod.of("consensus.skip", TrafficClass.CONTROL, SkipRequest.class, SkipResponse.class);
-  public static final RpcMethod<DiskRequest, DiskResponse> CHECK_DISK =
-      RpcMethod.of(
-          "consensus.checkDisk", TrafficClass.CONTROL, DiskRequest.class, DiskResponse.class);
 
   public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       RpcMethod.of("consensus.probe", TrafficClass.COMMIT, ProbeRequest.class, ProbeResponse.class);
@@ -319,21 +312,6 @@ public final class ConsensusProtocol {
 
   /** {@code refusal} is the evidence against the operator's word. */
   public record ConfirmResponse(Optional<String> refusal) {}
-
-  /** Asks the leader whether a voter that is committed through {@code position} must skip ahead. */
-  public record SkipRequest(int targetNodeId, int voterNodeId, LogPosition position)
-      implements Request {}
-
-  /**
-   * {@code point} is present if the leader is stalled, has purged the voter's next batch, and can
-   * demote the voter afterwards. A voter without data must not remain in a majority.
-   */
-  public record SkipResponse(Optional<CommitPoint> point) {}
-
-  /** Asks whether a replica's disk would take batches, whatever the state of its recovery gate. */
-  public record DiskRequest(int targetNodeId) implements Request {}
-
-  public record DiskResponse(boolean canAppend) {}
 
   /** Makes the target the only voter in {@code term}, with its log through {@code keptPosition}. */
   public record RecoverRequest(

@@ -157,21 +157,6 @@ public final class Leader {
     return voters;
   }
 
-  /**
-   * Returns whether a majority of the voters other than {@code nodeId} answers and {@code
-   * canAppend}.
-   */
-  public boolean hasAnsweringMajorityWithout(int nodeId, IntPredicate canAppend) {
-    return Quorums.hasMajority(
-        voters.stream().filter(voter -> voter.nodeId() != nodeId).toList(),
-        other ->
-            other == node.getNodeId()
-                || (canAppend.test(other)
-                    && !node.hasElapsed(
-                        Objects.requireNonNull(replicators.get(other)).getLastResponseTick(),
-                        node.getTuning().election())));
-  }
-
   public List<Voter> getCommittedVoters() {
     return committedVoters;
   }

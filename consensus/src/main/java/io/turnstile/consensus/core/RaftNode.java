@@ -8,7 +8,6 @@ import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
-import io.turnstile.log.CommitPoint;
 import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -293,20 +292,22 @@ public final class RaftNode {
   }
 
   /**
-   * Replaces a log that lacks {@code point} by one that starts there: Raft's InstallSnapshot,
-   * without the data. Each discarded entry precedes that point or can never commit, so the gate
-   * stays as it is. Blocks, so that no vote is granted while the log is empty.
+   * Raft's InstallSnapshot. Runs {@code replaceLog}, unless the log no longer ends at {@code
+   * expectedEnd}, and returns whether it did. The new log ends at a committed entry that the old
+   * one lacks, and the shards have applied it. So each discarded entry precedes that one or can
+   * never commit, and the term, the vote and the gate stay as they are. Blocks, so that the node
+   * answers no request while it has no log.
    */
-  public void skipLogTo(CommitPoint point) {
-    Cursor cursor = point.cursor();
-    if (checkLog().committed().position().isBefore(cursor.position()) && !log.contains(cursor)) {
-      logger.warn(
-          "Skipping to position={}, because no commit is possible without this voter",
-          cursor.position());
-      follower.refusePendingAppends(new AppendResponse.Unavailable());
-      log.skipTo(point);
-      logResetCount = log.getState().resetCount();
+  public boolean installLog(Cursor expectedEnd, Runnable replaceLog) {
+    if (!checkLog().last().equals(expectedEnd)) {
+      return false;
     }
+    stepDown("the change log is being replaced");
+    election.cancelAttempt();
+    follower.refusePendingAppends(new AppendResponse.Unavailable());
+    replaceLog.run();
+    logResetCount = log.getState().resetCount();
+    return true;
   }
 
   /**

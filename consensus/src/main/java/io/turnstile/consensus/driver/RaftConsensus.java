@@ -7,8 +7,6 @@ import io.turnstile.consensus.core.ConsensusProtocol.PingRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.RecoverRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.Request;
-import io.turnstile.consensus.core.ConsensusProtocol.SkipRequest;
-import io.turnstile.consensus.core.ConsensusProtocol.SkipResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
@@ -34,14 +32,13 @@ import io.turnstile.consensus.voters.LatencyProber;
 import io.turnstile.consensus.voters.LeaderSelector;
 import io.turnstile.consensus.voters.VoterManager;
 import io.turnstile.log.Batch;
-import io.turnstile.log.CommitPoint;
 import io.turnstile.log.ConsensusLog;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
-import io.turnstile.log.VoterEligibility;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
@@ -51,14 +48,11 @@ import io.turnstile.transport.RpcMethod.Empty;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -301,61 +295,16 @@ public final class RaftConsensus implements Consensus {
             loop);
   }
 
-  /**
-   * Asks the leader where this voter's log must continue, if the leader has purged its next batch
-   * and cannot commit without it. Completes with empty otherwise, and after any failure.
-   */
-  public CompletableFuture<Optional<CommitPoint>> findSkipPoint() {
-    var result = new CompletableFuture<Optional<CommitPoint>>();
-    loop.execute(
-        () -> {
-          RaftNode node = getParts().node();
-          Member leader = findMember(node.getLeaderMonitor().getLeaderNodeId()).orElse(null);
-          if (leader == null || !node.getLeaderMonitor().hasContactWithin(ACTIVITY_TIMEOUT)) {
-            result.complete(Optional.empty());
-            return;
-          }
-          node.getIo()
-              .send(
-                  Voter.of(leader),
-                  ConsensusProtocol.SKIP,
-                  new SkipRequest(
-                      leader.nodeId(), node.getNodeId(), log.getState().committed().position()),
-                  ConsensusTuning.RPC,
-                  response -> result.complete(response.point()),
-                  _ -> result.complete(Optional.empty()));
-        });
-    return result;
+  /** See {@link RaftNode#installLog}. Requires that no tail and no shard follows the log. */
+  public CompletableFuture<Boolean> installLog(Cursor expectedEnd, Runnable replaceLog) {
+    return CompletableFuture.supplyAsync(
+        () -> getParts().node().installLog(expectedEnd, replaceLog), loop);
   }
 
-  /** Lists the verified shards on another leader's disk. Completes with none after any failure. */
-  public CompletableFuture<List<Integer>> listLeaderShards() {
-    var result = new CompletableFuture<List<Integer>>();
-    loop.execute(
-        () -> {
-          RaftNode node = getParts().node();
-          Member leader = findMember(node.getLeaderMonitor().getLeaderNodeId()).orElse(null);
-          if (leader == null
-              || leader.nodeId() == node.getNodeId()
-              || !node.getLeaderMonitor().hasContactWithin(ACTIVITY_TIMEOUT)) {
-            result.complete(List.of());
-            return;
-          }
-          node.getIo()
-              .send(
-                  Voter.of(leader),
-                  ConsensusProtocol.LIST_SHARDS,
-                  new ConsensusProtocol.ShardsRequest(leader.nodeId()),
-                  ConsensusTuning.RPC,
-                  response -> result.complete(response.shardIndexes()),
-                  _ -> result.complete(List.of()));
-        });
-    return result;
-  }
-
-  /** See {@link RaftNode#skipLogTo}. Requires that no tail and no shard follows the log. */
-  public CompletableFuture<Void> skipLogTo(CommitPoint point) {
-    return CompletableFuture.runAsync(() -> getParts().node().skipLogTo(point), loop);
+  /** Completes with whether this node leads, even if it cannot commit. */
+  public CompletableFuture<Boolean> isElected() {
+    return CompletableFuture.supplyAsync(
+        () -> parts != null && getParts().node().getLeader().isPresent(), loop);
   }
 
   /**
@@ -498,13 +447,6 @@ public final class RaftConsensus implements Consensus {
             node.getLeader()
                 .map(leader -> leader.commitFence().thenApply(FenceResponse::new))
                 .orElseGet(RaftConsensus::failAsFollower));
-    registerHandler(ConsensusProtocol.SKIP, request -> handleSkip(node, request));
-    registerHandler(
-        ConsensusProtocol.CHECK_DISK,
-        _ ->
-            CompletableFuture.completedFuture(
-                new ConsensusProtocol.DiskResponse(
-                    node.findDiskProblem().or(log::findAppendPause).isEmpty())));
     network.register(
         ConsensusProtocol.VERIFY_LOG, loop, new LogVerifier(environment, network, log)::verifyLog);
     registerHandler(
@@ -564,161 +506,6 @@ public final class RaftConsensus implements Consensus {
     return getParts().node().findVoteProblem().isPresent()
         ? CompletableFuture.completedFuture(response)
         : delayUntilVoteIsSaved(response).exceptionally(_ -> response);
-  }
-
-  private CompletableFuture<SkipResponse> handleSkip(RaftNode node, SkipRequest request) {
-    if (!isSkipRequired(node, request)) {
-      return CompletableFuture.completedFuture(new SkipResponse(Optional.empty()));
-    }
-    CompletableFuture<Boolean> demotionCheck =
-        probeOtherVoters(node, request.voterNodeId())
-            .thenCompose(
-                hasMajority ->
-                    hasMajority
-                        ? CompletableFuture.completedFuture(true)
-                        : probeReplacements(node));
-    return demotionCheck.thenApply(
-        canDemote ->
-            new SkipResponse(
-                canDemote && isSkipRequired(node, request)
-                    ? Optional.of(log.getCommitPoint())
-                    : Optional.empty()));
-  }
-
-  /**
-   * Completes with whether the voters other than {@code skippingNodeId} have a majority that takes
-   * batches. A voter whose appends are paused still answers heartbeats.
-   */
-  private static CompletableFuture<Boolean> probeOtherVoters(RaftNode node, int skippingNodeId) {
-    Leader leader = node.getLeader().orElseThrow();
-    var result = new CompletableFuture<Boolean>();
-    Map<Integer, Boolean> canAppendByNodeId = new HashMap<>();
-    Runnable completeIfDecided =
-        () -> {
-          if (leader.hasAnsweringMajorityWithout(
-              skippingNodeId, nodeId -> canAppendByNodeId.getOrDefault(nodeId, false))) {
-            result.complete(true);
-          } else if (!leader.hasAnsweringMajorityWithout(
-              skippingNodeId, nodeId -> canAppendByNodeId.getOrDefault(nodeId, true))) {
-            result.complete(false);
-          }
-        };
-    completeIfDecided.run();
-    for (Voter voter : leader.getVoters()) {
-      if (!result.isDone()
-          && voter.nodeId() != skippingNodeId
-          && voter.nodeId() != node.getNodeId()) {
-        Consumer<Boolean> recordAnswer =
-            canAppend -> {
-              canAppendByNodeId.put(voter.nodeId(), canAppend);
-              completeIfDecided.run();
-            };
-        node.getIo()
-            .send(
-                voter,
-                ConsensusProtocol.CHECK_DISK,
-                new ConsensusProtocol.DiskRequest(voter.nodeId()),
-                ConsensusTuning.RPC,
-                response -> recordAnswer.accept(response.canAppend()),
-                _ -> recordAnswer.accept(false));
-      }
-    }
-    return result;
-  }
-
-  private boolean isSkipRequired(RaftNode node, SkipRequest request) {
-    return node.getLeader().filter(Leader::isStalled).isPresent() && isPurged(request.position());
-  }
-
-  private boolean isPurged(LogPosition position) {
-    return log.getOfferedBounds()
-        .filter(bounds -> position.isBefore(bounds.start().position()))
-        .isPresent();
-  }
-
-  /**
-   * Completes with whether a replica that can become a voter answers now. The view is no evidence,
-   * because a stalled leader cannot commit a replica's failure or withdrawal.
-   */
-  private CompletableFuture<Boolean> probeReplacements(RaftNode node) {
-    List<Member> candidates =
-        membershipView.getCommittedMembership().stream()
-            .flatMap(
-                view ->
-                    view.members().stream()
-                        .filter(
-                            member ->
-                                !member.isVoter() && VoterEligibility.isCandidate(view, member)))
-            .toList();
-    var result = new CompletableFuture<Boolean>();
-    CompletableFuture<?>[] probes =
-        candidates.stream()
-            .map(
-                member ->
-                    probeReplacement(node, member)
-                        .thenAccept(
-                            canReplace -> {
-                              if (canReplace) {
-                                result.complete(true);
-                              }
-                            }))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(probes).thenRun(() -> result.complete(false));
-    return result;
-  }
-
-  /**
-   * Requires a log that this one continues, a writable disk and every shard. It does not require
-   * that {@code member} serves, because a restarted node serves only after a commit.
-   */
-  private CompletableFuture<Boolean> probeReplacement(RaftNode node, Member member) {
-    int shardCount = membershipView.getCommittedMembership().orElseThrow().shardCount();
-    CompletableFuture<Boolean> logCheck =
-        checkResponse(
-            node,
-            member,
-            ConsensusProtocol.POLL,
-            new ConsensusProtocol.PollRequest(member.nodeId(), /* minimumTerm= */ 0),
-            response ->
-                response.state().filter(state -> !isPurged(state.committedPosition())).isPresent());
-    CompletableFuture<Boolean> diskCheck =
-        checkResponse(
-            node,
-            member,
-            ConsensusProtocol.CHECK_DISK,
-            new ConsensusProtocol.DiskRequest(member.nodeId()),
-            ConsensusProtocol.DiskResponse::canAppend);
-    CompletableFuture<Boolean> shardCheck =
-        checkResponse(
-            node,
-            member,
-            ConsensusProtocol.LIST_SHARDS,
-            new ConsensusProtocol.ShardsRequest(member.nodeId()),
-            response -> response.shardIndexes().size() == shardCount);
-    return logCheck
-        .thenCombine(diskCheck, Boolean::logicalAnd)
-        .thenCombine(shardCheck, Boolean::logicalAnd);
-  }
-
-  /**
-   * Completes on the event loop with whether {@code member} answers and meets {@code condition}.
-   */
-  private static <RequestT extends Request, ResponseT> CompletableFuture<Boolean> checkResponse(
-      RaftNode node,
-      Member member,
-      RpcMethod<RequestT, ResponseT> method,
-      RequestT request,
-      Predicate<ResponseT> condition) {
-    var result = new CompletableFuture<Boolean>();
-    node.getIo()
-        .send(
-            Voter.of(member),
-            method,
-            request,
-            ConsensusTuning.RPC,
-            response -> result.complete(condition.test(response)),
-            _ -> result.complete(false));
-    return result;
   }
 
   private CompletableFuture<Empty> handleRecover(RaftNode node, RecoverRequest request) {
@@ -823,7 +610,7 @@ public final class RaftConsensus implements Consensus {
       } else if (node.getLeader().filter(Leader::isStalled).isPresent()) {
         waitReason =
             Optional.of(
-                "no majority of voters=%s can continue this leader's log; restart the missing voters, or run `turnstile recover` if they are lost"
+                "no majority of voters=%s can continue this leader's log; writes resume when a voter that is behind the log retention has copied the data. Otherwise restart the missing voters, or run `turnstile recover` if they are lost"
                     .formatted(voterNodeIds));
       } else if (!node.getLeaderMonitor().hasContactWithin(tuning.election())) {
         waitReason =

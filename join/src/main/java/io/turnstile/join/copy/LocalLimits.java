@@ -6,6 +6,7 @@ import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.CopyProgress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
@@ -22,6 +23,9 @@ final class LocalLimits {
 
   private final CopyContext context;
 
+  /** The live generation, if the copy fills its successor. */
+  private final Optional<CopyContext> predecessor;
+
   /** The size of each absent shard's old files, which its copy either reuses or deletes. */
   private final Map<Integer, Long> oldFileBytes = new TreeMap<>();
 
@@ -32,14 +36,13 @@ final class LocalLimits {
   private OptionalLong shortageStartNanos = OptionalLong.empty();
 
   private boolean isBlockedByLog;
-  private boolean isBlockedByOldShards;
-  private boolean needsSpaceOfLog;
 
   /** From a lasting shortage until all copies have ended, only one replacement is admitted. */
   private boolean areRepairsSerial;
 
-  LocalLimits(CopyContext context) {
+  LocalLimits(CopyContext context, Optional<CopyContext> predecessor) {
     this.context = context;
+    this.predecessor = predecessor;
   }
 
   /** {@code sizeBytes} is zero once the shard's download has accounted for its old files. */
@@ -83,19 +86,31 @@ final class LocalLimits {
     replacementBytes.remove(shardIndex);
   }
 
-  /**
-   * Returns true once for each {@link #MIN_SPACE_SHORTAGE_DURATION} that the copy lacks disk space.
-   */
-  boolean pollSpaceShortage() {
-    boolean hasLasted =
-        shortageStartNanos.isPresent()
-            && context
-                .transfer()
-                .hasElapsed(MIN_SPACE_SHORTAGE_DURATION, shortageStartNanos.getAsLong());
-    if (hasLasted) {
-      shortageStartNanos = OptionalLong.empty();
+  /** Returns whether the copy has lacked disk space for {@link #MIN_SPACE_SHORTAGE_DURATION}. */
+  boolean hasLastingShortage() {
+    return shortageStartNanos.isPresent()
+        && context
+            .transfer()
+            .hasElapsed(MIN_SPACE_SHORTAGE_DURATION, shortageStartNanos.getAsLong());
+  }
+
+  /** Publishes that the copy waits for disk space, until the next check that finds enough. */
+  void reportShortage(String reason) {
+    if (shortageStartNanos.isEmpty()) {
+      shortageStartNanos = OptionalLong.of(context.transfer().getNowNanos());
     }
-    return hasLasted;
+    boolean keepsOldData =
+        !replacementBytes.isEmpty()
+            || predecessor.filter(live -> !live.store().getShardDigests().isEmpty()).isPresent();
+    context
+        .transfer()
+        .progress()
+        .setWaitReason(
+            CopyLimit.DISK_SPACE,
+            keepsOldData
+                ? reason
+                    + "; the old data stays until its copy is complete, so add disk space, or delete that data now with `turnstile node discard-old-data`"
+                : reason);
   }
 
   /** Returns whether the copy can continue, and updates the reason in the node's status. */
@@ -106,26 +121,20 @@ final class LocalLimits {
     long reservedBytes = CopyContext.computeReservedBytes(summary.totalBytes());
     long requiredBytes = Math.max(0, missingBytes) + reservedBytes;
     long freeBytes = context.getFreeBytes();
-    boolean hasSpace = context.hasDiskSpace(requiredBytes);
+    boolean hasSpace =
+        context.hasDiskSpace(requiredBytes)
+            || predecessor.filter(live -> live.hasDiskSpace(requiredBytes)).isPresent();
     long logBytes =
         hasSpace ? 0 : context.changeLog().getSegmentBytesThrough(new LogPosition(Long.MAX_VALUE));
     isBlockedByLog = !hasSpace && freeBytes + logBytes >= requiredBytes;
-    long freeBytesAfterDiscard = hasSpace ? freeBytes : freeBytes + sumValues(replacementBytes);
-    isBlockedByOldShards = !hasSpace && freeBytesAfterDiscard + logBytes >= requiredBytes;
-    needsSpaceOfLog = isBlockedByOldShards && freeBytesAfterDiscard < requiredBytes;
     if (hasSpace) {
       shortageStartNanos = OptionalLong.empty();
-    } else if (shortageStartNanos.isEmpty()) {
-      shortageStartNanos = OptionalLong.of(context.transfer().getNowNanos());
-    }
-    if (!hasSpace) {
-      progress.setWaitReason(
-          CopyLimit.DISK_SPACE,
+      progress.clearWaitReason(CopyLimit.DISK_SPACE);
+    } else {
+      reportShortage(
           ("the disk of dataDirectory=%s has freeBytes=%d, but the rest of the copy needs"
                   + " requiredBytes=%d, including reservedBytes=%d for the log and compaction")
               .formatted(context.dataDirectory(), freeBytes, requiredBytes, reservedBytes));
-    } else {
-      progress.clearWaitReason(CopyLimit.DISK_SPACE);
     }
     long freeDescriptorCount = context.transfer().getDisk().getFreeDescriptorCount();
     if (freeDescriptorCount < MIN_FREE_DESCRIPTOR_COUNT) {
@@ -142,16 +151,6 @@ final class LocalLimits {
   /** Returns whether the last check lacked space, and would not have without the pinned log. */
   boolean isBlockedByLog() {
     return isBlockedByLog;
-  }
-
-  /** Like {@link #isBlockedByLog}, but also counts the old shards of the admitted replacements. */
-  boolean isBlockedByOldShards() {
-    return isBlockedByOldShards;
-  }
-
-  /** Returns whether {@link #isBlockedByOldShards} holds only because it counts the log. */
-  boolean needsSpaceOfLog() {
-    return needsSpaceOfLog;
   }
 
   boolean areRepairsSerial() {

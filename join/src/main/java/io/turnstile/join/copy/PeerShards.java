@@ -4,11 +4,10 @@ import io.turnstile.join.copy.ShardVerification.Status;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
-import io.turnstile.log.Membership;
-import io.turnstile.log.PeerPositions;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
+import io.turnstile.storage.Store.ShardDigest;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
@@ -30,6 +29,8 @@ public final class PeerShards {
   public interface LocalShards {
     int getNodeId();
 
+    boolean isServing();
+
     /** Returns whether the store has been opened, and the change log is being continued. */
     boolean isFollowingLog();
 
@@ -40,14 +41,16 @@ public final class PeerShards {
   /**
    * One member's copy of a shard.
    *
-   * @param isCurrent whether it is intact, and has applied the cursor of the query
+   * @param isServing whether the member serves now, which its entry in the view can contradict
+   * @param latestDigest present if the copy is intact, and has applied the cursor of the query
    * @param digest its digest at that cursor, if that is a barrier
    * @param durablePosition the member's log survives power loss through here
    */
   public record ShardReport(
       int nodeId,
+      boolean isServing,
       Status status,
-      boolean isCurrent,
+      Optional<ShardDigest> latestDigest,
       Optional<Long> digest,
       LogPosition durablePosition) {}
 
@@ -91,44 +94,41 @@ public final class PeerShards {
   }
 
   /**
-   * Fails unless {@link #findTrustedCopies} has a copy of each of {@code shardIndexes}. Does not
-   * wait for further answers once one member has verified copies of all.
+   * Returns, by shard index, the digest of a trusted copy at or after {@code cursor}, and fails if
+   * a shard has none. Needs no commit, and does not wait for further answers once one member has
+   * verified copies of all.
    */
-  public CompletableFuture<?> checkTrustedCopiesExist(List<Integer> shardIndexes, Cursor cursor) {
-    var result = new CompletableFuture<Boolean>();
+  public CompletableFuture<List<ShardDigest>> fetchTrustedDigests(Cursor cursor) {
+    int shardCount = node.membershipView().getMembership().orElseThrow().shardCount();
+    var result = new CompletableFuture<List<ShardReport>>();
     loop.onCompletion(
         findTrustedCopies(
-            shardIndexes,
+            IntStream.range(0, shardCount).boxed().toList(),
             cursor,
             answer -> {
               if (selectTrustedCopies(answer.reports(), /* haveAllAnswered= */ false).size()
-                  == shardIndexes.size()) {
-                result.complete(true);
+                  == shardCount) {
+                result.complete(answer.reports());
               }
             }),
-        copies -> result.complete(copies.stream().noneMatch(List::isEmpty)),
+        copies -> result.complete(copies.stream().flatMap(all -> all.stream().limit(1)).toList()),
         result::completeExceptionally);
-    return result.thenAccept(
-        hasCopies -> {
-          if (!hasCopies) {
+    return result.thenApply(
+        reports -> {
+          if (reports.size() < shardCount) {
             throw new IllegalStateException(
                 "the other members lack a copy of some shard at position=" + cursor.position());
           }
+          return reports.stream().map(report -> report.latestDigest().orElseThrow()).toList();
         });
   }
 
   /**
-   * Returns the durable positions, up to {@code cursor}, of the other members that have trusted
-   * copies of all shards at {@code cursor}. A voter's quorum is as many of them as form a majority
-   * of the voters, and at least two. No commit depends on another node's log, so its quorum is one.
+   * Returns the highest durable position, up to {@code cursor}, of the other members that have
+   * trusted copies of all shards at {@code cursor}.
    */
-  public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
-    Membership membership = node.membershipView().getMembership().orElseThrow();
-    int shardCount = membership.shardCount();
-    List<Integer> voterIds =
-        membership.members().stream().filter(Member::isVoter).map(Member::nodeId).toList();
-    int quorumSize =
-        voterIds.contains(localShards.getNodeId()) ? Math.max(2, voterIds.size() / 2 + 1) : 1;
+  public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
+    int shardCount = node.membershipView().getMembership().orElseThrow().shardCount();
     return findTrustedCopies(IntStream.range(0, shardCount).boxed().toList(), cursor)
         .thenApply(
             copies ->
@@ -138,20 +138,9 @@ public final class PeerShards {
                     .values()
                     .stream()
                     .filter(reports -> reports.size() == shardCount)
-                    .map(
-                        reports ->
-                            LogPosition.min(
-                                cursor.position(), reports.getFirst().durablePosition()))
-                    .sorted(Comparator.reverseOrder())
-                    .toList())
-        .thenApply(
-            positions -> {
-              LogPosition quorumPosition =
-                  positions.size() < quorumSize ? LogPosition.ZERO : positions.get(quorumSize - 1);
-              return positions.stream()
-                  .findFirst()
-                  .map(highest -> new PeerPositions(highest, quorumPosition));
-            });
+                    .map(reports -> reports.getFirst().durablePosition())
+                    .max(Comparator.naturalOrder())
+                    .map(position -> LogPosition.min(position, cursor.position())));
   }
 
   private CompletableFuture<List<List<ShardReport>>> findTrustedCopies(
@@ -201,7 +190,7 @@ public final class PeerShards {
             ? Status.UNKNOWN
             : Status.VERIFIED;
     return reports.stream()
-        .filter(report -> report.isCurrent() && report.status() == trustedStatus)
+        .filter(report -> report.latestDigest().isPresent() && report.status() == trustedStatus)
         .toList();
   }
 
@@ -226,14 +215,22 @@ public final class PeerShards {
   private CompletableFuture<ShardReport> describeShard(int shardIndex, Cursor cursor) {
     int nodeId = localShards.getNodeId();
     Status status = verification.getStatus(shardIndex);
-    var unusableCopy = new ShardReport(nodeId, status, false, Optional.empty(), LogPosition.ZERO);
+    boolean isServing = localShards.isServing();
+    var unusableCopy =
+        new ShardReport(
+            nodeId, isServing, status, Optional.empty(), Optional.empty(), LogPosition.ZERO);
     return canOfferShard(shardIndex)
         ? node.store()
             .getShardDigest(shardIndex, cursor)
             .thenApply(
                 digest ->
                     new ShardReport(
-                        nodeId, status, true, digest, node.changeLog().getDurablePosition()))
+                        nodeId,
+                        isServing,
+                        status,
+                        Optional.ofNullable(node.store().getShardDigests().get(shardIndex)),
+                        digest,
+                        node.changeLog().getDurablePosition()))
             .exceptionally(_ -> unusableCopy)
         : CompletableFuture.completedFuture(unusableCopy);
   }

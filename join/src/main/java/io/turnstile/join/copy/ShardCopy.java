@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * downloads the rest, and installs it. A local error repeats a step and discards nothing. If the
  * snapshot cannot be finished, the copy starts again with another, and keeps the complete files.
  *
- * <p>A repair keeps the old shard until the installation, and returns to it if no source delivers.
+ * <p>A trusted old shard stays until the installation, whatever the disk space; {@link
+ * ShardReopener} can end the copy with it.
  */
 final class ShardCopy {
   /** What the copies of all shards share. */
@@ -48,10 +49,13 @@ final class ShardCopy {
       ChunkScheduler scheduler,
       ChunkRelay relay,
       FileReuse reuse,
-      ShardVerification verification,
+      IncomingDirectory incoming,
+      ShardTrust trust,
       LocalLimits localLimits) {}
 
   private enum State {
+    /** The copies beside other old shards need the free disk space. */
+    AWAITING_ADMISSION,
     /** Opens a snapshot, and finds the local files. */
     PREPARING,
     DOWNLOADING,
@@ -69,7 +73,7 @@ final class ShardCopy {
   private static final Duration SOURCE_REPORT_DELAY = Duration.ofSeconds(5);
 
   /** A copy is preferred to the old files, so one failed call to a source does not revive them. */
-  private static final Duration MIN_SOURCE_SEARCH_DURATION = Duration.ofSeconds(5);
+  static final Duration MIN_SOURCE_SEARCH_DURATION = Duration.ofSeconds(5);
 
   /** After this many snapshots that their sources did not deliver, the old shard is tried. */
   private static final int MAX_SOURCE_FAILURE_COUNT = 3;
@@ -83,7 +87,6 @@ final class ShardCopy {
   private final int shardIndex;
   private final Runnable onInstalled;
   private final StepRunner steps;
-  private final long createdNanos;
 
   /** Keeps the log that continues from the snapshot, or from any snapshot that may be offered. */
   private final ChangeLog.Pin pin;
@@ -99,19 +102,18 @@ final class ShardCopy {
   /** The next snapshot must not be older, because the log before it is no longer pinned. */
   private LogPosition minimumPosition = LogPosition.ZERO;
 
-  private long oldFileBytes;
+  /** The size of the old shard and its spare files when the copy began. */
+  private final long oldFileBytes;
+
   private int installationFailureCount;
   private int sourceFailureCount;
-  private boolean wasInstalled;
+
+  /** Since when no search has found a source; empty until one fails, and after one succeeds. */
+  private OptionalLong noSourceSinceNanos = OptionalLong.empty();
 
   /** Whether the store kept the old shard when it last linked files. */
   private boolean hasOldShard;
 
-  private boolean needsSpaceOfOldShard;
-  private boolean isAwaitingAdmission;
-  private boolean isReopeningRequested;
-  private boolean hasTriedRequestedReopening;
-  private boolean wasLostSinceReopening;
   private boolean isCancelled;
   private State state = State.PREPARING;
 
@@ -121,7 +123,6 @@ final class ShardCopy {
     this.onInstalled = onInstalled;
     context = services.context();
     transfer = context.transfer();
-    createdNanos = transfer.getNowNanos();
     oldFileBytes = services.localLimits().getOldFileBytes(shardIndex);
     steps = new StepRunner(transfer.loop(), _ -> false);
     pin = context.changeLog().createPin(getLogStart().position());
@@ -132,144 +133,68 @@ final class ShardCopy {
     steps.runStep(
         "open a snapshot of shardIndex=" + shardIndex,
         () -> {
-          isAwaitingAdmission = false;
-          if (isReopeningRequested && !hasTriedRequestedReopening && shouldKeepOldShard()) {
-            return reopenIfIntact();
-          }
           if ((oldFileBytes > 0 || services.localLimits().areRepairsSerial())
-              && shouldKeepOldShard()
+              && services.trust().isTrusted(shardIndex)
               && !services.localLimits().tryAddReplacement(shardIndex, oldFileBytes)) {
-            isAwaitingAdmission = true;
-            // The admitted copy never ends if it has no source and its old shard is damaged.
-            return services
-                .sources()
-                .findAvailableSource(shardIndex)
-                .<Optional<SnapshotManifest>>thenApply(
-                    _ -> {
-                      throw new IllegalStateException(
-                          "the copies of other shards need the free disk space");
-                    })
-                .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop());
+            state = State.AWAITING_ADMISSION;
+            return CompletableFuture.failedFuture(
+                new IllegalStateException("the copies of other shards need the free disk space"));
           }
+          state = State.PREPARING;
           return openSnapshot()
-              .thenApply(Optional::of)
-              .exceptionallyComposeAsync(this::reopenIfNoSource, transfer.loop())
-              .whenComplete((_, failure) -> reportOpenResult(startNanos, failure));
+              .whenCompleteAsync(
+                  (_, failure) -> recordOpenResult(startNanos, failure), transfer.loop());
         },
-        manifest -> manifest.ifPresentOrElse(this::createSnapshot, this::finishReopening));
+        this::createSnapshot);
   }
 
-  /** Returns whether the copy has ended with a new shard, instead of the old one. */
-  boolean wasInstalled() {
-    return wasInstalled;
+  /** Returns whether no node has offered the shard for a while, or several have not delivered. */
+  boolean lacksSource() {
+    return sourceFailureCount >= MAX_SOURCE_FAILURE_COUNT
+        || (noSourceSinceNanos.isPresent()
+            && transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, noSourceSinceNanos.getAsLong()));
+  }
+
+  long getOldFileBytes() {
+    return oldFileBytes;
+  }
+
+  boolean isAwaitingAdmission() {
+    return state == State.AWAITING_ADMISSION;
   }
 
   boolean isDownloadingBesideOldShard() {
     return hasOldShard && state == State.DOWNLOADING;
   }
 
-  /** Includes an attempt to reopen the old shard. */
   boolean isInstalling() {
-    return state == State.INSTALLING;
+    return state == State.INSTALLING || state == State.LOST_WHILE_INSTALLING;
   }
 
   /** Deletes the download, and waits for a new admission. */
   void suspendDownload() {
-    Download suspended = Objects.requireNonNull(download);
-    stopDownload();
-    snapshot = null;
-    transfer.deleteDirectory(suspended.getSnapshot().getDirectory());
-    resetProgress(suspended.getManifest());
+    resetProgress(Objects.requireNonNull(download).getManifest());
+    deleteDownload();
     services.localLimits().setOldFileBytes(shardIndex, oldFileBytes);
     services.localLimits().removeReplacement(shardIndex);
     restart("the copy of another shard needs the disk space of its download");
   }
 
-  /**
-   * Makes the copy try once to end with its closed old shard. Returns whether this call has caused
-   * such an attempt.
-   */
-  boolean requestReopening() {
-    if (hasTriedRequestedReopening || !shouldKeepOldShard() || isOldShardOpen()) {
-      return false;
-    }
-    boolean isFirstRequest = !isReopeningRequested;
-    isReopeningRequested = true;
-    if (isDownloadingBesideOldShard()) {
-      restart("its copy lacks disk space, so its old files are checked first");
-      return true;
-    }
-    return isFirstRequest && state == State.PREPARING;
-  }
-
-  /**
-   * Lets a waiting copy skip the admission, and discard its closed shard once it has a snapshot.
-   */
-  void allowDiscardIfPinningLog() {
-    if (state == State.PREPARING && shouldKeepOldShard() && !isOldShardOpen()) {
-      logger.warn(
-          "Discarding the old files of shardIndex={} once a node offers it, because the copy needs the disk space of their log",
-          shardIndex);
-      needsSpaceOfOldShard = true;
+  private void recordSearchResult(long startNanos, @Nullable Throwable failure) {
+    if (failure == null) {
+      noSourceSinceNanos = OptionalLong.empty();
+    } else if (noSourceSinceNanos.isEmpty()
+        && Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException) {
+      noSourceSinceNanos = OptionalLong.of(startNanos);
     }
   }
 
-  private boolean isOldShardOpen() {
-    return context.store().findShardCursor(shardIndex).isPresent();
-  }
-
-  /** Completes empty if the old shard is open again, and fails otherwise. */
-  private CompletableFuture<Optional<SnapshotManifest>> reopenIfIntact() {
-    hasTriedRequestedReopening = true;
-    return awaitReopening(
-        lastOperation
-            .handle((_, _) -> true)
-            .thenCompose(_ -> measureOldFilesIfUnknown())
-            .handle((_, _) -> true)
-            .thenCompose(_ -> context.store().tryReopenIntactShard(shardIndex)),
-        new IllegalStateException("the old files are not intact"));
-  }
-
-  /** The errors that lost the shard can have failed the first measurement. */
-  private CompletableFuture<Void> measureOldFilesIfUnknown() {
-    return context
-        .store()
-        .sampleReusableFiles(shardIndex)
-        .thenAcceptAsync(
-            sample -> {
-              if (oldFileBytes == 0 && !isCancelled) {
-                oldFileBytes = sample.totalBytes();
-                services.localLimits().setOldFileBytes(shardIndex, oldFileBytes);
-              }
-            },
-            transfer.loop());
-  }
-
-  /** The disk cannot hold both. Discards the old shard if the source still has its snapshot. */
-  void discardOldShardForSpace() {
-    Download blocked = Objects.requireNonNull(download);
-    steps.runStep(
-        "check the lease",
-        () -> services.sources().hasLease(blocked.getManifest()),
-        hasLease -> {
-          if (hasLease && isDownloadingBesideOldShard()) {
-            logger.warn(
-                "Discarding the old files of shardIndex={}, because its copy from sourceNodeId={} needs their disk space",
-                shardIndex,
-                blocked.getManifest().sourceNodeId());
-            needsSpaceOfOldShard = true;
-            repeatDownload(blocked.getSnapshot());
-          }
-        });
-  }
-
-  /** An unverified shard, such as one whose digest differs, is unusable without a peer's copy. */
-  private boolean shouldKeepOldShard() {
-    return !needsSpaceOfOldShard
-        && services.verification().getStatus(shardIndex) != ShardVerification.Status.UNVERIFIED;
-  }
-
-  private void reportOpenResult(long startNanos, @Nullable Throwable failure) {
+  private void recordOpenResult(long startNanos, @Nullable Throwable failure) {
+    recordSearchResult(startNanos, failure);
+    if (failure != null && !isCancelled) {
+      // Otherwise a shard without a source would keep the other repairs from their admission.
+      services.localLimits().removeReplacement(shardIndex);
+    }
     if (failure == null) {
       transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
     } else if (!isCancelled && transfer.hasElapsed(SOURCE_REPORT_DELAY, startNanos)) {
@@ -292,11 +217,11 @@ final class ShardCopy {
    * complete files are reused.
    */
   void releasePinnedLog() {
-    if (isAwaitingAdmission) {
+    if (isAwaitingAdmission()) {
       minimumPosition = context.changeLog().getLastBounds().end().position();
       pin.moveTo(minimumPosition);
     }
-    if (download == null || state == State.INSTALLING || state == State.LOST_WHILE_INSTALLING) {
+    if (download == null || isInstalling()) {
       return;
     }
     ChangeLog changeLog = context.changeLog();
@@ -337,7 +262,6 @@ final class ShardCopy {
    * The store lost this shard, which can be the copy whose installation is about to be reported.
    */
   void handleShardLost() {
-    wasLostSinceReopening = true;
     if (state == State.INSTALLING) {
       state = State.LOST_WHILE_INSTALLING;
     }
@@ -352,16 +276,23 @@ final class ShardCopy {
     return lastOperation.handle((_, _) -> true);
   }
 
-  private CompletableFuture<SnapshotManifest> openSnapshot() {
-    if (hasOldShard
-        && sourceFailureCount >= MAX_SOURCE_FAILURE_COUNT
-        && transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, createdNanos)) {
-      sourceFailureCount = 0;
-      return lastOperation.handle(
-          (_, _) -> {
-            throw new SourceSelector.NoSourceException();
-          });
+  /** Like {@link #cancel}, but keeps no downloaded file, because the old shard is used again. */
+  void abort() {
+    deleteDownload();
+    var _ = cancel();
+  }
+
+  private void deleteDownload() {
+    stopDownload();
+    PartialSnapshot deleted = snapshot;
+    snapshot = null;
+    if (deleted != null) {
+      var _ =
+          lastOperation.whenComplete((_, _) -> transfer.deleteDirectory(deleted.getDirectory()));
     }
+  }
+
+  private CompletableFuture<SnapshotManifest> openSnapshot() {
     // The choice of a source depends on the files that an abandoned snapshot leaves.
     return lastOperation
         .handle((_, _) -> true)
@@ -383,65 +314,7 @@ final class ShardCopy {
             });
   }
 
-  /**
-   * The errors that lost the shard can have hit all nodes, and have ended. Completes empty if it is
-   * open again.
-   */
-  private CompletableFuture<Optional<SnapshotManifest>> reopenIfNoSource(Throwable failure) {
-    if (!isCancelled) {
-      services.localLimits().removeReplacement(shardIndex);
-    }
-    if (isCancelled
-        || !transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, createdNanos)
-        || !(Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException)) {
-      return CompletableFuture.failedFuture(failure);
-    }
-    return awaitReopening(context.store().tryReopenShard(shardIndex), failure);
-  }
-
-  /** Completes empty if {@code reopening} opens the shard, and with {@code failure} otherwise. */
-  private CompletableFuture<Optional<SnapshotManifest>> awaitReopening(
-      CompletableFuture<Boolean> reopening, Throwable failure) {
-    state = State.INSTALLING;
-    lastOperation = reopening;
-    return reopening.thenComposeAsync(
-        isOpen -> {
-          if (isOpen) {
-            return CompletableFuture.completedFuture(Optional.empty());
-          }
-          state = State.PREPARING;
-          return CompletableFuture.failedFuture(failure);
-        },
-        transfer.loop());
-  }
-
-  private void finishReopening() {
-    if (state == State.LOST_WHILE_INSTALLING) {
-      restart("the store lost it after it was reopened");
-      return;
-    }
-    logger.info(
-        "Using the old files of shardIndex={} again, because no other node offers it{}",
-        shardIndex,
-        isReopeningRequested ? ", or its copy lacks disk space" : "");
-    if (hasOldShard) {
-      stopDownload();
-      Optional.ofNullable(snapshot)
-          .map(PartialSnapshot::getDirectory)
-          .ifPresent(transfer::deleteDirectory);
-      transfer.progress().clearWaitReason(CopyLimit.DISK_ERROR);
-    }
-    transfer
-        .progress()
-        .setShard(shardIndex, new CopyProgress.Shard(0, oldFileBytes, 0, 0, oldFileBytes));
-    pin.cancel();
-    onInstalled.run();
-  }
-
-  /**
-   * Repeats {@code search} in {@link State#STALLED}. If it keeps finding no source, the copy ends
-   * with the old shard instead.
-   */
+  /** Repeats {@code search} in {@link State#STALLED}, until it succeeds. */
   private void runSourceSearch(
       String description,
       Supplier<CompletableFuture<Boolean>> search,
@@ -452,36 +325,9 @@ final class ShardCopy {
         () ->
             search
                 .get()
-                .<Runnable>thenApply(result -> () -> onSuccess.accept(result))
-                .exceptionallyComposeAsync(
-                    failure ->
-                        tryReopenWhileStalled(failure, startNanos)
-                            .thenCompose(
-                                isOpen ->
-                                    isOpen
-                                        ? CompletableFuture.<Runnable>completedFuture(
-                                            this::finishReopeningWhileStalled)
-                                        : CompletableFuture.failedFuture(failure)),
-                    transfer.loop()),
-        Runnable::run);
-  }
-
-  private CompletableFuture<Boolean> tryReopenWhileStalled(Throwable failure, long startNanos) {
-    if (!hasOldShard
-        || state != State.STALLED
-        || !transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, startNanos)
-        || !(Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    wasLostSinceReopening = false;
-    CompletableFuture<Boolean> reopening = context.store().tryReopenShard(shardIndex);
-    lastOperation = reopening;
-    return reopening;
-  }
-
-  private void finishReopeningWhileStalled() {
-    state = wasLostSinceReopening ? State.LOST_WHILE_INSTALLING : State.INSTALLING;
-    finishReopening();
+                .whenCompleteAsync(
+                    (_, failure) -> recordSearchResult(startNanos, failure), transfer.loop()),
+        onSuccess);
   }
 
   private void resetProgress(SnapshotManifest manifest) {
@@ -495,10 +341,7 @@ final class ShardCopy {
   private void createSnapshot(SnapshotManifest manifest) {
     transfer.progress().setEstimatedBytes(manifest.sourceStoreBytes());
     resetProgress(manifest);
-    // The name is unique, so that the deletion of an earlier attempt cannot affect this one.
-    Path directory =
-        SnapshotCopier.getIncomingDirectory(context)
-            .resolve(shardIndex + "-" + transfer.environment().generateUuid());
+    Path directory = services.incoming().allocateDirectory(shardIndex);
     runLocalStep(
         "create directory=" + directory,
         () ->
@@ -512,7 +355,7 @@ final class ShardCopy {
   }
 
   private void collectContents(PartialSnapshot partial, Consumer<PartialSnapshot.Contents> next) {
-    boolean shouldKeep = shouldKeepOldShard();
+    boolean shouldKeep = services.trust().isTrusted(shardIndex);
     runLocalStep(
         "find the local files of shardIndex=" + shardIndex,
         () ->
@@ -535,6 +378,7 @@ final class ShardCopy {
 
   private void startDownload(PartialSnapshot partial, PartialSnapshot.Contents contents) {
     pin.moveTo(partial.getManifest().cursor().position());
+    noSourceSinceNanos = OptionalLong.empty();
     Download started =
         services
             .scheduler()
@@ -614,43 +458,60 @@ final class ShardCopy {
   /** Without its sources, a copy that is ahead of the log is unusable, unlike the old shard. */
   private void installOnceLogged(Download complete) {
     LogPosition position = complete.getManifest().cursor().position();
-    if (!hasOldShard || !shouldWaitForLog(position)) {
+    if (!mustWaitForLog(position)) {
       install(complete);
       return;
     }
     steps.cancelSteps();
     state = State.STALLED;
     long startNanos = transfer.getNowNanos();
-    LogPosition startPosition = context.changeLog().getLastBounds().end().position();
-    String reason = "the change log has not reached its snapshot's position=" + position;
+    LogPosition startPosition = getLogEnd();
     runSourceSearch(
         "install shardIndex=" + shardIndex,
         () ->
-            shouldWaitForLog(position)
-                ? services
-                    .sources()
-                    .findAvailableSource(shardIndex)
-                    .thenCompose(
-                        _ ->
-                            transfer.hasElapsed(LOG_TIMEOUT, startNanos)
-                                ? CompletableFuture.completedFuture(false)
-                                : CompletableFuture.failedFuture(new IllegalStateException(reason)))
-                : CompletableFuture.completedFuture(true),
+            context
+                .store()
+                .isShardRecoverable(shardIndex)
+                .thenComposeAsync(
+                    isRecoverable -> {
+                      hasOldShard = isRecoverable;
+                      return checkLogWait(position, startNanos);
+                    },
+                    transfer.loop()),
         canInstall -> {
-          if (canInstall
-              || context.changeLog().getLastBounds().end().position().isAfter(startPosition)) {
+          if (canInstall || getLogEnd().isAfter(startPosition)) {
             installOnceLogged(complete);
           } else {
             sourceFailureCount++;
-            restart(reason);
+            restart(describeLogWait(position));
           }
         });
   }
 
-  /** Paused appends can depend on the installation, which releases the old shard's log. */
-  private boolean shouldWaitForLog(LogPosition position) {
-    return context.changeLog().getLastBounds().end().position().isBefore(position)
-        && context.changeLog().findAppendPause().isEmpty();
+  /** Completes with true when the wait is over and false at its timeout, and fails until then. */
+  private CompletableFuture<Boolean> checkLogWait(LogPosition position, long startNanos) {
+    if (!mustWaitForLog(position)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Optional<String> appendPause = context.changeLog().findAppendPause();
+    appendPause.ifPresent(services.localLimits()::reportShortage);
+    return services
+        .sources()
+        .findAvailableSource(shardIndex)
+        .thenCompose(
+            _ ->
+                appendPause.isEmpty() && transfer.hasElapsed(LOG_TIMEOUT, startNanos)
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(
+                        new IllegalStateException(describeLogWait(position))));
+  }
+
+  private boolean mustWaitForLog(LogPosition position) {
+    return hasOldShard && getLogEnd().isBefore(position);
+  }
+
+  private static String describeLogWait(LogPosition position) {
+    return "the change log has not reached its snapshot's position=" + position;
   }
 
   private void install(Download complete) {
@@ -686,15 +547,11 @@ final class ShardCopy {
         .store()
         .compareReplacement(shardIndex, checkpoint)
         .thenComposeAsync(
-            matchesOldShard -> {
-              services.verification().markCopied(shardIndex, matchesOldShard);
-              return services.verification().saveStatuses();
-            },
+            matchesOldShard -> services.trust().recordCopy(shardIndex, matchesOldShard),
             transfer.loop());
   }
 
   private void finish(Download installed) {
-    wasInstalled = true;
     SnapshotManifest manifest = installed.getManifest();
     logger.info(
         "Installed shardIndex={} with sizeBytes={} at position={} from sourceNodeId={} copyLimit={}",
@@ -843,6 +700,10 @@ final class ShardCopy {
     Cursor start = getLogStart();
     return manifest.cursor().clusterId().equals(start.clusterId())
         && !manifest.cursor().position().isBefore(start.position());
+  }
+
+  private LogPosition getLogEnd() {
+    return context.changeLog().getLastBounds().end().position();
   }
 
   private Cursor getLogStart() {

@@ -19,7 +19,7 @@ import java.util.concurrent.Future;
  * identity, and both before a copy is installed. A copy that has the digest of the shard that it
  * replaces keeps that shard's status. Confined to the lifecycle's event loop.
  */
-public final class ShardVerification {
+public final class ShardVerification implements ShardTrust {
   /** The order of the constants is part of the format. */
   public enum Status {
     VERIFIED,
@@ -105,12 +105,18 @@ public final class ShardVerification {
     shardIndexes.forEach(shardIndex -> statuses.set(shardIndex, Status.UNVERIFIED));
   }
 
-  /** Precedes {@link #saveStatuses} and the installation of a copy. */
-  void markCopied(int shardIndex, boolean matchesOldShard) {
+  @Override
+  public boolean isTrusted(int shardIndex) {
+    return getStatus(shardIndex) != Status.UNVERIFIED;
+  }
+
+  @Override
+  public CompletableFuture<Void> recordCopy(int shardIndex, boolean matchesOldShard) {
     hasNewCopy = true;
     if (!matchesOldShard) {
       markUnverified(List.of(shardIndex));
     }
+    return saveStatuses();
   }
 
   /** The caller makes this durable, by clearing the identity's flag. */

@@ -2,32 +2,22 @@ package io.turnstile.join.copy;
 
 import io.turnstile.join.JoinProgress;
 import io.turnstile.join.StepRunner;
-import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
-import io.turnstile.membership.JoinConfiguration;
-import io.turnstile.membership.JoinDependencies;
-import io.turnstile.runtime.Disk;
-import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.snapshot.CopyContext;
-import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.snapshot.CopyLimit;
+import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.snapshot.fetch.ChunkRelay;
 import io.turnstile.snapshot.fetch.ChunkScheduler;
 import io.turnstile.snapshot.fetch.FileReuse;
 import io.turnstile.snapshot.fetch.PartialSnapshot;
-import io.turnstile.snapshot.source.SnapshotSource;
 import io.turnstile.storage.FileSample;
-import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -36,17 +26,18 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Decides which shards are in flight. The entry point of this package; used on the event loop. */
+/** Decides which shards of one generation are in flight. Used on the lifecycle's event loop. */
 public final class SnapshotCopier {
-  private record FailedRepair(long endNanos, Duration backoff) {}
-
-  private static final Logger logger = LoggerFactory.getLogger(SnapshotCopier.class);
+  /** What the copiers of all generations share. */
+  record SharedParts(
+      JoinProgress progress,
+      PeerShards peerShards,
+      ChunkRelay relay,
+      IncomingDirectory incoming,
+      RepairBackoff backoff) {}
 
   /**
    * Few shards are in flight, so that a lease and a shard's backlog last only a part of the copy.
@@ -63,18 +54,9 @@ public final class SnapshotCopier {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
   private static final Duration RETENTION_PERIOD = Duration.ofSeconds(1);
 
-  /**
-   * After a repair has ended with the old shard, reports of damage in that open shard are ignored
-   * for this long, which doubles with each failure. Otherwise nodes that all have damage would keep
-   * starting each other's repairs.
-   */
-  private static final Duration MIN_REPAIR_BACKOFF = Duration.ofMinutes(1);
-
-  private static final Duration MAX_REPAIR_BACKOFF = Duration.ofMinutes(16);
-
   private final CopyContext context;
   private final TransferContext transfer;
-  private final SnapshotSource source;
+  private final RepairBackoff backoff;
   private final SourceSelector sources;
   private final ShardCopy.Services services;
 
@@ -82,13 +64,11 @@ public final class SnapshotCopier {
   private final StepRunner steps;
   private final Deque<Integer> queuedShards = new ArrayDeque<>();
   private final Map<Integer, ShardCopy> copies = new TreeMap<>();
-  private final Map<Integer, FailedRepair> failedRepairs = new TreeMap<>();
 
-  /** Keeps the whole log until the partial snapshots on disk are known and have their own pins. */
-  private final ChangeLog.Pin startupPin;
+  /** Of the trusted shards that are lost, whether their copies run, are queued or cannot start. */
+  private final Map<Integer, ShardReopener> reopeners = new TreeMap<>();
 
   private IntConsumer onInstalled = _ -> {};
-  private boolean hasLoadedPartialSnapshots;
   private boolean isTicking;
   private boolean isBlocked;
   private boolean isLogReleaseDue;
@@ -96,72 +76,34 @@ public final class SnapshotCopier {
   private long lastRetentionNanos;
   private int firstShardIndex;
 
-  /**
-   * Creates the copier, and starts serving snapshots to other nodes.
-   *
-   * @param damageListener learns, on {@code loop}, of an open shard that must be copied again
-   */
-  public SnapshotCopier(
-      JoinDependencies node,
-      JoinConfiguration configuration,
-      CopyLimits limits,
-      EventLoop loop,
-      JoinProgress progress,
-      BooleanSupplier isReady,
-      PeerShards peerShards,
-      Store.Listener damageListener) {
-    transfer =
-        TransferContext.create(
-            node.environment(), node.network(), loop, limits, progress.getCopyProgress());
-    context =
-        new CopyContext(
-            transfer,
-            configuration.dataDirectory(),
-            configuration.descriptor().peerAddress(),
-            progress,
-            node.changeLog(),
-            node.store(),
-            node.membershipView());
-    sources = new SourceSelector(context, peerShards);
-
-    localLimits = new LocalLimits(context);
+  /** {@code predecessor} is the live generation, if {@code context} is that of its successor. */
+  SnapshotCopier(
+      CopyContext context, SharedParts parts, ShardTrust trust, Optional<CopyContext> predecessor) {
+    this.context = context;
+    transfer = context.transfer();
+    backoff = parts.backoff();
+    var reuse = new FileReuse(transfer, context.store(), predecessor.map(CopyContext::store));
+    sources = new SourceSelector(context, parts.peerShards(), reuse);
+    localLimits = new LocalLimits(context, predecessor);
     services =
         new ShardCopy.Services(
             context,
-            progress,
+            parts.progress(),
             sources,
             new ChunkScheduler(transfer, new JoiningNode()),
-            new ChunkRelay(context),
-            new FileReuse(transfer, node.store()),
-            peerShards.getVerification(),
+            parts.relay(),
+            reuse,
+            parts.incoming(),
+            trust,
             localLimits);
-    steps = new StepRunner(loop, _ -> false);
-    startupPin = node.changeLog().createPin(LogPosition.ZERO);
+    steps = new StepRunner(transfer.loop(), _ -> false);
     lastCheckNanos = transfer.getNowNanos() - CHECK_PERIOD.toNanos();
     lastRetentionNanos = transfer.getNowNanos() - RETENTION_PERIOD.toNanos();
-    source =
-        new SnapshotSource(
-            context,
-            isReady,
-            peerShards::canOfferShard,
-            (shardIndex, reason) -> reportDamage(damageListener, shardIndex, reason));
-    source.start();
   }
 
-  private void reportDamage(Store.Listener damageListener, int shardIndex, String reason) {
-    FailedRepair repair = failedRepairs.get(shardIndex);
-    if (repair == null || transfer.hasElapsed(repair.backoff(), repair.endNanos())) {
-      damageListener.onShardLost(shardIndex, reason);
-    } else {
-      logger.error(
-          "shardIndex={} is damaged, and no node sent an intact copy in its last repair: {}",
-          shardIndex,
-          reason);
-    }
-  }
-
-  static Path getIncomingDirectory(CopyContext context) {
-    return context.dataDirectory().resolve("incoming");
+  /** Sets what learns of each shard that is installed, or open again with its old files. */
+  public void setInstallationListener(IntConsumer listener) {
+    onInstalled = listener;
   }
 
   /** Returns the cursor at which a joiner's change log begins, at or before {@code barrier}. */
@@ -178,17 +120,9 @@ public final class SnapshotCopier {
             transfer.loop());
   }
 
-  public void setMaxBytesPerSecond(OptionalLong bytesPerSecond) {
-    transfer.setMaxBytesPerSecond(bytesPerSecond);
-  }
-
-  public void pauseUploads() {
-    transfer.pauseUploads();
-  }
-
   /** Must precede {@link #copyShards} for a shard that the store has reported lost. */
   public void handleShardLost(int shardIndex) {
-    source.endLeases(shardIndex);
+    Optional.ofNullable(reopeners.get(shardIndex)).ifPresent(ShardReopener::handleShardLost);
     Optional.ofNullable(copies.get(shardIndex)).ifPresent(ShardCopy::handleShardLost);
   }
 
@@ -198,8 +132,7 @@ public final class SnapshotCopier {
   }
 
   /** Copies those of {@code shardIndexes} that are not being copied already. */
-  public void copyShards(List<Integer> shardIndexes, IntConsumer onShardInstalled) {
-    onInstalled = onShardInstalled;
+  public void copyShards(List<Integer> shardIndexes) {
     sources.extendCohortTo(context.getMembership().position());
     shardIndexes.stream()
         .filter(shardIndex -> !copies.containsKey(shardIndex) && !queuedShards.contains(shardIndex))
@@ -211,54 +144,45 @@ public final class SnapshotCopier {
         this::sampleShards,
         samples -> {
           recordShardSizes(samples);
-          if (hasLoadedPartialSnapshots) {
-            startQueuedCopies();
-          } else {
-            steps.runStep(
-                "load partial snapshots",
-                () -> CompletableFuture.supplyAsync(this::loadPartialSnapshots, transfer.workers()),
-                this::resumeCopies);
-          }
+          steps.runStep(
+              "load partial snapshots",
+              services.incoming()::loadEarlierDownloads,
+              this::resumeCopies);
         });
   }
 
   /**
-   * Reopens a lost shard whose copy cannot start yet, if no node offers it. Completes with false if
-   * only a copy can restore the shard, or one has started. Fails if it can succeed later.
+   * Lets those of the lost {@code shardIndexes} that are trusted return to their old files, if
+   * their copies cannot proceed. It can precede {@link #copyShards}, which can need a sequencer.
    */
-  public CompletableFuture<Boolean> reopenUnofferedShard(int shardIndex) {
-    if (!canReopen(shardIndex)) {
-      return CompletableFuture.completedFuture(false);
+  public void enableReopening(List<Integer> shardIndexes) {
+    for (int shardIndex : shardIndexes) {
+      if (services.trust().isTrusted(shardIndex) && !reopeners.containsKey(shardIndex)) {
+        var reopener =
+            new ShardReopener(
+                services,
+                backoff,
+                shardIndex,
+                () -> Optional.ofNullable(copies.get(shardIndex)),
+                () -> finishWithOldFiles(shardIndex));
+        reopeners.put(shardIndex, reopener);
+        reopener.start();
+      }
     }
-    return sources
-        .findAvailableSource(shardIndex)
-        .exceptionally(_ -> false)
-        .thenComposeAsync(
-            hasSource ->
-                hasSource || !canReopen(shardIndex)
-                    ? CompletableFuture.completedFuture(false)
-                    : context.store().tryReopenShard(shardIndex),
-            transfer.loop())
-        .thenApply(
-            isOpen -> {
-              if (!isOpen) {
-                throw new IllegalStateException("a node offers it, or its files do not open");
-              }
-              return true;
-            });
   }
 
-  /** Returns whether no copy is responsible for the shard, and its old contents are trusted. */
-  public boolean canReopen(int shardIndex) {
-    return !copies.containsKey(shardIndex)
-        && !queuedShards.contains(shardIndex)
-        && services.verification().getStatus(shardIndex) != ShardVerification.Status.UNVERIFIED;
+  /** Returns whether no copy runs or is queued. */
+  public boolean isIdle() {
+    return copies.isEmpty() && queuedShards.isEmpty();
   }
 
   /** Abandons all copies, and completes when none of them touches the store any more. */
   public CompletableFuture<Void> cancelCopies() {
     steps.cancelSteps();
     queuedShards.clear();
+    reopeners.values().forEach(ShardReopener::stop);
+    reopeners.clear();
+    localLimits.clearWaitReasons();
     CompletableFuture<?>[] cancellations =
         copies.values().stream().map(ShardCopy::cancel).toArray(CompletableFuture<?>[]::new);
     copies.clear();
@@ -269,7 +193,7 @@ public final class SnapshotCopier {
   private CompletableFuture<List<FileSample>> sampleShards() {
     return Futures.collectAll(
         IntStream.range(0, queuedShards.isEmpty() ? 0 : context.getMembership().shardCount())
-            .mapToObj(context.store()::sampleReusableFiles)
+            .mapToObj(services.reuse()::sampleFiles)
             .toList());
   }
 
@@ -284,24 +208,7 @@ public final class SnapshotCopier {
     }
   }
 
-  private List<PartialSnapshot> loadPartialSnapshots() {
-    List<PartialSnapshot> snapshots = new ArrayList<>();
-    for (Path directory :
-        transfer
-            .getDisk()
-            .listDirectory(getIncomingDirectory(context), "\\d+-" + Disk.UUID_PATTERN)) {
-      PartialSnapshot.load(transfer.getDisk(), directory)
-          .ifPresentOrElse(snapshots::add, () -> transfer.deleteDirectory(directory));
-    }
-    snapshots.sort(
-        Comparator.comparing(
-                (PartialSnapshot snapshot) -> snapshot.getManifest().cursor().position())
-            .reversed());
-    return snapshots;
-  }
-
   private void resumeCopies(List<PartialSnapshot> snapshots) {
-    hasLoadedPartialSnapshots = true;
     for (PartialSnapshot snapshot : snapshots) {
       SnapshotManifest manifest = snapshot.getManifest();
       if (queuedShards.remove(manifest.shardIndex())) {
@@ -313,7 +220,7 @@ public final class SnapshotCopier {
       }
     }
     startQueuedCopies();
-    startupPin.cancel();
+    services.incoming().markEarlierDownloadsClaimed();
   }
 
   private void startQueuedCopies() {
@@ -359,62 +266,11 @@ public final class SnapshotCopier {
       isLogReleaseDue = false;
       copies.values().forEach(ShardCopy::releasePinnedLog);
     }
-    if (localLimits.pollSpaceShortage() && !tryFreeSpaceWithoutDiscard()) {
-      discardOldShardsForSpace();
+    if (localLimits.hasLastingShortage()) {
+      localLimits.serializeRepairs();
+      listDownloadsBesideOldShards().stream().skip(1).forEach(ShardCopy::suspendDownload);
     }
     startQueuedCopies();
-  }
-
-  /**
-   * Reopens the lost shards that are intact, and suspends all repairs but one. Returns false if
-   * nothing of that remains to be done.
-   */
-  private boolean tryFreeSpaceWithoutDiscard() {
-    boolean canFreeSpace = !localLimits.areRepairsSerial() && !queuedShards.isEmpty();
-    localLimits.serializeRepairs();
-    List.copyOf(queuedShards).forEach(this::dequeueIfPinningLog);
-    for (ShardCopy copy : listDownloadsBesideOldShards().stream().skip(1).toList()) {
-      copy.suspendDownload();
-      canFreeSpace = true;
-    }
-    for (Map.Entry<Integer, ShardCopy> entry : copies.entrySet()) {
-      canFreeSpace |= requestReopening(entry.getKey(), entry.getValue());
-      canFreeSpace |= entry.getValue().isInstalling();
-    }
-    return canFreeSpace;
-  }
-
-  /** A closed shard that can be reopened pins the whole log, and only its copy can release that. */
-  private void dequeueIfPinningLog(int shardIndex) {
-    steps.runStep(
-        "look up the old shardIndex=" + shardIndex,
-        () -> context.store().isShardRecoverable(shardIndex),
-        isRecoverable -> {
-          if (isRecoverable
-              && context.store().findShardCursor(shardIndex).isEmpty()
-              && queuedShards.remove(shardIndex)) {
-            ShardCopy copy = createCopy(shardIndex);
-            var _ = requestReopening(shardIndex, copy);
-            copy.start();
-          }
-        });
-  }
-
-  /** A shard that is lost again soon after its reopening needs a copy, although its files open. */
-  private boolean requestReopening(int shardIndex, ShardCopy copy) {
-    FailedRepair repair = failedRepairs.get(shardIndex);
-    return (repair == null || transfer.hasElapsed(MAX_REPAIR_BACKOFF, repair.endNanos()))
-        && copy.requestReopening();
-  }
-
-  private void discardOldShardsForSpace() {
-    List<ShardCopy> downloads = listDownloadsBesideOldShards();
-    if (localLimits.isBlockedByOldShards() && !downloads.isEmpty()) {
-      downloads.getFirst().discardOldShardForSpace();
-      if (localLimits.needsSpaceOfLog()) {
-        copies.values().forEach(ShardCopy::allowDiscardIfPinningLog);
-      }
-    }
   }
 
   /** The download with the fewest missing bytes comes first. */
@@ -431,28 +287,32 @@ public final class SnapshotCopier {
             services,
             shardIndex,
             () -> {
-              ShardCopy finished = copies.remove(shardIndex);
-              if (finished != null && finished.wasInstalled()) {
-                failedRepairs.remove(shardIndex);
-              } else {
-                recordFailedRepair(shardIndex);
-              }
-              localLimits.removeReplacement(shardIndex);
-              localLimits.setOldFileBytes(shardIndex, 0);
-              startQueuedCopies();
-              onInstalled.accept(shardIndex);
+              backoff.recordSuccess(shardIndex);
+              finishShard(shardIndex);
             });
     copies.put(shardIndex, copy);
     return copy;
   }
 
-  private void recordFailedRepair(int shardIndex) {
-    FailedRepair previous = failedRepairs.get(shardIndex);
-    Duration backoff =
-        previous == null
-            ? MIN_REPAIR_BACKOFF
-            : Collections.min(List.of(previous.backoff().multipliedBy(2), MAX_REPAIR_BACKOFF));
-    failedRepairs.put(shardIndex, new FailedRepair(transfer.getNowNanos(), backoff));
+  private void finishWithOldFiles(int shardIndex) {
+    Optional<ShardCopy> copy = Optional.ofNullable(copies.get(shardIndex));
+    long sizeBytes =
+        copy.map(ShardCopy::getOldFileBytes).orElse(localLimits.getOldFileBytes(shardIndex));
+    copy.ifPresent(ShardCopy::abort);
+    queuedShards.remove(shardIndex);
+    backoff.recordFailure(shardIndex);
+    transfer.progress().clearWaitReason(CopyLimit.DISK_ERROR);
+    transfer.progress().setShard(shardIndex, new CopyProgress.Shard(0, sizeBytes, 0, 0, sizeBytes));
+    finishShard(shardIndex);
+  }
+
+  private void finishShard(int shardIndex) {
+    copies.remove(shardIndex);
+    Optional.ofNullable(reopeners.remove(shardIndex)).ifPresent(ShardReopener::stop);
+    localLimits.removeReplacement(shardIndex);
+    localLimits.setOldFileBytes(shardIndex, 0);
+    startQueuedCopies();
+    onInstalled.accept(shardIndex);
   }
 
   private final class JoiningNode implements ChunkScheduler.Receiver {

@@ -12,6 +12,7 @@ import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.SnapshotProtocol.Offer;
 import io.turnstile.snapshot.SnapshotProtocol.SharedSnapshot;
 import io.turnstile.snapshot.TransferContext;
+import io.turnstile.snapshot.fetch.FileReuse;
 import io.turnstile.storage.FileSample;
 import io.turnstile.transport.RpcException;
 import io.turnstile.transport.RpcMethod;
@@ -69,6 +70,7 @@ final class SourceSelector {
   private final CopyContext context;
   private final TransferContext transfer;
   private final PeerShards peerShards;
+  private final FileReuse reuse;
   private final Map<Integer, Long> lastFailureNanos = new HashMap<>();
   private String lastFailure = "";
 
@@ -87,7 +89,8 @@ final class SourceSelector {
   /** Nodes that began to serve after this position were joining together with this one. */
   private LogPosition cohortPosition = new LogPosition(Long.MAX_VALUE);
 
-  SourceSelector(CopyContext context, PeerShards peerShards) {
+  SourceSelector(CopyContext context, PeerShards peerShards, FileReuse reuse) {
+    this.reuse = reuse;
     this.peerShards = peerShards;
     this.context = context;
     transfer = context.transfer();
@@ -184,9 +187,8 @@ final class SourceSelector {
    */
   CompletableFuture<SnapshotManifest> openSnapshot(int shardIndex, LogPosition minimumPosition) {
     var request = new SnapshotProtocol.OpenRequest(shardIndex, minimumPosition);
-    return context
-        .store()
-        .sampleReusableFiles(shardIndex)
+    return reuse
+        .sampleFiles(shardIndex)
         .thenComposeAsync(sample -> findSavingSources(shardIndex, sample), transfer.loop())
         .thenComposeAsync(
             sources ->
@@ -247,7 +249,13 @@ final class SourceSelector {
    */
   private CompletableFuture<Member> findRepairSource(int shardIndex) {
     // Otherwise all joiners would query each other whenever their sources are briefly unavailable.
+    // No node may serve until a voter has its copy.
     if (peerShards.getVerification().areAllUnverified()
+        && context
+            .getMembership()
+            .findMember(context.localNode().getNodeId())
+            .filter(Member::isVoter)
+            .isEmpty()
         && context.listOtherServingMembers().findAny().isPresent()) {
       return CompletableFuture.failedFuture(createNoSourceFailure());
     }
@@ -257,8 +265,14 @@ final class SourceSelector {
             copies -> {
               List<Member> sources =
                   copies.getFirst().stream()
-                      .flatMap(copy -> context.getMembership().findMember(copy.nodeId()).stream())
-                      .filter(member -> !member.isServing())
+                      .flatMap(
+                          copy ->
+                              context
+                                  .getMembership()
+                                  .findMember(copy.nodeId())
+                                  // Without commits, the view lists a restarted node as serving.
+                                  .filter(member -> !member.isServing() || !copy.isServing())
+                                  .stream())
                       .toList();
               if (sources.isEmpty()) {
                 throw createNoSourceFailure();

@@ -23,9 +23,12 @@ sealed interface Event {
   /** The shard is damaged, cannot follow the change log, or has another digest than a peer's. */
   record ShardLost(int shardIndex) implements Event {}
 
-  /** No node can continue from the end of the change log. */
-  record TailLost() implements Event {}
+  /** The log or the shards cannot catch up. */
+  record ReplacementRequired() implements Event {}
 
-  /** A forced recovery has followed {@link TailLost}, and nothing has been discarded yet. */
-  record TailLossCanceled() implements Event {}
+  /** The log and the shards can catch up after all, and are unchanged. */
+  record ReplacementCanceled() implements Event {}
+
+  /** The shards are verified copies. Those of {@code closedShardIndexes} did not open. */
+  record GenerationInstalled(List<Integer> closedShardIndexes) implements Event {}
 }

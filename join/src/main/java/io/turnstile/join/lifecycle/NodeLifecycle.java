@@ -5,15 +5,16 @@ import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.StepRunner;
 import io.turnstile.join.copy.PeerShards;
+import io.turnstile.join.copy.ShardTransfers;
 import io.turnstile.join.copy.ShardVerification;
+import io.turnstile.join.copy.ShardVerification.Status;
 import io.turnstile.join.copy.SnapshotCopier;
-import io.turnstile.log.ChangeLog;
-import io.turnstile.log.CommitPoint;
+import io.turnstile.join.generation.GenerationHost;
+import io.turnstile.join.generation.GenerationReplacer;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
-import io.turnstile.log.PeerPositions;
 import io.turnstile.log.Terms;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
@@ -29,6 +30,7 @@ import io.turnstile.runtime.Registration;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
@@ -43,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +59,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeLifecycle {
   /** Callbacks with which the node starts and stops its other parts. */
-  public interface Listener extends IdentityResolver.Listener, LogSkipper.VoterLog {
+  public interface Listener extends IdentityResolver.Listener {
     /** Called once. On a restart this precedes registration, which may need this node's vote. */
     void onIdentityKnown(int nodeId);
 
@@ -79,9 +82,6 @@ public final class NodeLifecycle {
   private static final Duration MAX_READY_LAG = Duration.ofMillis(500);
   private static final Duration DEMOTION_RETRY_INTERVAL = Duration.ofSeconds(10);
 
-  /** A copy is preferred to a lost shard's old files, unless it cannot start for this long. */
-  private static final Duration REOPEN_DELAY = Duration.ofSeconds(5);
-
   private final JoinDependencies node;
   private final Listener listener;
   private final EventLoop loop;
@@ -92,38 +92,23 @@ public final class NodeLifecycle {
   private final PeerShards peerShards;
   private final ReadyBarrier readyBarrier;
   private final JoinProgress progress;
+  private final ShardTransfers transfers;
   private final SnapshotCopier copier;
-  private final LogSkipper logSkipper;
-  private final DiscardCheck discardCheck;
+  private final GenerationReplacer replacer;
   private final RejoinPlanner rejoinPlanner;
-  private final StepRunner planningSteps;
+  private final VoterLogPin voterLogPin;
+
+  /** Runs the registration and the opening of the store, which no change of state cancels. */
+  private final StepRunner startupSteps;
+
   private final StateMachine machine = new StateMachine();
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
   private @Nullable ServiceAnnouncer announcer;
   private CompletableFuture<Void> copiesStopped = CompletableFuture.allOf();
 
-  /** Keeps the whole log while this node is a voter and lacks a shard. */
-  private ChangeLog.@Nullable Pin voterLogPin;
-
+  private boolean isStoreOpening;
   private boolean isLeaving;
-
-  /** Whether this process has started a new change log since it last served. */
-  private boolean hasStartedLog;
-
-  /** From the loss of the tail until the first installation, a shard's loss is only its result. */
-  private boolean areAllShardsObsolete;
-
-  /** The log's recovery count, if the tail was last lost because it contradicts the sequencer's. */
-  private OptionalLong divergedRecoveryCount = OptionalLong.empty();
-
-  /** The view's recovery count when the tail was lost; empty once the discard has begun. */
-  private OptionalLong pendingLossRecoveryCount = OptionalLong.empty();
-
-  private Tail.@Nullable Loss lastLoss;
-
-  private int canceledLossCount;
-
   private volatile boolean isRemoved;
 
   public NodeLifecycle(
@@ -132,6 +117,7 @@ public final class NodeLifecycle {
       CopyLimits limits,
       List<Address> seeds,
       LivenessMonitor liveness,
+      GenerationHost generationHost,
       Listener listener) {
     this.node = node;
     this.listener = listener;
@@ -150,14 +136,9 @@ public final class NodeLifecycle {
             listener,
             new IdentityObserver());
     progress = new JoinProgress(environment.getClock());
-    logSkipper = new LogSkipper(loop, listener, this::prepareSkip);
-    discardCheck =
-        new DiscardCheck(
-            node.changeLog(),
-            new RefusalFile(
-                environment.getDisk(), configuration.dataDirectory().resolve("diverged")));
-    rejoinPlanner = new RejoinPlanner(node, limits, progress);
-    planningSteps = new StepRunner(loop, _ -> false);
+    rejoinPlanner = new RejoinPlanner(node, configuration.dataDirectory(), limits, progress);
+    startupSteps = new StepRunner(loop, this::handleFatalFailure);
+    voterLogPin = new VoterLogPin(node.changeLog());
     verification =
         new ShardVerification(
             environment.getDisk(),
@@ -167,8 +148,8 @@ public final class NodeLifecycle {
             identityWorker);
     peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
     readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress, peerShards);
-    copier =
-        new SnapshotCopier(
+    transfers =
+        new ShardTransfers(
             node,
             configuration,
             limits,
@@ -177,6 +158,19 @@ public final class NodeLifecycle {
             listener::isReady,
             peerShards,
             this::handleShardLost);
+    copier = transfers.getLiveCopier();
+    copier.setInstallationListener(shardIndex -> handleEvent(new Event.ShardInstalled(shardIndex)));
+    replacer =
+        new GenerationReplacer(
+            node,
+            generationHost,
+            new RefusalFile(
+                environment.getDisk(), configuration.dataDirectory().resolve("diverged")),
+            loop,
+            progress,
+            peerShards,
+            transfers,
+            new ReplacementObserver());
   }
 
   public void start() {
@@ -203,12 +197,12 @@ public final class NodeLifecycle {
     logger.info(
         "Setting maxCopyBytesPerSecond={}",
         bytesPerSecond.isPresent() ? bytesPerSecond.getAsLong() : "unlimited");
-    copier.setMaxBytesPerSecond(bytesPerSecond);
+    transfers.setMaxBytesPerSecond(bytesPerSecond);
   }
 
   /** Leaves the node's link to its commits for a few seconds. Callable on any thread. */
   public void pauseUploads() {
-    copier.pauseUploads();
+    transfers.pauseUploads();
   }
 
   /** Completes with a message for the operator if the node can never serve from this directory. */
@@ -232,9 +226,14 @@ public final class NodeLifecycle {
   }
 
   /** See {@link PeerShards#findPeerPosition}. Callable on any thread. */
-  public CompletableFuture<Optional<PeerPositions>> findPeerPosition(Cursor cursor) {
+  public CompletableFuture<Optional<LogPosition>> findPeerPosition(Cursor cursor) {
     return CompletableFuture.completedFuture(cursor)
         .thenComposeAsync(peerShards::findPeerPosition, loop);
+  }
+
+  /** See {@link GenerationReplacer#handleUnrepairableDamage}. Callable on any thread. */
+  public void handleUnrepairableDamage(LogPosition damageEnd) {
+    loop.execute(() -> replacer.handleUnrepairableDamage(damageEnd));
   }
 
   /** See {@link IdentityResolver#confirmMove}. Callable on any thread. */
@@ -257,6 +256,40 @@ public final class NodeLifecycle {
                 deletions.add(node.store().deleteShard(shardIndex));
               }
               return Futures.collectAll(deletions);
+            },
+            loop);
+  }
+
+  /**
+   * Deletes the old shards whose copies wait for disk space, although they can be the last copy of
+   * the data. Completes with their indexes, and fails with {@link IllegalStateException} unless a
+   * copy waits for disk space. Callable on any thread.
+   */
+  public CompletableFuture<List<Integer>> discardOldData() {
+    return CompletableFuture.allOf()
+        .thenComposeAsync(
+            _ -> {
+              JoinStatus status = getStatus();
+              if (status.copyLimit() != CopyLimit.DISK_SPACE) {
+                throw new IllegalStateException(
+                    "no copy waits for disk space: phase=%s copyLimit=%s"
+                        .formatted(status.phase(), status.copyLimit()));
+              }
+              return node.store().listStoredShards(machine.getShardCount());
+            },
+            loop)
+        .thenComposeAsync(
+            storedIndexes -> {
+              List<Integer> shardIndexes =
+                  storedIndexes.stream()
+                      .filter(
+                          index ->
+                              machine.getState() instanceof State.ReplacingGeneration
+                                  || machine.listMissingShardIndexes().contains(index))
+                      .toList();
+              logger.warn("Deleting shardIndexes={} at the operator's request", shardIndexes);
+              return removeShards(shardIndexes, node.store()::deleteShard)
+                  .thenApply(_ -> shardIndexes);
             },
             loop);
   }
@@ -293,7 +326,9 @@ public final class NodeLifecycle {
     Phase previousPhase = machine.getState().getPhase();
     Optional<State> next = machine.applyEvent(event);
     updateVoterLogPin();
-    progress.setShardCounts(machine.getShardCount(), machine.getInstalledShardCount());
+    if (!(machine.getState() instanceof State.ReplacingGeneration)) {
+      progress.setShardCounts(machine.getShardCount(), machine.getInstalledShardCount());
+    }
     if (next.isPresent() && next.get().getPhase() != previousPhase) {
       logger.info(
           "phase={} appliedPosition={}", next.get().getPhase(), node.store().getAppliedPosition());
@@ -301,30 +336,19 @@ public final class NodeLifecycle {
     next.ifPresent(this::enterState);
   }
 
-  /**
-   * A voter's acknowledgment counts as a copy of the commit. For a missing shard that copy is the
-   * log alone, and an absent voter needs it if the leader's disk is lost. A shard copy pins only
-   * the log after its own snapshot, which may never be installed.
-   */
   private void updateVoterLogPin() {
-    boolean isPinRequired =
+    voterLogPin.setHeld(
         !machine.listMissingShardIndexes().isEmpty()
             && node.membershipView()
                 .getMembership()
                 .flatMap(view -> view.findMember(progress.getNodeId()))
                 .filter(Member::isVoter)
-                .isPresent();
-    if (isPinRequired && voterLogPin == null) {
-      voterLogPin = node.changeLog().createPin(LogPosition.ZERO);
-    } else if (!isPinRequired && voterLogPin != null) {
-      voterLogPin.cancel();
-      voterLogPin = null;
-    }
+                .isPresent());
   }
 
   /** The pinned log can fill the space that the copy needs, and only a demotion releases it. */
   private void retryDemotionIfPinned() {
-    if (voterLogPin != null && !getAnnouncer().hasPendingRequest()) {
+    if (voterLogPin.isHeld() && !getAnnouncer().hasPendingRequest()) {
       var _ = getAnnouncer().withdrawForRepair();
     }
   }
@@ -334,17 +358,18 @@ public final class NodeLifecycle {
     publishPhase(state.getPhase());
     switch (state) {
       case State.ResolvingIdentity _ -> resolver.start();
-      case State.Registering _ -> register();
-      case State.StartingLog starting -> startLog(starting);
+      case State.Registering _ -> {}
+      case State.StartingLog _ -> startLog();
       case State.OpeningStore _ -> openStore();
+      case State.ReplacingGeneration _ -> replaceGeneration();
       case State.Copying _ -> copyShards();
       case State.CatchingUp _ -> catchUp();
       case State.CheckingDigests _ -> checkDigests();
       case State.Announcing _ -> announceServing();
       case State.Serving _ -> {
-        hasStartedLog = false;
-        // The log has continued to a barrier of the sequencer, so an earlier refusal is obsolete.
-        var _ = CompletableFuture.runAsync(discardCheck.refusalFile()::delete, identityWorker);
+        replacer.deleteSuccessor();
+        replacer.deleteRefusal();
+        deleteEarlierDownloads();
       }
     }
   }
@@ -366,13 +391,14 @@ public final class NodeLifecycle {
     }
     OptionalInt expectedNodeId =
         storedNodeId == 0 ? OptionalInt.empty() : OptionalInt.of(storedNodeId);
-    steps.runStep(
+    startupSteps.runStep(
         "register",
         () -> node.sequencerClient().startNode(resolver.createDescriptor(), expectedNodeId),
         start ->
-            runSteps(
-                () -> finishRegistration(start, expectedNodeId.isEmpty()),
-                createIdentityStep(getIdentity().withNodeId(start.nodeId()))));
+            startupSteps.runStep(
+                "write the identity",
+                () -> resolver.getStore().write(getIdentity().withNodeId(start.nodeId())),
+                _ -> finishRegistration(start, expectedNodeId.isEmpty())));
   }
 
   private void finishRegistration(NodeStart start, boolean isFirstRegistration) {
@@ -387,276 +413,117 @@ public final class NodeLifecycle {
     listener.onStarted(start);
     var _ = node.membershipView().addListener(_ -> loop.execute(this::leaveIfRequested));
     var _ = node.membershipView().addListener(_ -> loop.execute(this::updateVoterLogPin));
-    var _ = node.membershipView().addListener(_ -> loop.execute(this::cancelTailLossIfRecovered));
     leaveIfRequested();
-    cancelTailLossIfRecovered();
+    if (machine.getState() instanceof State.ReplacingGeneration) {
+      withdrawForReplacement();
+    }
     handleEvent(new Event.Registered());
   }
 
-  /** A restarted voter follows the log before it registers, because it may have to sequence. */
+  /**
+   * A restarted voter follows the log and opens its shards before it registers. The registration is
+   * a commit, which can need this node as its leader, or as the source of a lagging voter.
+   */
   private void startWithNodeId() {
     progress.setNodeId(getIdentity().nodeId());
     if (hasLog()) {
-      planningSteps.runStep(
+      startupSteps.runStep(
           "choose between the log and the files",
           () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId()),
           reason ->
               reason
-                  .map(text -> createLoss(text, /* hasDiverged= */ false))
-                  .ifPresentOrElse(this::handleTailLost, this::startTail));
+                  .map(text -> new Tail.Loss(text, /* hasDiverged= */ false))
+                  .ifPresentOrElse(replacer::handleTailLost, replacer::startTail));
+      if (node.membershipView().getMembership().isPresent()) {
+        openStore();
+      }
     }
     listener.onIdentityKnown(getIdentity().nodeId());
   }
 
-  private void startTail() {
-    node.tail().start(getIdentity().nodeId(), loss -> loop.execute(() -> handleTailLost(loss)));
-  }
-
-  private void startLog(State.StartingLog state) {
-    copiesStopped = copier.cancelCopies();
+  private void startLog() {
     runSteps(
         () -> {
-          hasStartedLog = true;
-          if (machine.getShardCount() > 0) {
-            verification.markUnverified(machine.listMissingShardIndexes());
-          }
-          startTail();
+          replacer.startTail();
           handleEvent(new Event.LogStarted());
         },
         new Step("withdraw from service", getAnnouncer()::withdrawIfInService),
-        new Step("stop skipping the log", logSkipper::stop),
-        new Step("check that the log may be discarded", this::checkLogMayBeDiscarded),
-        new Step("find a current copy of every shard", this::checkCurrentCopiesExist),
-        new Step("stop the tail and discard the shards", this::prepareReset),
-        new Step("start the change log", () -> resetLogUnlessVoter(state.isTailLost())));
-  }
-
-  private CompletableFuture<?> checkLogMayBeDiscarded() {
-    if (!hasLog()) {
-      return CompletableFuture.allOf();
-    }
-    OptionalLong recoveryCount = divergedRecoveryCount;
-    return getAnnouncer()
-        .withdraw()
-        .thenAcceptAsync(
-            view ->
-                discardCheck.checkLogMayBeDiscarded(
-                    view,
-                    recoveryCount.equals(OptionalLong.of(Terms.getRecoveryCount(view.term())))),
-            identityWorker);
-  }
-
-  /**
-   * Fails unless other members have every shard at a new barrier. The view is no evidence: it lists
-   * a member as serving until its failure is detected or its withdrawal commits.
-   */
-  private CompletableFuture<?> checkCurrentCopiesExist() {
-    if (pendingLossRecoveryCount.isEmpty()) {
-      return CompletableFuture.allOf();
-    }
-    List<Integer> shardIndexes = IntStream.range(0, getMembership().shardCount()).boxed().toList();
-    return node.sequencerClient()
-        .appendBarrier(getIdentity().nodeId(), false)
-        .thenComposeAsync(
-            barrier -> peerShards.checkTrustedCopiesExist(shardIndexes, barrier), loop);
-  }
-
-  /**
-   * If all voters serve, each acknowledgment stands for a complete copy, so no commit depends on
-   * this node's shards. The view is current, because it came with the answer to the withdrawal.
-   */
-  private CompletableFuture<Void> prepareReset() {
-    if (pendingLossRecoveryCount.isEmpty()
-        || getMembership().members().stream()
-            .filter(Member::isVoter)
-            .allMatch(voter -> voter.servingSince().isPresent())) {
-      return stopLogReaders();
-    }
-    int expectedCanceledLossCount = canceledLossCount;
-    // The probe can fail for hours, so each attempt needs a new view and a new check of the copies.
-    return checkLogMayBeDiscarded()
-        .thenComposeAsync(_ -> checkCurrentCopiesExist(), loop)
-        .thenComposeAsync(
-            _ -> stopLogReadersUnlessContinued(getMembership(), expectedCanceledLossCount), loop);
-  }
-
-  /**
-   * Makes the same checks as a reset of the log: a refusal ends the process, and the skip fails
-   * unless other members have every shard.
-   */
-  private CompletableFuture<Void> prepareSkip(CommitPoint point) {
-    int expectedCanceledLossCount = canceledLossCount;
-    return CompletableFuture.runAsync(
+        new Step(
+            "start the change log",
             () ->
-                point
-                    .membership()
-                    .ifPresent(
-                        view ->
-                            discardCheck.checkLogMayBeDiscarded(view, /* isContradicted= */ false)),
-            identityWorker)
-        .whenCompleteAsync(
-            (_, cause) -> {
-              if (cause != null) {
-                var _ = handleFatalFailure(Futures.unwrapFailure(cause));
-              }
-            },
-            loop)
-        .thenCompose(_ -> checkCopiesExistForSkip(point))
-        .thenComposeAsync(
-            _ ->
-                stopLogReadersUnlessContinued(
-                    point.membership().orElseGet(this::getMembership), expectedCanceledLossCount),
-            loop);
-  }
-
-  private CompletableFuture<Void> stopLogReadersUnlessContinued(
-      Membership view, int expectedCanceledLossCount) {
-    return cancelTailLossIfContinued(view)
-        .thenComposeAsync(
-            _ ->
-                canceledLossCount == expectedCanceledLossCount
-                    ? stopLogReaders()
-                    : CompletableFuture.failedFuture(
-                        new IllegalStateException("the loss of the tail has been canceled")),
-            loop);
-  }
-
-  /**
-   * A restarted leader opens its shards only after a commit, which needs the skip. Its log
-   * continues the shards on its disk, so those count as copies too.
-   */
-  private CompletableFuture<Void> checkCopiesExistForSkip(CommitPoint point) {
-    List<Integer> shardIndexes = IntStream.range(0, getMembership().shardCount()).boxed().toList();
-    return CompletableFuture.allOf(peerShards.checkTrustedCopiesExist(shardIndexes, point.cursor()))
-        .exceptionallyCompose(
-            cause ->
-                listener
-                    .listLeaderShards()
-                    .thenCompose(
-                        leaderIndexes ->
-                            leaderIndexes.containsAll(shardIndexes)
-                                ? CompletableFuture.allOf()
-                                : CompletableFuture.failedFuture(cause)));
-  }
-
-  /**
-   * One of two voters keeps its vote. It has acknowledged its own withdrawal, so its log is
-   * current.
-   */
-  private CompletableFuture<?> resetLogUnlessVoter(boolean isTailLost) {
-    return chooseLogStart(isTailLost)
-        .thenAcceptAsync(
-            start -> {
-              if (!hasLog()
-                  || getMembership()
-                      .findMember(progress.getNodeId())
-                      .filter(Member::isVoter)
-                      .isEmpty()) {
-                node.changeLog().reset(start);
-              }
-            },
-            identityWorker);
-  }
-
-  /** Shards that are not open yet cannot cross the gap either. */
-  private CompletableFuture<Void> stopLogReaders() {
-    pendingLossRecoveryCount = OptionalLong.empty();
-    List<Integer> shardIndexes =
-        machine.isTailLost()
-            ? IntStream.range(0, getMembership().shardCount()).boxed().toList()
-            : machine.getState() instanceof State.StartingLog state
-                ? state.discardedShardIndexes()
-                : List.of();
-    return copiesStopped
-        .thenCompose(_ -> node.tail().stop())
-        .thenComposeAsync(
-            _ ->
-                CompletableFuture.allOf(
-                    shardIndexes.stream()
-                        .map(node.store()::discardShard)
-                        .toArray(CompletableFuture<?>[]::new)),
-            loop);
-  }
-
-  /**
-   * Only the first log of a join starts early enough to share other joiners' snapshots, because the
-   * cursor of one could be lost again and again.
-   */
-  private CompletableFuture<Cursor> chooseLogStart(boolean isTailLost) {
-    CompletableFuture<Cursor> barrier =
-        isTailLost
-            ? appendBarrierAndUpdateView()
-            : CompletableFuture.completedFuture(getAnnouncer().getStart().barrier());
-    return hasStartedLog ? barrier : barrier.thenComposeAsync(copier::chooseLogStart, loop);
-  }
-
-  /**
-   * A new log skips the membership changes before its start, so the view must have them first: the
-   * sequencer's answer to a start record or to a withdrawal carries its current view.
-   */
-  private CompletableFuture<Cursor> appendBarrierAndUpdateView() {
-    return node.sequencerClient()
-        .appendBarrier(getIdentity().nodeId(), false)
-        .thenComposeAsync(barrier -> getAnnouncer().withdraw().thenApply(_ -> barrier), loop);
+                copier
+                    .chooseLogStart(getAnnouncer().getStart().barrier())
+                    .thenAcceptAsync(node.changeLog()::reset, identityWorker)));
   }
 
   private void openStore() {
+    if (isStoreOpening) {
+      return;
+    }
+    isStoreOpening = true;
     int shardCount = getMembership().shardCount();
-    Store.Listener storeListener =
-        (shardIndex, reason) -> loop.execute(() -> handleShardLost(shardIndex, reason));
-    runSteps(
-        () ->
-            steps.runStep(
+    startupSteps.runStep(
+        "read which shards are verified",
+        () -> verification.loadStatuses(shardCount),
+        _ ->
+            startupSteps.runStep(
                 "open the shards",
                 () ->
                     node.store()
-                        .open(shardCount, getIdentity().hasUnverifiedShards(), storeListener),
+                        .open(shardCount, getIdentity().hasUnverifiedShards(), new StoreListener()),
                 absentShardIndexes -> {
                   verification.markUnverified(absentShardIndexes);
                   handleEvent(new Event.StoreOpened(shardCount, absentShardIndexes));
-                }),
-        new Step("read which shards are verified", () -> verification.loadStatuses(shardCount)));
+                }));
+  }
+
+  /** An unverified shard is unusable without a peer, so only its files are kept, for reuse. */
+  private void replaceGeneration() {
+    withdrawForReplacement();
+    copiesStopped = copier.cancelCopies();
+    runSteps(
+        replacer::startReplacement,
+        new Step("disable reads", () -> node.store().setServing(false)),
+        new Step("stop the copies", () -> copiesStopped),
+        new Step("discard the unverified shards", () -> discardShards(Set.of(Status.UNVERIFIED))));
+  }
+
+  /** Nothing waits for the withdrawal, because its commit can need the successor. */
+  private void withdrawForReplacement() {
+    if (announcer != null) {
+      steps.runStep("withdraw from service", announcer::withdrawForRepair, _ -> {});
+    }
+  }
+
+  private CompletableFuture<?> discardShards(Set<Status> statuses) {
+    return removeShards(
+        IntStream.range(0, machine.getShardCount())
+            .filter(index -> statuses.contains(verification.getStatus(index)))
+            .boxed()
+            .toList(),
+        node.store()::discardShard);
+  }
+
+  private CompletableFuture<?> removeShards(
+      List<Integer> shardIndexes, IntFunction<CompletableFuture<Void>> removeShard) {
+    shardIndexes.forEach(this::markShardMissing);
+    return Futures.collectAll(shardIndexes.stream().map(removeShard::apply).toList());
   }
 
   /** Shards that are being copied already continue. */
   private void copyShards() {
+    copier.enableReopening(machine.listMissingShardIndexes());
     runSteps(
-        () -> copier.copyShards(machine.listMissingShardIndexes(), this::handleShardInstalled),
+        () -> {
+          replacer.deleteSuccessor();
+          copier.copyShards(machine.listMissingShardIndexes());
+        },
         new Step("withdraw from service", getAnnouncer()::withdrawForRepair),
         new Step("record the unverified shards", verification::saveStatuses),
         new Step("disable reads", () -> node.store().setServing(false)),
         new Step(
             "receive the tail",
             () -> CompletableFuture.allOf(copiesStopped, waitUntilTailContinues())));
-    var delay = new CompletableFuture<Boolean>();
-    loop.schedule(REOPEN_DELAY, () -> delay.complete(true));
-    steps.runStep(
-        "wait for the start of the copy",
-        () -> delay,
-        _ -> machine.listMissingShardIndexes().forEach(this::reopenUnlessCopied));
-  }
-
-  /**
-   * The steps before a copy need a sequencer, and a forced recovery counts no missing shard.
-   * Serving still needs a barrier, and an announcement that follows the pending withdrawal.
-   */
-  private void reopenUnlessCopied(int shardIndex) {
-    steps.runStep(
-        "reopen shardIndex=" + shardIndex,
-        () ->
-            machine.listMissingShardIndexes().contains(shardIndex)
-                ? copier.reopenUnofferedShard(shardIndex)
-                : CompletableFuture.completedFuture(false),
-        isOpen -> {
-          if (isOpen
-              && copier.canReopen(shardIndex)
-              && machine.listMissingShardIndexes().contains(shardIndex)) {
-            logger.info(
-                "Using the old files of shardIndex={} again, because its copy cannot start",
-                shardIndex);
-            handleShardInstalled(shardIndex);
-          }
-        });
   }
 
   /** If no node can continue an old log, the shards that were copied meanwhile are discarded. */
@@ -665,7 +532,7 @@ public final class NodeLifecycle {
     Registration registration = node.changeLog().addListener(_ -> continuation.complete(true));
     LogPosition endPosition = node.changeLog().getLastBounds().end().position();
     // Appends pause only after the tail has continued, and resume only after the copy has begun.
-    if (hasStartedLog
+    if (machine.hasStartedLog()
         || node.changeLog().findAppendPause().isPresent()
         || !endPosition.isBefore(getAnnouncer().getStart().barrier().position())) {
       continuation.complete(true);
@@ -673,9 +540,15 @@ public final class NodeLifecycle {
     return continuation.thenRunAsync(registration::cancel, loop);
   }
 
+  /** With nothing to copy, the copier deletes the downloads of an earlier process. */
+  private void deleteEarlierDownloads() {
+    if (!replacer.mayHaveSuccessor()) {
+      copier.copyShards(List.of());
+    }
+  }
+
   private void catchUp() {
-    // With nothing to copy, this deletes the partial snapshots of an earlier process.
-    copier.copyShards(List.of(), this::handleShardInstalled);
+    deleteEarlierDownloads();
     waitUntilLagIsLow(() -> handleEvent(new Event.CaughtUp()));
   }
 
@@ -726,92 +599,16 @@ public final class NodeLifecycle {
     }
   }
 
-  private void handleShardInstalled(int shardIndex) {
-    areAllShardsObsolete = false;
-    handleEvent(new Event.ShardInstalled(shardIndex));
-  }
-
   private void handleShardLost(int shardIndex, String reason) {
-    copier.handleShardLost(shardIndex);
-    if (!machine.isTailLost() && !areAllShardsObsolete) {
+    if (!(machine.getState() instanceof State.ReplacingGeneration)) {
       progress.recordRestart("shardIndex=" + shardIndex + ": " + reason);
     }
+    markShardMissing(shardIndex);
+  }
+
+  private void markShardMissing(int shardIndex) {
+    transfers.handleShardLost(shardIndex);
     handleEvent(new Event.ShardLost(shardIndex));
-  }
-
-  private Tail.Loss createLoss(String reason, boolean hasDiverged) {
-    return new Tail.Loss(
-        reason, hasDiverged, node.changeLog().getLastBounds().end().position(), Set.of());
-  }
-
-  private void handleTailLost(Tail.Loss loss) {
-    if (!machine.isTailLost()) {
-      planningSteps.cancelSteps();
-      areAllShardsObsolete = true;
-      pendingLossRecoveryCount = OptionalLong.of(Terms.getRecoveryCount(getMembership().term()));
-      lastLoss = loss;
-      divergedRecoveryCount =
-          loss.hasDiverged()
-              ? OptionalLong.of(Terms.getRecoveryCount(node.changeLog().getCommitPoint().term()))
-              : OptionalLong.empty();
-      progress.recordRestart("every shard: " + loss.reason());
-      logSkipper.start();
-      handleEvent(new Event.TailLost());
-    }
-  }
-
-  /**
-   * A forced recovery can continue this node's log, and depend on its shards. If it does not, the
-   * tail is lost again.
-   */
-  private void cancelTailLossIfRecovered() {
-    long term = getMembership().term();
-    if (pendingLossRecoveryCount.isPresent()
-        && Terms.getRecoveryCount(term) > pendingLossRecoveryCount.getAsLong()) {
-      logger.info(
-          "Keeping the log and the shards, because a forced recovery precedes term={}", term);
-      cancelTailLoss();
-    }
-  }
-
-  /**
-   * The last check before a discard. A node that was unreachable when the tail was lost may have a
-   * log that, with this node's shards, is the second copy of the data. No log of the cluster's
-   * history continues one that the sequencer contradicts.
-   */
-  private CompletableFuture<Void> cancelTailLossIfContinued(Membership view) {
-    Tail.Loss loss = lastLoss;
-    if (pendingLossRecoveryCount.isEmpty() || loss == null || loss.hasDiverged()) {
-      return CompletableFuture.allOf();
-    }
-    int expectedCanceledLossCount = canceledLossCount;
-    return node.tail()
-        .probeContinuation(getIdentity().nodeId(), view, loss)
-        .thenAcceptAsync(
-            canContinue -> {
-              if (canContinue
-                  && pendingLossRecoveryCount.isPresent()
-                  && canceledLossCount == expectedCanceledLossCount) {
-                logger.info(
-                    "Keeping the log and the shards, because a node continues the log after position={}",
-                    loss.position());
-                cancelTailLoss();
-              }
-            },
-            loop);
-  }
-
-  private void cancelTailLoss() {
-    // The withdrawal may wait for a demotion indefinitely, and an announcement would wait for it.
-    if (announcer != null) {
-      announcer.cancelRequests();
-    }
-    pendingLossRecoveryCount = OptionalLong.empty();
-    canceledLossCount++;
-    areAllShardsObsolete = false;
-    var _ = logSkipper.stop();
-    startTail();
-    handleEvent(new Event.TailLossCanceled());
   }
 
   private boolean handleFatalFailure(Throwable cause) {
@@ -850,8 +647,8 @@ public final class NodeLifecycle {
         () -> failAtRecovery(readyBarrier.applyThroughNewBarrier(getIdentity().nodeId())),
         lag -> {
           if (lag.isEmpty()) {
-            handleTailLost(
-                createLoss(
+            replacer.handleTailLost(
+                new Tail.Loss(
                     "its log has commits that the sequencer lacks", /* hasDiverged= */ true));
           } else if (lag.get().compareTo(MAX_READY_LAG) <= 0) {
             onDone.run();
@@ -901,13 +698,78 @@ public final class NodeLifecycle {
     }
 
     @Override
+    public boolean isServing() {
+      return progress.isServing();
+    }
+
+    @Override
     public boolean isFollowingLog() {
-      return machine.getState().getPhase().compareTo(Phase.COPYING) >= 0;
+      return machine.isFollowingLog();
     }
 
     @Override
     public boolean isMissing(int shardIndex) {
       return machine.listMissingShardIndexes().contains(shardIndex);
+    }
+  }
+
+  private final class StoreListener implements Store.Listener {
+    @Override
+    public void onShardLost(int shardIndex, String reason) {
+      loop.execute(() -> handleShardLost(shardIndex, reason));
+    }
+
+    @Override
+    public void onReadFailure(int shardIndex, String reason) {
+      loop.execute(() -> transfers.handleReadFailure(shardIndex, reason));
+    }
+  }
+
+  private final class ReplacementObserver implements GenerationReplacer.Observer {
+    @Override
+    public void onReplacementRequired() {
+      handleEvent(new Event.ReplacementRequired());
+    }
+
+    @Override
+    public void onPhaseChanged(Phase phase) {
+      if (phase != getStatus().phase()) {
+        logger.info("phase={} of the successor generation", phase);
+        publishPhase(phase);
+      }
+    }
+
+    @Override
+    public CompletableFuture<?> discardUnverifiedShards() {
+      return discardShards(Set.of(Status.UNVERIFIED, Status.UNKNOWN))
+          .thenComposeAsync(
+              _ -> {
+                verification.markAllVerified();
+                return resolver.getStore().write(getIdentity().withUnverifiedShards(false));
+              },
+              loop);
+    }
+
+    @Override
+    public void onReplacementEnded(boolean isInstalled) {
+      // The withdrawal can wait for a demotion indefinitely, and an announcement would wait for it.
+      if (announcer != null) {
+        announcer.cancelRequests();
+      }
+      Set<Integer> openIndexes = node.store().getShardDigests().keySet();
+      handleEvent(
+          isInstalled
+              ? new Event.GenerationInstalled(
+                  IntStream.range(0, machine.getShardCount())
+                      .filter(index -> !openIndexes.contains(index))
+                      .boxed()
+                      .toList())
+              : new Event.ReplacementCanceled());
+    }
+
+    @Override
+    public boolean handleFatalFailure(Throwable cause) {
+      return NodeLifecycle.this.handleFatalFailure(cause);
     }
   }
 
@@ -920,6 +782,7 @@ public final class NodeLifecycle {
     @Override
     public void onResolved() {
       handleEvent(new Event.IdentityResolved(hasLog(), getIdentity().hasUnverifiedShards()));
+      register();
     }
 
     @Override

@@ -8,11 +8,13 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.Futures;
+import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -46,11 +48,14 @@ final class RejoinPlanner {
   private static final int REPLAY_COST = 4;
 
   private final JoinDependencies node;
+  private final Path dataDirectory;
   private final long minSkippedLogBytes;
   private volatile Function<List<Address>, CompletableFuture<Boolean>> unarchivedLogCheck =
       _ -> CompletableFuture.completedFuture(false);
 
-  RejoinPlanner(JoinDependencies node, CopyLimits limits, JoinProgress progress) {
+  RejoinPlanner(
+      JoinDependencies node, Path dataDirectory, CopyLimits limits, JoinProgress progress) {
+    this.dataDirectory = dataDirectory;
     this.node = node;
     minSkippedLogBytes = limits.minSkippedLogBytes();
     node.network()
@@ -128,7 +133,7 @@ final class RejoinPlanner {
 
   private CompletableFuture<Optional<String>> compareCosts(Backlog backlog, int shardCount) {
     long breakEvenBytes = REPLAY_COST * (backlog.logBytes - minSkippedLogBytes);
-    // A voter would have to give up its vote to discard its log.
+    // A voter would acknowledge nothing during the copy.
     if (backlog.isVoter || breakEvenBytes <= 0) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -143,10 +148,16 @@ final class RejoinPlanner {
                       0, backlog.dataBytes - sharedBytes.stream().mapToLong(Long::longValue).sum());
               String sizes = "logBytes=" + backlog.logBytes + " changedFileBytes=" + changedBytes;
               logger.info("This node has missed {}", sizes);
-              return changedBytes < breakEvenBytes
+              return changedBytes < breakEvenBytes && hasSpaceForCopy(changedBytes, backlog)
                   ? Optional.of("copying is faster than replay, with " + sizes)
                   : Optional.empty();
             });
+  }
+
+  /** The old files stay until the copy is complete. */
+  private boolean hasSpaceForCopy(long changedBytes, Backlog backlog) {
+    return node.environment().getDisk().getFreeBytes(dataDirectory)
+        >= changedBytes + CopyContext.computeReservedBytes(backlog.dataBytes);
   }
 
   /** Returns the best source's estimate, and fails if no peer can be a source. */

@@ -1,6 +1,5 @@
 package io.turnstile.join.lifecycle;
 
-import io.turnstile.log.Membership;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
 import java.util.concurrent.CancellationException;
@@ -31,15 +30,12 @@ final class ServiceAnnouncer {
         () -> node.sequencerClient().announceServing(start.nodeId(), start.incarnation()));
   }
 
-  /** Also demotes a voter, and updates this node's view. Completes with the sequencer's view. */
-  CompletableFuture<Membership> withdraw() {
-    return enqueue(
-        () -> node.sequencerClient().withdrawFromService(start.nodeId(), start.incarnation()));
-  }
-
-  /** Needs no sequencer if the cluster already knows that this node neither serves nor votes. */
+  /** Also demotes a voter. Needs no sequencer if the view says that it neither serves nor votes. */
   CompletableFuture<?> withdrawIfInService() {
-    return isInService() ? withdraw() : CompletableFuture.allOf();
+    return isInService()
+        ? enqueue(
+            () -> node.sequencerClient().withdrawFromService(start.nodeId(), start.incarnation()))
+        : CompletableFuture.allOf();
   }
 
   /** Like {@link #withdrawIfInService}, for a node that keeps its log, and so may keep its vote. */

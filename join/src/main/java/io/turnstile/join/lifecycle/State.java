@@ -1,7 +1,6 @@
 package io.turnstile.join.lifecycle;
 
 import io.turnstile.join.JoinStatus.Phase;
-import java.util.List;
 
 /** What a node is doing. No state is persisted: after a crash, its files determine what remains. */
 sealed interface State {
@@ -11,15 +10,13 @@ sealed interface State {
   /** Commits a start record. */
   record Registering() implements State {}
 
-  /**
-   * Starts the change log anew.
-   *
-   * @param isTailLost whether no node could continue the old log; otherwise there was none
-   * @param discardedShardIndexes the open shards, which cannot cross the gap
-   */
-  record StartingLog(boolean isTailLost, List<Integer> discardedShardIndexes) implements State {}
+  /** Starts the change log of a node that has none. */
+  record StartingLog() implements State {}
 
   record OpeningStore() implements State {}
+
+  /** Builds and installs a successor of the log and the shards. It needs no registration. */
+  record ReplacingGeneration() implements State {}
 
   /** Copies and installs every missing shard. */
   record Copying() implements State {}
@@ -39,7 +36,7 @@ sealed interface State {
   default Phase getPhase() {
     return switch (this) {
       case ResolvingIdentity _, Registering _ -> Phase.REGISTERING;
-      case StartingLog _, OpeningStore _ -> Phase.STARTING_TAIL;
+      case StartingLog _, OpeningStore _, ReplacingGeneration _ -> Phase.STARTING_TAIL;
       case Copying _ -> Phase.COPYING;
       case CatchingUp _ -> Phase.CATCHING_UP;
       case CheckingDigests _ -> Phase.CHECKING_DIGESTS;

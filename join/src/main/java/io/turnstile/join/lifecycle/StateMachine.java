@@ -15,19 +15,18 @@ import java.util.TreeSet;
  *     → CatchingUp → [CheckingDigests] → Announcing → Serving
  * </pre>
  *
- * <p>From {@code Copying} on, a lost shard leads to {@code Copying} and a lost tail to {@code
- * StartingLog}. Earlier states cannot be interrupted, and act on a loss when they end.
+ * <p>A lost shard leads to {@code Copying}; earlier states act on it when they end. A node that has
+ * a log opens its store during {@code Registering}. Once the store is open, {@code
+ * ReplacingGeneration} interrupts any state, and is followed by the first one that has work left.
  */
 final class StateMachine {
   private final Set<Integer> missingShardIndexes = new TreeSet<>();
 
-  /** The missing shards that are intact, and count as missing only because the tail is lost. */
-  private final Set<Integer> obsoleteShardIndexes = new TreeSet<>();
-
   private State state = new State.ResolvingIdentity();
   private boolean hasLog;
   private boolean hasStartedLog;
-  private boolean isTailLost;
+  private boolean isRegistered;
+  private boolean isReplacementRequired;
   private boolean hasUnverifiedShards;
 
   /** Zero until the store is open. */
@@ -48,22 +47,19 @@ final class StateMachine {
             yield Optional.of(new State.Registering());
           }
           case Event.Registered _ -> {
-            checkState(State.Registering.class, event);
-            yield Optional.of(planRepair());
+            isRegistered = true;
+            yield planIfChanged();
           }
           case Event.LogStarted _ -> {
             checkState(State.StartingLog.class, event);
             hasLog = true;
             hasStartedLog = true;
-            isTailLost = false;
-            obsoleteShardIndexes.clear();
-            yield Optional.of(planRepair());
+            yield planIfChanged();
           }
           case Event.StoreOpened opened -> {
-            checkState(State.OpeningStore.class, event);
             shardCount = opened.shardCount();
             missingShardIndexes.addAll(opened.absentShardIndexes());
-            yield Optional.of(planRepair());
+            yield planIfChanged();
           }
           case Event.ShardInstalled(int shardIndex) -> {
             checkState(State.Copying.class, event);
@@ -88,18 +84,23 @@ final class StateMachine {
           }
           case Event.ShardLost(int shardIndex) -> {
             missingShardIndexes.add(shardIndex);
-            obsoleteShardIndexes.remove(shardIndex);
-            yield planAfterLoss();
+            yield state instanceof State.Copying ? Optional.of(planRepair()) : planIfChanged();
           }
-          case Event.TailLost _ -> {
-            isTailLost = true;
-            yield planAfterLoss();
+          case Event.ReplacementRequired _ -> {
+            isReplacementRequired = true;
+            yield planIfChanged();
           }
-          case Event.TailLossCanceled _ -> {
-            isTailLost = false;
-            missingShardIndexes.removeAll(obsoleteShardIndexes);
-            obsoleteShardIndexes.clear();
-            yield state instanceof State.StartingLog ? Optional.of(planRepair()) : Optional.empty();
+          case Event.ReplacementCanceled _ -> {
+            isReplacementRequired = false;
+            yield planIfChanged();
+          }
+          case Event.GenerationInstalled(List<Integer> closedShardIndexes) -> {
+            checkState(State.ReplacingGeneration.class, event);
+            isReplacementRequired = false;
+            hasUnverifiedShards = false;
+            missingShardIndexes.clear();
+            missingShardIndexes.addAll(closedShardIndexes);
+            yield planIfChanged();
           }
         };
     state = next.orElse(state);
@@ -110,14 +111,20 @@ final class StateMachine {
     return state;
   }
 
-  boolean isTailLost() {
-    return isTailLost;
+  /** Returns whether this process has started the log, which then begins near its start record. */
+  boolean hasStartedLog() {
+    return hasStartedLog;
+  }
+
+  /** Returns whether the store is open, and the live log is being continued. */
+  boolean isFollowingLog() {
+    return shardCount > 0 && !isReplacementRequired;
   }
 
   /** Returns whether the node needs more than the tail before it serves. */
   boolean isJoining() {
     return !hasLog
-        || isTailLost
+        || isReplacementRequired
         || (hasStartedLog && state instanceof State.OpeningStore)
         || hasUnverifiedShards
         || state.getPhase() == Phase.CHECKING_DIGESTS;
@@ -135,21 +142,20 @@ final class StateMachine {
     return Math.max(0, shardCount - missingShardIndexes.size());
   }
 
-  private Optional<State> planAfterLoss() {
-    return state.getPhase().compareTo(Phase.COPYING) < 0
-        ? Optional.empty()
-        : Optional.of(planRepair());
+  private Optional<State> planIfChanged() {
+    return Optional.of(planRepair()).filter(next -> !next.equals(state));
   }
 
-  /** Returns the state that provides the first thing missing: the log, the store, or shards. */
+  /** Returns the state that provides the first thing missing. */
   private State planRepair() {
-    if (!hasLog || isTailLost) {
-      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-        if (missingShardIndexes.add(shardIndex)) {
-          obsoleteShardIndexes.add(shardIndex);
-        }
-      }
-      return new State.StartingLog(isTailLost, List.copyOf(missingShardIndexes));
+    if (isReplacementRequired && shardCount > 0) {
+      return new State.ReplacingGeneration();
+    }
+    if (!isRegistered) {
+      return new State.Registering();
+    }
+    if (!hasLog) {
+      return new State.StartingLog();
     }
     if (shardCount == 0) {
       return new State.OpeningStore();

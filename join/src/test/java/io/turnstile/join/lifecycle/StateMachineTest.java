@@ -32,7 +32,7 @@ class StateMachineTest {
                 new Event.Announced()))
         .containsExactly(
             new State.Registering(),
-            new State.StartingLog(false, List.of()),
+            new State.StartingLog(),
             new State.OpeningStore(),
             new State.Copying(),
             new State.CatchingUp(),
@@ -70,25 +70,52 @@ class StateMachineTest {
   }
 
   @Test
-  void lostTailDiscardsEveryShardOfAServingNode() {
+  void installedGenerationNeedsNoFurtherCopy() {
     restart(false);
     assertThat(
             applyEvents(
                 new Event.Announced(),
-                new Event.TailLost(),
+                new Event.ReplacementRequired(),
                 new Event.ShardLost(1),
-                new Event.LogStarted()))
+                new Event.GenerationInstalled(List.of())))
         .containsExactly(
-            new State.Serving(), new State.StartingLog(true, List.of(0, 1)), new State.Copying());
-    assertThat(machine.listMissingShardIndexes()).containsExactly(0, 1);
+            new State.Serving(), new State.ReplacingGeneration(), new State.CatchingUp());
+  }
+
+  @Test
+  void canceledReplacementLeavesOnlyTheLostShardsToCopy() {
+    restart(false);
+    assertThat(
+            applyEvents(
+                new Event.ReplacementRequired(),
+                new Event.ShardLost(1),
+                new Event.ReplacementCanceled()))
+        .containsExactly(new State.ReplacingGeneration(), new State.Copying());
+    assertThat(machine.listMissingShardIndexes()).containsExactly(1);
+  }
+
+  @Test
+  void replacementNeedsNoRegistrationButServingDoes() {
+    assertThat(
+            applyEvents(
+                new Event.IdentityResolved(true, false),
+                new Event.ReplacementRequired(),
+                new Event.StoreOpened(SHARD_COUNT, List.of()),
+                new Event.GenerationInstalled(List.of()),
+                new Event.Registered()))
+        .containsExactly(
+            new State.Registering(),
+            new State.ReplacingGeneration(),
+            new State.Registering(),
+            new State.CatchingUp());
   }
 
   @Test
   void lossDoesNotInterruptTheOpeningOfTheStore() {
     applyEvents(new Event.IdentityResolved(true, false), new Event.Registered());
-    assertThat(applyEvents(new Event.ShardLost(0), new Event.TailLost())).isEmpty();
+    assertThat(applyEvents(new Event.ShardLost(0), new Event.ReplacementRequired())).isEmpty();
     assertThat(applyEvents(new Event.StoreOpened(SHARD_COUNT, List.of())))
-        .containsExactly(new State.StartingLog(true, List.of(0, 1)));
+        .containsExactly(new State.ReplacingGeneration());
   }
 
   @Test
@@ -136,6 +163,7 @@ class StateMachineTest {
   private static final class DiskModel {
     private final Set<Integer> usableShardIndexes = new HashSet<>();
     private boolean hasLog;
+    private boolean isTailLost;
     private boolean isChecked;
     private boolean isCaughtUp;
 
@@ -148,14 +176,18 @@ class StateMachineTest {
     }
 
     boolean isComplete() {
-      return hasLog && isChecked && isCaughtUp && usableShardIndexes.size() == SHARD_COUNT;
+      return hasLog
+          && !isTailLost
+          && isChecked
+          && isCaughtUp
+          && usableShardIndexes.size() == SHARD_COUNT;
     }
 
     Event drawLoss(Random random) {
       isCaughtUp = false;
-      if (random.nextBoolean()) {
-        hasLog = false;
-        return new Event.TailLost();
+      if (hasLog && random.nextBoolean()) {
+        isTailLost = true;
+        return new Event.ReplacementRequired();
       }
       int shardIndex = random.nextInt(SHARD_COUNT);
       usableShardIndexes.remove(shardIndex);
@@ -178,6 +210,12 @@ class StateMachineTest {
                     .filter(index -> !usableShardIndexes.contains(index))
                     .boxed()
                     .toList());
+        case State.ReplacingGeneration _ -> {
+          isTailLost = false;
+          isChecked = true;
+          IntStream.range(0, SHARD_COUNT).forEach(usableShardIndexes::add);
+          yield new Event.GenerationInstalled(List.of());
+        }
         case State.Copying _ -> {
           int shardIndex = subject.listMissingShardIndexes().getFirst();
           usableShardIndexes.add(shardIndex);

@@ -24,6 +24,14 @@ public final class OfflineIdentity {
     return new IdentityFile(disk, dataDirectory).exists();
   }
 
+  /** Returns whether the directory has an identity, and all of its shards count as verified. */
+  public static boolean hasVerifiedShards(Disk disk, Path dataDirectory) {
+    return new IdentityFile(disk, dataDirectory)
+        .read()
+        .filter(identity -> !identity.hasUnverifiedShards())
+        .isPresent();
+  }
+
   /**
    * Throws {@link io.turnstile.runtime.UnsupportedClusterVersionException} unless {@code release}
    * can run on the directory. One without an identity belongs to no cluster, so it is never too

@@ -68,6 +68,9 @@ public record NodeRoutes(
   /** The response of {@code POST /confirm-disks}. It has no IDs if the cluster had a sequencer. */
   public record ConfirmedDisks(List<Integer> confirmedNodeIds) {}
 
+  /** The response of {@code POST /discard-old-data}. */
+  public record DiscardedShards(List<Integer> shardIndexes) {}
+
   /** The body of {@code POST /recover}. Without a position, the node only returns the plan. */
   public record RecoverRequest(
       @Nullable Long acceptedPosition,
@@ -120,6 +123,14 @@ public record NodeRoutes(
                 core.getConsensus()
                     .confirmDisks()
                     .thenApply(nodeIds -> Response.createJson(new ConfirmedDisks(nodeIds)))));
+    routes.put(
+        "/discard-old-data",
+        new Route(
+            Access.ADMIN,
+            _ ->
+                core.getLifecycle()
+                    .discardOldData()
+                    .thenApply(indexes -> Response.createJson(new DiscardedShards(indexes)))));
     routes.put("/recover", createAdminRoute(RecoverRequest.class, this::recoverCluster));
     routes.put("/finalize-upgrade", createAdminRoute(FinalizeRequest.class, this::finalizeUpgrade));
     return routes;

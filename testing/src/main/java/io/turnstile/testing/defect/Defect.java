@@ -21,6 +21,8 @@ public enum Defect {
   REPEATED_BATCH,
   /** A joiner serves before its shards have reached the ready barrier. */
   EARLY_READ_GATE,
+  /** A node discards its verified shards before it has built their successor. */
+  DISCARD_BEFORE_COPY,
   /** A copy reuses an old table file that has the name of a needed one. */
   REUSE_BY_FILE_NAME,
   /** An origin accepts a read index without a majority's confirmation of the sequencer's term. */
@@ -167,6 +169,8 @@ public enum Defect {
                   "NodeLifecycle",
                   "private void catchUp() {",
                   "if (getIdentity().hasUnverifiedShards()) { publishPhase(Phase.SERVING); return; }"));
+      case DISCARD_BEFORE_COPY ->
+          List.of(replace("NodeLifecycle", "Set.of(Status.UNVERIFIED)", "Set.of(Status.values())"));
       case REUSE_BY_FILE_NAME ->
           List.of(
               replace(

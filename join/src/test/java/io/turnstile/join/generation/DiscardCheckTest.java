@@ -1,4 +1,4 @@
-package io.turnstile.join.lifecycle;
+package io.turnstile.join.generation;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

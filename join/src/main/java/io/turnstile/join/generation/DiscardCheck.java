@@ -1,4 +1,4 @@
-package io.turnstile.join.lifecycle;
+package io.turnstile.join.generation;
 
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.ConsensusLog;
@@ -9,7 +9,7 @@ import io.turnstile.membership.identity.RefusalFile;
 import io.turnstile.sequencer.SequencerClient;
 
 /**
- * Precedes each loss of the whole log and its shards. Only a forced recovery discards commits.
+ * Precedes the build and the installation of a successor. Only a forced recovery discards commits.
  * Without one, this directory may be their last copy.
  */
 record DiscardCheck(ConsensusLog log, RefusalFile refusalFile) {

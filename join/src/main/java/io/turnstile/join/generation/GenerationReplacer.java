@@ -1,0 +1,353 @@
+package io.turnstile.join.generation;
+
+import io.turnstile.join.JoinProgress;
+import io.turnstile.join.JoinStatus.Phase;
+import io.turnstile.join.StepRunner;
+import io.turnstile.join.copy.PeerShards;
+import io.turnstile.join.copy.ShardTransfers;
+import io.turnstile.log.ChangeLog;
+import io.turnstile.log.CommitPoint;
+import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
+import io.turnstile.log.Terms;
+import io.turnstile.membership.JoinDependencies;
+import io.turnstile.membership.identity.RefusalFile;
+import io.turnstile.replication.Tail;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.StateFile;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the live tail, and replaces the live generation when it cannot catch up: no node continues
+ * its log, or its shards need an entry that no node can repair. The entry point of this package;
+ * confined to the lifecycle's event loop.
+ *
+ * <p>Until the installation, the live generation is open and unchanged. It votes, answers polls and
+ * is a candidate for a forced recovery, and acknowledges only what continues its own log. If it can
+ * catch up after all, the successor is deleted.
+ */
+public final class GenerationReplacer {
+  /** The node's lifecycle. Called on its event loop. */
+  public interface Observer {
+    /** The node must stop serving and copying, and then call {@link #startReplacement}. */
+    void onReplacementRequired();
+
+    void onPhaseChanged(Phase phase);
+
+    /** Completes when every live shard that exists counts as verified, also after a restart. */
+    CompletableFuture<?> discardUnverifiedShards();
+
+    void onReplacementEnded(boolean isInstalled);
+
+    /** Returns whether {@code cause} ends the process, so that its step is not repeated. */
+    boolean handleFatalFailure(Throwable cause);
+  }
+
+  /**
+   * Why the live log does not continue.
+   *
+   * @param lastPosition the end of the live log at the loss, including uncommitted entries
+   * @param recoveryCount the view's at the loss
+   */
+  private record LostTail(Tail.Loss loss, LogPosition lastPosition, long recoveryCount) {}
+
+  private static final Logger logger = LoggerFactory.getLogger(GenerationReplacer.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** After this many checks in which the build has not advanced, it counts as stalled. */
+  private static final int MAX_STALLED_CHECK_COUNT = 10;
+
+  private final JoinDependencies node;
+  private final GenerationHost host;
+  private final EventLoop loop;
+  private final Executor worker;
+  private final JoinProgress progress;
+  private final ShardTransfers transfers;
+  private final Observer observer;
+  private final StepRunner steps;
+  private final RefusalFile refusalFile;
+  private final LeaderCommitQuery leaderQuery;
+  private final SuccessorInstaller installer;
+  private final SuccessorBuilder.Services builderServices;
+
+  /** A replacement is required exactly while this or {@link #damageEnd} is set. */
+  private @Nullable LostTail lostTail;
+
+  /** Some open live shard is before this position, and cannot pass the damage that ends there. */
+  private @Nullable LogPosition damageEnd;
+
+  /** Exists from the first replacement on, and is reused by later ones. */
+  private @Nullable SuccessorBuilder builder;
+
+  /** The last creation or deletion of the successor; each waits for the one before. */
+  private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
+
+  /** Whether a successor can be on disk. False implies that none is. */
+  private boolean mayHaveSuccessor;
+
+  /** While set, the replacement cannot be canceled. */
+  private boolean isInstalling;
+
+  private long lastProgressCounter;
+  private int stalledCheckCount;
+
+  /** Blocks on the disk. */
+  public GenerationReplacer(
+      JoinDependencies node,
+      GenerationHost host,
+      RefusalFile refusalFile,
+      EventLoop loop,
+      JoinProgress progress,
+      PeerShards peerShards,
+      ShardTransfers transfers,
+      Observer observer) {
+    this.node = node;
+    this.host = host;
+    this.refusalFile = refusalFile;
+    this.loop = loop;
+    this.progress = progress;
+    this.transfers = transfers;
+    this.observer = observer;
+    worker = node.environment().createWorkerPool("join-generation", 1);
+    steps = new StepRunner(loop, observer::handleFatalFailure);
+    leaderQuery = new LeaderCommitQuery(node, host);
+    installer =
+        new SuccessorInstaller(node, host, new DiscardCheck(node.changeLog(), refusalFile), worker);
+    builderServices =
+        new SuccessorBuilder.Services(
+            node,
+            loop,
+            worker,
+            progress,
+            peerShards,
+            this::fetchLeaderPoint,
+            observer::onPhaseChanged,
+            this::installSuccessor);
+    mayHaveSuccessor = host.getFiles().hasSuccessor();
+    loop.scheduleRepeatedly(CHECK_INTERVAL, this::checkLiveGeneration);
+  }
+
+  public void startTail() {
+    node.tail().start(progress.getNodeId(), loss -> loop.execute(() -> handleTailLost(loss)));
+  }
+
+  /** Also for a log that a node could continue, but more slowly than a copy. */
+  public void handleTailLost(Tail.Loss loss) {
+    var _ = node.tail().stop();
+    boolean wasRequired = isReplacementRequired();
+    lostTail =
+        new LostTail(loss, node.changeLog().getState().last().position(), getRecoveryCount());
+    if (!wasRequired) {
+      requireReplacement(loss.reason());
+    }
+  }
+
+  /** Replaces the shards if one of them needs the damaged entries before {@code end}. */
+  public void handleUnrepairableDamage(LogPosition end) {
+    if (!isReplacementRequired() && hasShardBefore(end)) {
+      damageEnd = end;
+      requireReplacement("no node can repair the change log before position=" + end);
+    }
+  }
+
+  /** Builds and installs the successor. A directory that must not be replaced is refused first. */
+  public void startReplacement() {
+    steps.runStep(
+        "open the successor generation",
+        () -> fetchLeaderPoint().thenComposeAsync(_ -> openBuilder(), loop),
+        SuccessorBuilder::start);
+  }
+
+  /** Returns whether the downloads on disk can belong to a successor that will be resumed. */
+  public boolean mayHaveSuccessor() {
+    return mayHaveSuccessor;
+  }
+
+  /** Deletes the successor of an earlier process, because the live log continues. */
+  public void deleteSuccessor() {
+    if (!mayHaveSuccessor || isReplacementRequired()) {
+      return;
+    }
+    mayHaveSuccessor = false;
+    SuccessorBuilder current = builder;
+    lastOperation =
+        (current == null
+                ? lastOperation
+                    .handle((_, _) -> true)
+                    .thenComposeAsync(_ -> deleteSuccessorFiles(), loop)
+                : current.deleteSuccessor(host.getFiles()))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure != null) {
+                    logger.warn("Cannot delete the successor generation: {}", failure.toString());
+                    mayHaveSuccessor = true;
+                  }
+                },
+                loop);
+  }
+
+  /** The log has continued to a barrier of the sequencer, so an earlier refusal is obsolete. */
+  public void deleteRefusal() {
+    var _ = CompletableFuture.runAsync(refusalFile::delete, worker);
+  }
+
+  /** The creation of the builder can have been in progress. */
+  private CompletableFuture<Void> deleteSuccessorFiles() {
+    return builder == null
+        ? CompletableFuture.runAsync(host.getFiles()::deleteSuccessor, worker)
+        : CompletableFuture.allOf(builder.deleteSuccessor(host.getFiles()));
+  }
+
+  private boolean isReplacementRequired() {
+    return lostTail != null || damageEnd != null;
+  }
+
+  private void requireReplacement(String reason) {
+    stalledCheckCount = 0;
+    progress.recordRestart("every shard: " + reason);
+    observer.onReplacementRequired();
+  }
+
+  private CompletableFuture<CommitPoint> fetchLeaderPoint() {
+    boolean isContradicted = findLoss().filter(Tail.Loss::hasDiverged).isPresent();
+    return leaderQuery
+        .fetchCommitPoint(findSuccessorEnd())
+        .thenApplyAsync(
+            point -> {
+              installer.checkReplaceable(point, isContradicted);
+              node.membershipView().offer(point.membership().orElseThrow());
+              return point;
+            },
+            worker);
+  }
+
+  private Optional<Cursor> findSuccessorEnd() {
+    return Optional.ofNullable(builder)
+        .flatMap(current -> current.getSuccessor().changeLog().getBounds())
+        .map(ChangeLog.Bounds::end);
+  }
+
+  private CompletableFuture<SuccessorBuilder> openBuilder() {
+    mayHaveSuccessor = true;
+    CompletableFuture<SuccessorBuilder> result =
+        lastOperation
+            .handle((_, _) -> true)
+            .thenComposeAsync(
+                _ ->
+                    builder != null
+                        ? CompletableFuture.completedFuture(builder)
+                        : CompletableFuture.supplyAsync(this::createSuccessor, worker)
+                            .thenApplyAsync(this::createBuilder, loop),
+                loop);
+    lastOperation = result;
+    return result;
+  }
+
+  /** A successor is never the only copy, so one that does not open is built again. */
+  private Generation createSuccessor() {
+    try {
+      return host.createSuccessor();
+    } catch (UncheckedIOException | StateFile.UnsupportedVersionException e) {
+      logger.warn("Deleting the successor generation, which does not open: {}", e.getMessage());
+      host.getFiles().deleteSuccessor();
+      return host.createSuccessor();
+    }
+  }
+
+  private SuccessorBuilder createBuilder(Generation successor) {
+    builder =
+        new SuccessorBuilder(
+            builderServices,
+            new StepRunner(loop, observer::handleFatalFailure),
+            successor,
+            transfers);
+    return builder;
+  }
+
+  private void installSuccessor() {
+    SuccessorBuilder completed = Optional.ofNullable(builder).orElseThrow();
+    Generation successor = completed.getSuccessor();
+    steps.runStep(
+        "compare the generations",
+        () ->
+            observer
+                .discardUnverifiedShards()
+                .thenComposeAsync(_ -> installer.createPlan(successor, findLoss()), loop),
+        plan -> {
+          isInstalling = true;
+          loop.onCompletion(
+              installer.executePlan(successor, plan),
+              isInstalled -> {
+                isInstalling = false;
+                if (isInstalled) {
+                  mayHaveSuccessor = false;
+                  endReplacement(/* isInstalled= */ true);
+                } else {
+                  steps.runStepAfter(CHECK_INTERVAL, completed::start);
+                }
+              },
+              failure -> node.environment().halt("cannot open the installed shards", failure));
+        });
+  }
+
+  private void endReplacement(boolean isInstalled) {
+    steps.cancelSteps();
+    lostTail = null;
+    damageEnd = null;
+    deleteSuccessor();
+    startTail();
+    observer.onReplacementEnded(isInstalled);
+  }
+
+  private void checkLiveGeneration() {
+    if (!isReplacementRequired() || isInstalling) {
+      return;
+    }
+    if (lostTail != null ? mayLogContinue(lostTail) : !hasShardBefore(damageEnd)) {
+      logger.info("Keeping the log and the shards, because they can catch up");
+      endReplacement(/* isInstalled= */ false);
+      return;
+    }
+    long progressCounter = builder == null ? 0 : builder.getProgressCounter();
+    stalledCheckCount = progressCounter == lastProgressCounter ? stalledCheckCount + 1 : 0;
+    lastProgressCounter = progressCounter;
+    if (stalledCheckCount < MAX_STALLED_CHECK_COUNT) {
+      return;
+    }
+    stalledCheckCount = 0;
+    // The request tells a new leader how far the successor is committed.
+    var _ = leaderQuery.fetchCommitPoint(findSuccessorEnd());
+    // A node that has returned can have the only log that continues the live one.
+    if (findLoss().filter(loss -> !loss.hasDiverged()).isPresent()) {
+      startTail();
+    }
+  }
+
+  /** A forced recovery can continue this log. If it does not, the tail is lost again. */
+  private boolean mayLogContinue(LostTail lost) {
+    return getRecoveryCount() > lost.recoveryCount()
+        || (!lost.loss().hasDiverged()
+            && node.changeLog().getState().committed().position().isAfter(lost.lastPosition()));
+  }
+
+  private boolean hasShardBefore(@Nullable LogPosition position) {
+    return position != null
+        && node.store().getShardDigests().values().stream()
+            .anyMatch(shard -> shard.cursor().position().isBefore(position));
+  }
+
+  private Optional<Tail.Loss> findLoss() {
+    return Optional.ofNullable(lostTail).map(LostTail::loss);
+  }
+
+  private long getRecoveryCount() {
+    return Terms.getRecoveryCount(node.membershipView().getMembership().orElseThrow().term());
+  }
+}
