@@ -58,7 +58,8 @@ final class OriginQuorumTest {
       cluster.addNodes(nodeCount, 0);
       operator.waitForAll(SimulatedNode::isServing, "serve");
     }
-    simulation.runFor(Duration.ofSeconds(10));
+    // The leader stays new, so no election interrupts the tests' 600 ms of blocked links.
+    simulation.runFor(Duration.ofSeconds(5));
     List<Integer> voterNodeIds = cluster.getRaftChecker().getCommittedVoterNodeIds();
     leader = cluster.getRaftChecker().findLastLeader().orElseThrow();
     List<SimulatedNode> others =

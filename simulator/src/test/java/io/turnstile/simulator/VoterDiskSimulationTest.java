@@ -3,6 +3,7 @@ package io.turnstile.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
+import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
@@ -11,6 +12,7 @@ import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The disks of a majority of the voters have a fault. */
@@ -60,7 +62,15 @@ final class VoterDiskSimulationTest {
         simulation
             .await(node.runCommand(core -> core.getConsensus().planRecovery()))
             .keptPosition();
-    simulation.await(node.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+    // The manifests had the commit position and the voters, so the log's end is in doubt.
+    simulation.await(
+        node.runCommand(
+            core ->
+                core.getConsensus()
+                    .executeRecovery(
+                        keptPosition,
+                        Optional.of(InDoubtAction.COMMIT),
+                        /* shouldVerifyTables= */ true)));
     operator.restoreWrites();
     node.checkContents();
   }
