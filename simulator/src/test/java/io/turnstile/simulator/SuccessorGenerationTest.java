@@ -168,6 +168,23 @@ final class SuccessorGenerationTest {
   }
 
   @Test
+  void namesTheRemedyIfTheDiskHasNoSpaceForTheSuccessorsLog() {
+    addLargeRows();
+    getReplica().startProcess();
+    simulation.runUntil(() -> getStatus().state() == JoinStatus.State.JOINING, TIMEOUT);
+    getDisk().setFull(true);
+
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getStatus().phase()).isEqualTo(Phase.STARTING_TAIL);
+    assertThat(getStatus().copyWaitReason()).contains("turnstile node discard-old-data");
+    assertThat(discardOldData()).containsExactly(0, 1, 2);
+    getDisk().setFull(false);
+    assertServes();
+    assertThat(getStatus().copyWaitReason()).isEmpty();
+  }
+
+  @Test
   void installationKeepsTheOperatorsFiles() {
     List<Path> paths = List.of(LOG_DIRECTORY.resolve("notes"), SHARDS_DIRECTORY.resolve("notes"));
     paths.forEach(path -> getDisk().writeAtomically(path, new byte[1]));

@@ -81,7 +81,7 @@ public final class GenerationFiles {
     }
     // An earlier process can have renamed the successor's log without a sync.
     disk.syncDirectory(logDirectory);
-    replaceShards();
+    moveShardsUp();
   }
 
   /** Deletes a successor that the live generation does not need, if there is one. */
@@ -106,7 +106,7 @@ public final class GenerationFiles {
   }
 
   /** The store frees the space of the old shards in the background. */
-  private void replaceShards() {
+  private void moveShardsUp() {
     List<Path> newShards =
         disk.listDirectory(getCompleteDirectory(), ShardDirectories.SHARD_NAME_PATTERN);
     newShards.stream().map(this::getLivePath).filter(disk::exists).forEach(this::moveToDeleted);

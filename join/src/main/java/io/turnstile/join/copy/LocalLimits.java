@@ -21,6 +21,9 @@ final class LocalLimits {
   /** Covers the background deletion of replaced files, and the purging of the log. */
   private static final Duration MIN_SPACE_SHORTAGE_DURATION = Duration.ofSeconds(10);
 
+  static final String OLD_DATA_REMEDY =
+      "; the old data stays until its copy is complete, so add disk space, or delete that data now with `turnstile node discard-old-data`";
+
   private final CopyContext context;
 
   /** The live generation, if the copy fills its successor. */
@@ -105,12 +108,7 @@ final class LocalLimits {
     context
         .transfer()
         .progress()
-        .setWaitReason(
-            CopyLimit.DISK_SPACE,
-            keepsOldData
-                ? reason
-                    + "; the old data stays until its copy is complete, so add disk space, or delete that data now with `turnstile node discard-old-data`"
-                : reason);
+        .setWaitReason(CopyLimit.DISK_SPACE, keepsOldData ? reason + OLD_DATA_REMEDY : reason);
   }
 
   /** Returns whether the copy can continue, and updates the reason in the node's status. */

@@ -69,15 +69,6 @@ final class ShardCopy {
   private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration LOCAL_ERROR_DELAY = Duration.ofSeconds(1);
 
-  /** A shorter wait for a source is not reported in the node's status. */
-  private static final Duration SOURCE_REPORT_DELAY = Duration.ofSeconds(5);
-
-  /** A copy is preferred to the old files, so one failed call to a source does not revive them. */
-  static final Duration MIN_SOURCE_SEARCH_DURATION = Duration.ofSeconds(5);
-
-  /** After this many snapshots that their sources did not deliver, the old shard is tried. */
-  private static final int MAX_SOURCE_FAILURE_COUNT = 3;
-
   /** A snapshot whose cursor the log does not reach in this time can be of a discarded history. */
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
 
@@ -87,6 +78,7 @@ final class ShardCopy {
   private final int shardIndex;
   private final Runnable onInstalled;
   private final StepRunner steps;
+  private final SourceAvailability availability;
 
   /** Keeps the log that continues from the snapshot, or from any snapshot that may be offered. */
   private final ChangeLog.Pin pin;
@@ -106,10 +98,6 @@ final class ShardCopy {
   private final long oldFileBytes;
 
   private int installationFailureCount;
-  private int sourceFailureCount;
-
-  /** Since when no search has found a source; empty until one fails, and after one succeeds. */
-  private OptionalLong noSourceSinceNanos = OptionalLong.empty();
 
   /** Whether the store kept the old shard when it last linked files. */
   private boolean hasOldShard;
@@ -124,6 +112,7 @@ final class ShardCopy {
     context = services.context();
     transfer = context.transfer();
     oldFileBytes = services.localLimits().getOldFileBytes(shardIndex);
+    availability = new SourceAvailability(transfer, services.sources(), shardIndex);
     steps = new StepRunner(transfer.loop(), _ -> false);
     pin = context.changeLog().createPin(getLogStart().position());
   }
@@ -148,11 +137,8 @@ final class ShardCopy {
         this::createSnapshot);
   }
 
-  /** Returns whether no node has offered the shard for a while, or several have not delivered. */
   boolean lacksSource() {
-    return sourceFailureCount >= MAX_SOURCE_FAILURE_COUNT
-        || (noSourceSinceNanos.isPresent()
-            && transfer.hasElapsed(MIN_SOURCE_SEARCH_DURATION, noSourceSinceNanos.getAsLong()));
+    return availability.lacksSource();
   }
 
   long getOldFileBytes() {
@@ -180,35 +166,14 @@ final class ShardCopy {
     restart("the copy of another shard needs the disk space of its download");
   }
 
-  private void recordSearchResult(long startNanos, @Nullable Throwable failure) {
-    if (failure == null) {
-      noSourceSinceNanos = OptionalLong.empty();
-    } else if (noSourceSinceNanos.isEmpty()
-        && Futures.unwrapFailure(failure) instanceof SourceSelector.NoSourceException) {
-      noSourceSinceNanos = OptionalLong.of(startNanos);
-    }
-  }
-
   private void recordOpenResult(long startNanos, @Nullable Throwable failure) {
-    recordSearchResult(startNanos, failure);
-    if (failure != null && !isCancelled) {
+    if (isCancelled) {
+      return;
+    }
+    availability.recordOpening(startNanos, failure);
+    if (failure != null) {
       // Otherwise a shard without a source would keep the other repairs from their admission.
       services.localLimits().removeReplacement(shardIndex);
-    }
-    if (failure == null) {
-      transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
-    } else if (!isCancelled && transfer.hasElapsed(SOURCE_REPORT_DELAY, startNanos)) {
-      String lastFailure = services.sources().getLastFailure();
-      transfer
-          .progress()
-          .setWaitReason(
-              CopyLimit.SOURCE_UNAVAILABLE,
-              "no node offers a snapshot of shardIndex="
-                  + shardIndex
-                  + ": "
-                  + (lastFailure.isEmpty()
-                      ? Futures.unwrapFailure(failure).getMessage()
-                      : lastFailure));
     }
   }
 
@@ -326,7 +291,8 @@ final class ShardCopy {
             search
                 .get()
                 .whenCompleteAsync(
-                    (_, failure) -> recordSearchResult(startNanos, failure), transfer.loop()),
+                    (_, failure) -> availability.recordSearch(startNanos, failure),
+                    transfer.loop()),
         onSuccess);
   }
 
@@ -378,7 +344,7 @@ final class ShardCopy {
 
   private void startDownload(PartialSnapshot partial, PartialSnapshot.Contents contents) {
     pin.moveTo(partial.getManifest().cursor().position());
-    noSourceSinceNanos = OptionalLong.empty();
+    availability.recordSource();
     Download started =
         services
             .scheduler()
@@ -418,7 +384,7 @@ final class ShardCopy {
                 hasLease -> {
                   state = State.DOWNLOADING;
                   if (!hasLease) {
-                    sourceFailureCount++;
+                    availability.recordFailedSnapshot();
                     restart(
                         "sourceNodeId="
                             + stalled.sourceNodeId()
@@ -449,7 +415,7 @@ final class ShardCopy {
           transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
           if (hasOtherSource && stalled.isUndeliverable()) {
             services.sources().avoidUndeliveringSource(sourceNodeId);
-            sourceFailureCount++;
+            availability.recordFailedSnapshot();
             restart(reason);
           }
         });
@@ -482,7 +448,7 @@ final class ShardCopy {
           if (canInstall || getLogEnd().isAfter(startPosition)) {
             installOnceLogged(complete);
           } else {
-            sourceFailureCount++;
+            availability.recordFailedSnapshot();
             restart(describeLogWait(position));
           }
         });
@@ -573,7 +539,7 @@ final class ShardCopy {
   private void handleInstallationFailure(Download complete, Throwable failure) {
     if (failure instanceof ShardException cause && cause.getKind() == ShardException.Kind.STALE) {
       services.sources().rejectSnapshot(complete.getManifest());
-      sourceFailureCount++;
+      availability.recordFailedSnapshot();
       restart(String.valueOf(failure.getMessage()));
       return;
     }
@@ -603,7 +569,7 @@ final class ShardCopy {
             retryDownload(partial, failure);
           } else {
             services.sources().rejectSnapshot(partial.getManifest());
-            sourceFailureCount++;
+            availability.recordFailedSnapshot();
             restart(
                 "the snapshot of sourceNodeId="
                     + partial.getManifest().sourceNodeId()

@@ -51,7 +51,7 @@ final class ShardReopener {
   }
 
   void start() {
-    transfer.loop().schedule(ShardCopy.MIN_SOURCE_SEARCH_DURATION, this::checkCopy);
+    transfer.loop().schedule(SourceAvailability.MIN_SEARCH_DURATION, this::checkCopy);
   }
 
   void stop() {

@@ -6,7 +6,9 @@ import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.snapshot.CopyContext;
+import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.snapshot.fetch.ChunkRelay;
 import io.turnstile.snapshot.source.SnapshotSource;
@@ -88,6 +90,23 @@ public final class ShardTransfers {
   /** Callable on any thread. */
   public void pauseUploads() {
     context.transfer().pauseUploads();
+  }
+
+  /**
+   * Publishes whether the disk lacks its reserve, for a successor that has stalled outside its
+   * copy. On a full disk, not even its log can start.
+   */
+  public void reportLowDiskSpace() {
+    CopyProgress progress = context.transfer().progress();
+    if (context.isDiskSpaceLow()) {
+      progress.setWaitReason(
+          CopyLimit.DISK_SPACE,
+          "the disk of dataDirectory=%s has only freeBytes=%d%s"
+              .formatted(
+                  context.dataDirectory(), context.getFreeBytes(), LocalLimits.OLD_DATA_REMEDY));
+    } else {
+      progress.clearWaitReason(CopyLimit.DISK_SPACE);
+    }
   }
 
   /** Ends the uploads of a live shard, and tells its copier. */

@@ -15,6 +15,7 @@ import io.turnstile.membership.identity.RefusalFile;
 import io.turnstile.replication.Tail;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.StateFile;
+import io.turnstile.snapshot.CopyLimit;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -165,6 +166,10 @@ public final class GenerationReplacer {
         SuccessorBuilder::start);
   }
 
+  public boolean isInstalling() {
+    return isInstalling;
+  }
+
   /** Returns whether the downloads on disk can belong to a successor that will be resumed. */
   public boolean mayHaveSuccessor() {
     return mayHaveSuccessor;
@@ -301,6 +306,7 @@ public final class GenerationReplacer {
     steps.cancelSteps();
     lostTail = null;
     damageEnd = null;
+    progress.getCopyProgress().clearWaitReason(CopyLimit.DISK_SPACE);
     deleteSuccessor();
     startTail();
     observer.onReplacementEnded(isInstalled);
@@ -322,6 +328,9 @@ public final class GenerationReplacer {
       return;
     }
     stalledCheckCount = 0;
+    if (progress.getStatus().phase() != Phase.COPYING) {
+      transfers.reportLowDiskSpace();
+    }
     // The request tells a new leader how far the successor is committed.
     var _ = leaderQuery.fetchCommitPoint(findSuccessorEnd());
     // A node that has returned can have the only log that continues the live one.

@@ -15,7 +15,6 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
-import io.turnstile.log.Terms;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.membership.identity.Identity;
@@ -25,7 +24,6 @@ import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.replication.Tail;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
-import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.Registration;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerClient;
@@ -35,7 +33,6 @@ import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,9 +42,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +84,7 @@ public final class NodeLifecycle {
   private final StepRunner steps;
   private final IdentityResolver resolver;
   private final ShardVerification verification;
+  private final StoredShards storedShards;
   private final PeerShards peerShards;
   private final ReadyBarrier readyBarrier;
   private final JoinProgress progress;
@@ -108,7 +104,6 @@ public final class NodeLifecycle {
   private CompletableFuture<Void> copiesStopped = CompletableFuture.allOf();
 
   private boolean isStoreOpening;
-  private boolean isLeaving;
   private volatile boolean isRemoved;
 
   public NodeLifecycle(
@@ -146,6 +141,7 @@ public final class NodeLifecycle {
             resolver.getStore(),
             loop,
             identityWorker);
+    storedShards = new StoredShards(node.store(), verification, machine, this::markShardMissing);
     peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
     readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress, peerShards);
     transfers =
@@ -243,27 +239,27 @@ public final class NodeLifecycle {
   }
 
   /**
-   * Stops serving, and copies shards again without reusing their files. Callable on any thread.
-   * Completes when they are deleted, so that a restart cannot serve them either.
+   * Stops serving, deletes shards, and copies them without reusing their files. They can be the
+   * last copy of the data, so only an operator's command may cause this. Callable on any thread.
    */
   public CompletableFuture<?> replaceShards(List<Integer> shardIndexes, String reason) {
     return CompletableFuture.allOf()
         .thenComposeAsync(
             _ -> {
-              List<CompletableFuture<Void>> deletions = new ArrayList<>();
-              for (int shardIndex : shardIndexes) {
-                handleShardLost(shardIndex, reason);
-                deletions.add(node.store().deleteShard(shardIndex));
+              // The deletion would follow the installation, and remove the new shards.
+              if (replacer.isInstalling()) {
+                throw new IllegalStateException("the node is installing its copy");
               }
-              return Futures.collectAll(deletions);
+              progress.recordRestart("shardIndexes=" + shardIndexes + ": " + reason);
+              return storedShards.deleteShards(shardIndexes);
             },
             loop);
   }
 
   /**
-   * Deletes the old shards whose copies wait for disk space, although they can be the last copy of
-   * the data. Completes with their indexes, and fails with {@link IllegalStateException} unless a
-   * copy waits for disk space. Callable on any thread.
+   * Calls {@link #replaceShards} for the old shards whose copies wait for disk space. Completes
+   * with their indexes, and fails with {@link IllegalStateException} unless a copy waits for disk
+   * space. Callable on any thread.
    */
   public CompletableFuture<List<Integer>> discardOldData() {
     return CompletableFuture.allOf()
@@ -281,15 +277,11 @@ public final class NodeLifecycle {
         .thenComposeAsync(
             storedIndexes -> {
               List<Integer> shardIndexes =
-                  storedIndexes.stream()
-                      .filter(
-                          index ->
-                              machine.getState() instanceof State.ReplacingGeneration
-                                  || machine.listMissingShardIndexes().contains(index))
-                      .toList();
-              logger.warn("Deleting shardIndexes={} at the operator's request", shardIndexes);
-              return removeShards(shardIndexes, node.store()::deleteShard)
-                  .thenApply(_ -> shardIndexes);
+                  storedIndexes.stream().filter(storedShards::isBeingReplaced).toList();
+              return shardIndexes.isEmpty()
+                  ? CompletableFuture.completedFuture(shardIndexes)
+                  : replaceShards(shardIndexes, "an operator has discarded the old data")
+                      .thenApply(_ -> shardIndexes);
             },
             loop);
   }
@@ -300,26 +292,7 @@ public final class NodeLifecycle {
    */
   public CompletableFuture<List<Integer>> listVerifiedShards() {
     return CompletableFuture.allOf()
-        .thenComposeAsync(
-            _ -> {
-              int shardCount = getMembership().shardCount();
-              List<Integer> lostIndexes =
-                  machine.getState() instanceof State.Copying
-                      ? machine.listMissingShardIndexes()
-                      : List.of();
-              return node.store()
-                  .listStoredShards(shardCount)
-                  .thenCombine(
-                      verification.listStatuses(shardCount),
-                      (storedIndexes, statuses) ->
-                          storedIndexes.stream()
-                              .filter(
-                                  index ->
-                                      statuses.get(index) == ShardVerification.Status.VERIFIED
-                                          && !lostIndexes.contains(index))
-                              .toList());
-            },
-            loop);
+        .thenComposeAsync(_ -> storedShards.listVerifiedShards(getMembership().shardCount()), loop);
   }
 
   private void handleEvent(Event event) {
@@ -411,9 +384,8 @@ public final class NodeLifecycle {
     }
     loop.scheduleRepeatedly(DEMOTION_RETRY_INTERVAL, this::retryDemotionIfPinned);
     listener.onStarted(start);
-    var _ = node.membershipView().addListener(_ -> loop.execute(this::leaveIfRequested));
     var _ = node.membershipView().addListener(_ -> loop.execute(this::updateVoterLogPin));
-    leaveIfRequested();
+    new NodeDeparture(node, loop, start.nodeId(), listener::drainClients).start();
     if (machine.getState() instanceof State.ReplacingGeneration) {
       withdrawForReplacement();
     }
@@ -485,7 +457,9 @@ public final class NodeLifecycle {
         replacer::startReplacement,
         new Step("disable reads", () -> node.store().setServing(false)),
         new Step("stop the copies", () -> copiesStopped),
-        new Step("discard the unverified shards", () -> discardShards(Set.of(Status.UNVERIFIED))));
+        new Step(
+            "discard the unverified shards",
+            () -> storedShards.discardShards(Set.of(Status.UNVERIFIED))));
   }
 
   /** Nothing waits for the withdrawal, because its commit can need the successor. */
@@ -493,21 +467,6 @@ public final class NodeLifecycle {
     if (announcer != null) {
       steps.runStep("withdraw from service", announcer::withdrawForRepair, _ -> {});
     }
-  }
-
-  private CompletableFuture<?> discardShards(Set<Status> statuses) {
-    return removeShards(
-        IntStream.range(0, machine.getShardCount())
-            .filter(index -> statuses.contains(verification.getStatus(index)))
-            .boxed()
-            .toList(),
-        node.store()::discardShard);
-  }
-
-  private CompletableFuture<?> removeShards(
-      List<Integer> shardIndexes, IntFunction<CompletableFuture<Void>> removeShard) {
-    shardIndexes.forEach(this::markShardMissing);
-    return Futures.collectAll(shardIndexes.stream().map(removeShard::apply).toList());
   }
 
   /** Shards that are being copied already continue. */
@@ -555,7 +514,8 @@ public final class NodeLifecycle {
   private void checkDigests() {
     steps.runStep(
         "compare digests",
-        () -> failAtRecovery(readyBarrier.findMismatchedShards(getIdentity().nodeId())),
+        () ->
+            readyBarrier.failAtRecovery(readyBarrier.findMismatchedShards(getIdentity().nodeId())),
         mismatchedShardIndexes -> {
           verification.markUnverified(mismatchedShardIndexes);
           if (mismatchedShardIndexes.isEmpty()) {
@@ -577,26 +537,6 @@ public final class NodeLifecycle {
                 () -> runSteps(() -> handleEvent(new Event.Announced()), announcement)),
         new Step("enable reads", () -> node.store().setServing(true)),
         createIdentityStep(getIdentity().withUnverifiedShards(false)));
-  }
-
-  /** Drains only after the demotion, so that a removal that cannot proceed costs no capacity. */
-  private void leaveIfRequested() {
-    int nodeId = getIdentity().nodeId();
-    if (!isLeaving
-        && getMembership()
-            .findMember(nodeId)
-            .filter(member -> member.isLeaving() && !member.isVoter())
-            .isPresent()) {
-      isLeaving = true;
-      logger.info("nodeId={} is being removed; draining its clients", nodeId);
-      CompletableFuture<Void> drained = listener.drainClients();
-      // A rejection means that the cluster still needs this node's vote or data.
-      new StepRunner(loop, _ -> false)
-          .runStep(
-              "leave the cluster",
-              () -> drained.thenCompose(_ -> node.sequencerClient().leaveCluster(nodeId)),
-              _ -> {});
-    }
   }
 
   private void handleShardLost(int shardIndex, String reason) {
@@ -644,7 +584,9 @@ public final class NodeLifecycle {
   private void waitUntilLagIsLow(Runnable onDone) {
     steps.runStep(
         "apply through a barrier",
-        () -> failAtRecovery(readyBarrier.applyThroughNewBarrier(getIdentity().nodeId())),
+        () ->
+            readyBarrier.failAtRecovery(
+                readyBarrier.applyThroughNewBarrier(getIdentity().nodeId())),
         lag -> {
           if (lag.isEmpty()) {
             replacer.handleTailLost(
@@ -656,23 +598,6 @@ public final class NodeLifecycle {
             waitUntilLagIsLow(onDone);
           }
         });
-  }
-
-  /** A forced recovery can discard the barrier that {@code step} waits for, so it is repeated. */
-  private <T> CompletableFuture<T> failAtRecovery(CompletableFuture<T> step) {
-    long recoveryCount = Terms.getRecoveryCount(getMembership().term());
-    Registration registration =
-        node.changeLog()
-            .addListener(
-                batch -> {
-                  if (Terms.getRecoveryCount(batch.getTerm()) > recoveryCount) {
-                    step.completeExceptionally(
-                        new IllegalStateException(
-                            "a forced recovery has begun term=" + batch.getTerm()));
-                  }
-                });
-    var _ = step.whenComplete((_, _) -> registration.cancel());
-    return step;
   }
 
   private boolean hasLog() {
@@ -741,7 +666,8 @@ public final class NodeLifecycle {
 
     @Override
     public CompletableFuture<?> discardUnverifiedShards() {
-      return discardShards(Set.of(Status.UNVERIFIED, Status.UNKNOWN))
+      return storedShards
+          .discardShards(Set.of(Status.UNVERIFIED, Status.UNKNOWN))
           .thenComposeAsync(
               _ -> {
                 verification.markAllVerified();
@@ -756,14 +682,9 @@ public final class NodeLifecycle {
       if (announcer != null) {
         announcer.cancelRequests();
       }
-      Set<Integer> openIndexes = node.store().getShardDigests().keySet();
       handleEvent(
           isInstalled
-              ? new Event.GenerationInstalled(
-                  IntStream.range(0, machine.getShardCount())
-                      .filter(index -> !openIndexes.contains(index))
-                      .boxed()
-                      .toList())
+              ? new Event.GenerationInstalled(storedShards.listClosedShards())
               : new Event.ReplacementCanceled());
     }
 

@@ -7,9 +7,11 @@ import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.log.Terms;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.runtime.Registration;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
@@ -77,6 +79,24 @@ final class ReadyBarrier {
               rejectDiscardedCursors(shardCursors, barrier);
               return applyThrough(barrier);
             });
+  }
+
+  /** A forced recovery can discard the barrier that {@code step} waits for, so it is repeated. */
+  <T> CompletableFuture<T> failAtRecovery(CompletableFuture<T> step) {
+    long recoveryCount =
+        Terms.getRecoveryCount(node.membershipView().getMembership().orElseThrow().term());
+    Registration registration =
+        node.changeLog()
+            .addListener(
+                batch -> {
+                  if (Terms.getRecoveryCount(batch.getTerm()) > recoveryCount) {
+                    step.completeExceptionally(
+                        new IllegalStateException(
+                            "a forced recovery has begun term=" + batch.getTerm()));
+                  }
+                });
+    var _ = step.whenComplete((_, _) -> registration.cancel());
+    return step;
   }
 
   /**
