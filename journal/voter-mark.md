@@ -81,6 +81,7 @@ Each log fsync of a voter is followed by one write of the mark: 2.2 us of CPU ti
 There is no further fsync or message. A store into a mapped page would be cheaper, but [ends the process if the file is truncated](bug-truncated-commit-mark.md).
 
 The simulator's `progress` invariant now allows every restart beside a faulty minority, and its operator runs `recover` only without an intact majority.
+A simulated power loss now deletes the mark. One seed then reached the documented wait of a rebooted only voter for a lost member, so the operator confirms that too.
 Of 300 seeds, `IGNORED_DISK_CONFIRMATION` fails 3, `MARK_WITHOUT_ENTRY` 1 and `NO_STOP_FILE` none. Such rates are too low for CI, so directed tests detect most of the new defects.
 
 `models/check` took 444 s of user time before, and 554 s with the 17 new cases after a first trim. Searching only one of each set of symmetric elections brought it to 409 s.

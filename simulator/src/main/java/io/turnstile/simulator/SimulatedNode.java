@@ -1,6 +1,7 @@
 package io.turnstile.simulator;
 
 import io.turnstile.consensus.core.EntryId;
+import io.turnstile.consensus.core.Quorums;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.membership.identity.PeerList;
 import io.turnstile.runtime.MemoryBudget;
@@ -355,11 +356,23 @@ final class SimulatedNode {
       startProcess();
       return true;
     }
-    if (isMoveUnconfirmed && getHeldNodeId() == 0) {
+    if ((isMoveUnconfirmed || isRebootedBesideLostMember()) && getHeldNodeId() == 0) {
       var _ = runCommand(core -> core.getLifecycle().confirmMove(List.of()));
       return true;
     }
     return false;
+  }
+
+  /** One or two voters without their marks wait for every member, or for the operator's word. */
+  private boolean isRebootedBesideLostMember() {
+    List<Integer> voterNodeIds = Quorums.getNodeIds(getCore().getChangeLog().getState().voters());
+    return voterNodeIds.size() <= 2
+        && voterNodeIds.contains(lastNodeId)
+        && !hasLostData
+        && !machine.hasExactMark()
+        && getCore().getMembershipView().getMembership().stream()
+            .flatMap(view -> view.members().stream())
+            .anyMatch(member -> !cluster.listAddresses().contains(member.getPeerAddress()));
   }
 
   /** Runs {@code command} as a step of the process. The result never completes if that dies. */

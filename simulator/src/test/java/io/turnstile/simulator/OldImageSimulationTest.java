@@ -47,7 +47,7 @@ final class OldImageSimulationTest {
     operator.waitForAll(SimulatedNode::isServing, "serve");
   }
 
-  /** No view changes after the image, so only the commit mark shows its age. */
+  /** No view changes after the image, so only the voter mark shows its age. */
   @Test
   void onlyVoterThatIsRestoredInPlaceWaitsForTheCommitsOfItsReplica() {
     addNodes(2, 1);
