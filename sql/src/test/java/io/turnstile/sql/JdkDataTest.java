@@ -152,6 +152,13 @@ final class JdkDataTest {
   }
 
   @Test
+  void indexCheckAppliesNoLaterRulesToItsSnapshot() {
+    database.query("CREATE INDEX ON shows (" + LOCAL_TIME + ")");
+    database.query(INSERT);
+    IndexCheckerTest.assertCheckIsRepeatedAfter(database, () -> startNode(3).query(REFRESH));
+  }
+
+  @Test
   void writerThatUsedTheEarlierRulesConflictsWithARefresh() {
     try (Transaction writer = database.begin()) {
       database.query(writer, "CREATE TABLE doors (at timestamptz)");

@@ -13,6 +13,7 @@ import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.TransactionManager;
 import io.turnstile.transaction.attempt.OriginTransaction;
+import io.turnstile.transaction.snapshot.Snapshot;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -98,6 +99,11 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
       return new CompletableFuture<>();
     }
     return node.origin.begin(freshness, history).thenApply(this::createProxy);
+  }
+
+  /** Returns a snapshot outside any transaction, which the caller must close. */
+  Snapshot acquireSnapshot() {
+    return node.origin.getSystemCommits().acquireStrictSnapshot().join();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import io.turnstile.transaction.staging.SystemCommits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -143,28 +144,36 @@ final class IndexComparison {
   private CompletableFuture<List<TableResult>> checkTables(List<TableReference> references) {
     return Futures.collectAll(
         references.stream()
-            .map(
-                reference ->
-                    CompletableFuture.supplyAsync(
-                        () -> readSnapshot(snapshot -> checkTable(snapshot, reference)), scanPool))
+            .map(reference -> CompletableFuture.supplyAsync(() -> checkTable(reference), scanPool))
             .toList());
   }
 
-  private TableResult checkTable(Snapshot snapshot, TableReference reference) {
+  private TableResult checkTable(TableReference reference) {
+    Optional<TableResult> result = Optional.empty();
+    while (result.isEmpty()) {
+      result = readSnapshot(snapshot -> tryCheckTable(snapshot, reference));
+    }
+    return result.get();
+  }
+
+  /** Returns empty if a schema change of the table has followed {@code snapshot}. */
+  private Optional<TableResult> tryCheckTable(Snapshot snapshot, TableReference reference) {
     TableDefinition table = new StoredTables(snapshot).findTable(reference).orElse(null);
     if (table == null) {
-      return new TableResult(reference, List.of(), List.of(), "");
+      return Optional.of(new TableResult(reference, List.of(), List.of(), ""));
     }
     List<KeyRange> ranges = table.indexes().stream().map(IndexDefinition::getKeyRange).toList();
     KeyRangeSet differingKeys = editor.getDisputes().differingKeys();
     if (ranges.stream().anyMatch(range -> !differingKeys.intersect(range).isEmpty())) {
-      return new TableResult(reference, ranges, List.of(), "it has disputed keys");
+      return Optional.of(new TableResult(reference, ranges, List.of(), "it has disputed keys"));
     }
     try {
-      return new TableResult(
-          reference, ranges, checker.checkTable(snapshot, table, cancellationCheck), "");
+      cancellationCheck.run();
+      return checker
+          .checkTable(snapshot, table, cancellationCheck)
+          .map(mismatches -> new TableResult(reference, ranges, mismatches, ""));
     } catch (RuntimeException e) {
-      return new TableResult(reference, ranges, List.of(), e.toString());
+      return Optional.of(new TableResult(reference, ranges, List.of(), e.toString()));
     }
   }
 

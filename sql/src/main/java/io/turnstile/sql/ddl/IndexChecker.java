@@ -22,6 +22,7 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,15 +62,22 @@ public final class IndexChecker {
    * release's {@code IntervalStyle}. Blocks.
    *
    * @param cancellationCheck runs periodically, and may throw
+   * @return empty if the definition of {@code table} has changed since {@code snapshot}. The caller
+   *     must then repeat the check on a newer one.
    */
-  public List<Mismatch> checkTable(
+  public Optional<List<Mismatch>> checkTable(
       Snapshot snapshot, TableDefinition table, Runnable cancellationCheck) {
-    // The transaction only resolves the types in index expressions.
+    // The transaction only supplies the enum labels and time zone rules of index expressions.
     try (Transaction transaction =
         InternalTransactions.await(
             services
                 .transactionManager()
                 .begin(new Freshness.Strict(), ClientHistory.create(_ -> false)))) {
+      // A change of either that affects an index also rewrites the table's definition.
+      byte[] definitionKey = Catalog.encodeKey(table.name());
+      if (!Arrays.equals(snapshot.get(definitionKey), transaction.get(definitionKey))) {
+        return Optional.empty();
+      }
       var planner = new TablePlanner(new Catalog(transaction));
       TableWriter writer = planner.createWriter(table, false);
       try (Frame frame =
@@ -78,7 +86,8 @@ public final class IndexChecker {
               new BackgroundContext(services.memoryPool()),
               services,
               DeferredActions.createForSchemaChange())) {
-        return new TableCheck(snapshot, writer, frame, cancellationCheck).findMismatches();
+        return Optional.of(
+            new TableCheck(snapshot, writer, frame, cancellationCheck).findMismatches());
       }
     }
   }
