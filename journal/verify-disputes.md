@@ -24,6 +24,7 @@ On two real nodes of a heavily loaded machine, a million wrong rows were located
 - **"Refuse what has not been searched yet."** With a second page that is every other shard, and so the catalog. All keys are now located first, and merged into ranges at their longest common prefixes, which keeps them within their tables.
 - **"A point write repairs any key."** A changed key usually belongs to another shard than the one that has it, where only a range deletion reaches it.
 - **"Refusing new reads is enough."** An open transaction has an older snapshot, and may already have read the wrong row. The commit of a dispute therefore sends such transactions back for a refresh, and a node refuses older snapshots every key that it has seen disputed.
+- **"The index check can take types and time zone rules from any later snapshot."** Beside 35 refreshes of the rules, 3 of 355 runs failed because `verify` had refused the entries of an intact index. Each such change also rewrites the table's definition, so the check compares that in both snapshots, and starts again if it differs.
 
 ## Costs
 
