@@ -26,3 +26,8 @@ own revocation, so each node has its own key, and the caller's node revokes in m
 
 One point read for each statement and sequence that calls `nextval`, one small write for each reservation, and one commit for such a `setval`.
 An open transaction on another node that has used a revoked block gets `40001`, even if the `setval` is rolled back.
+
+## Testing against PostgreSQL
+
+332 interleavings of two sessions, on one node and on two, ran beside PostgreSQL 15 at SERIALIZABLE. One kind repeated values: the fence looked the committed sequence up by
+name, so after a rename and a first `setval` in the same block it watched a counter that nobody else used. It now follows the ID.

@@ -33,6 +33,7 @@ final class SequenceFenceTest {
            1 | true  | 2   | SELECT setval('s', 9000), setval('s', 3, false)
            1 | true  | 2   | SELECT nextval('s'), setval('s', 1)
            1 | true  | 2   | ALTER SEQUENCE s RESTART 3
+           1 | true  | 2   | ALTER SEQUENCE s RENAME TO r; SELECT setval('r', 9000), setval('r', 2); ALTER SEQUENCE r RENAME TO s
           """)
   void blockDoesNotCommitOnceAnotherSessionHasAValueOfItsRange(
       int increment, boolean hasBlock, int valueCount, String change) {

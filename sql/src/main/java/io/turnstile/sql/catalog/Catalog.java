@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -118,6 +119,16 @@ public final class Catalog {
 
   public SequenceDefinition getSequence(String name) {
     return getEntry(name, SequenceDefinition.class, "sequence");
+  }
+
+  /** Returns the definition with the ID of {@code sequence}, perhaps under another name. */
+  public Optional<SequenceDefinition> findSameSequence(SequenceDefinition sequence) {
+    return findEntry(sequence.name()) instanceof SequenceDefinition current
+            && current.id() == sequence.id()
+        ? Optional.of(current)
+        : listEntries(SequenceDefinition.class).stream()
+            .filter(other -> other.id() == sequence.id())
+            .findFirst();
   }
 
   public EnumDefinition getEnum(String name) {

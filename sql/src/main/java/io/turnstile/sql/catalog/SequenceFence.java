@@ -35,13 +35,7 @@ public final class SequenceFence {
         context.await(
             counters.runAsync(
                 internal -> {
-                  // An earlier change of the transaction has a counter that nobody else sees.
-                  SequenceDefinition committed =
-                      new Catalog(internal).findEntry(sequence.name())
-                                  instanceof SequenceDefinition found
-                              && found.id() == sequence.id()
-                          ? found
-                          : sequence;
+                  SequenceDefinition committed = findCommittedDefinition(sequence, internal);
                   long counterId = committed.origin().counterId();
                   long safeCount = committed.countValuesBefore(changed);
                   long watchedCount = CounterAllocator.watchCounter(counterId, safeCount, internal);
@@ -55,6 +49,17 @@ public final class SequenceFence {
       counters.countUsedNumbers(watch.counterId, transaction, context);
     }
     CounterAllocator.readMarker(watch.counterId, watch.watchedCount, transaction);
+  }
+
+  /**
+   * An earlier change of the fenced transaction has a counter, and perhaps a name, that nobody else
+   * sees. A first counter needs no lookup, which would scan the catalog for each new sequence.
+   */
+  private static SequenceDefinition findCommittedDefinition(
+      SequenceDefinition sequence, Transaction internal) {
+    return sequence.origin().counterId() == sequence.id()
+        ? sequence
+        : new Catalog(internal).findSameSequence(sequence).orElse(sequence);
   }
 
   /** This node's key stays as it is, because the fenced transaction may have read it. */

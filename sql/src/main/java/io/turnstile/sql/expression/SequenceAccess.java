@@ -224,12 +224,7 @@ public final class SequenceAccess {
 
   /** Returns {@code sequence} after all writes of the transaction, perhaps under a new name. */
   public Optional<SequenceDefinition> findCurrentDefinition(SequenceDefinition sequence) {
-    return catalog.findEntry(sequence.name()) instanceof SequenceDefinition current
-            && current.id() == sequence.id()
-        ? Optional.of(current)
-        : catalog.listEntries(SequenceDefinition.class).stream()
-            .filter(other -> other.id() == sequence.id())
-            .findFirst();
+    return catalog.findSameSequence(sequence);
   }
 
   private SequenceDefinition getSequence(String argument) {
