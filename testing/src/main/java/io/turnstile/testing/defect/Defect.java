@@ -198,7 +198,9 @@ public enum Defect {
       case REUSABLE_STOP_TOKEN ->
           List.of(replace("StopTokens", "claimed.equals(depositsByNodeId.get(nodeId))", "true"));
       case GATED_VOTER_IS_CURRENT -> List.of(replace("PollResult", "&& state.isCurrent()", ""));
-      case UNUSED_VOTER_MARK -> List.of(replace("MarkVerifier", "node.hasGateOpened()", "true"));
+      case UNUSED_VOTER_MARK ->
+          List.of(
+              replace("MarkVerifier", "isFinished |= node.hasGateOpened();", "isFinished = true;"));
       case NO_STOP_FILE -> List.of(replace("StopFile", "file.write(mark);", ""));
       case IGNORED_DISK_CONFIRMATION ->
           List.of(replace("RecoveryGate", "isDiskConfirmed = true;", ""));
