@@ -217,6 +217,17 @@ class StatementLimitsTest {
     }
   }
 
+  /** The writes are twice the query memory, and are staged while the statement reads. */
+  @Test
+  void statementThatReadsItsTargetSeesNoneOfItsStagedWrites() {
+    database.query("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    database.query(
+        "INSERT INTO notes SELECT 2 * g, repeat('x', 10000) FROM generate_series(1, 3200) g");
+    database.query(
+        "INSERT INTO notes SELECT id + 1, body FROM notes n WHERE NOT EXISTS (SELECT FROM notes WHERE id = n.id - 1)");
+    assertThat(database.query("SELECT count(*), max(id) FROM notes")).isEqualTo("6400,6401");
+  }
+
   @Test
   void lookupsInAUniqueIndexLeaveNoReadThatCannotBeStaged() {
     database.query("CREATE TABLE shows (code int UNIQUE)");

@@ -1,0 +1,43 @@
+package io.turnstile.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client that retries a locking query on one connection does not starve. */
+final class LockingRetryTest extends ServerTestBase {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private WireClient writer;
+
+  @BeforeEach
+  void connectWriter() throws IOException {
+    writer = connect();
+    writer.query("INSERT INTO items SELECT g, 10 FROM generate_series(2, 9) g");
+    writer.query("SET lock_timeout = 100");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+DECLARE c CURSOR FOR SELECT id FROM items FOR UPDATE; FETCH 1 c | UPDATE items SET total = 0 WHERE id = 1 + %d | FETCH ALL c
+SELECT id FROM items LIMIT 100 FOR UPDATE SKIP LOCKED           | INSERT INTO items VALUES (10 + %d, 0)        | SELECT 1
+""")
+  void fourthAttemptMakesTheWriterWait(String query, String write, String lastQuery)
+      throws IOException {
+    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+      assertThat(client.query("BEGIN; " + query)).endsWith("Z:T");
+      String writeReply = writer.query(write.formatted(attempt));
+      String reply = client.query(lastQuery + "; UPDATE items SET total = 11 WHERE id = 1; COMMIT");
+      client.query("ROLLBACK");
+      boolean isLast = attempt == MAX_ATTEMPT_COUNT;
+      assertThat(writeReply).contains(isLast ? "E:55P03" : "C:");
+      assertThat(reply).contains(isLast ? "C:COMMIT" : "E:40001");
+    }
+  }
+}
