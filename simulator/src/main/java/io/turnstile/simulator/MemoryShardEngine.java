@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +46,18 @@ final class MemoryShardEngine implements BaseEngine {
   /** The tables are in the order from oldest to newest. */
   private record Manifest(byte[] state, List<String> tableNames, int nextFileNumber) {}
 
-  /** Creates the engines of one process. */
+  /**
+   * Creates the engines of one process.
+   *
+   * @param intactTables by path, the tables of the engines whose compaction has failed. They stand
+   *     for the intact blocks of a damaged file, which RocksDB still reads.
+   */
   record EngineFactory(
-      Simulation simulation, Disk disk, NodeBuffers buffers, LongSupplier diskBytes)
+      Simulation simulation,
+      Disk disk,
+      NodeBuffers buffers,
+      LongSupplier diskBytes,
+      Map<Path, Table> intactTables)
       implements ShardEngine.Factory {
     /** The write buffers hold about 1 to 16 KiB, so that most of them are drained often. */
     EngineFactory(Simulation simulation, Environment process, LongSupplier diskBytes) {
@@ -59,7 +69,8 @@ final class MemoryShardEngine implements BaseEngine {
               () -> 1,
               process.createWorkerPool("shard-flush", 2),
               process.getRandom().nextLong()),
-          diskBytes);
+          diskBytes,
+          new HashMap<>());
     }
 
     @Override
@@ -69,7 +80,14 @@ final class MemoryShardEngine implements BaseEngine {
 
     @Override
     public ShardEngine openEngine(Path directory) {
-      return buffers.createEngine(new MemoryShardEngine(simulation, disk, directory, diskBytes));
+      return buffers.createEngine(
+          new MemoryShardEngine(this, directory, /* isCompactionEnabled= */ true));
+    }
+
+    @Override
+    public ShardEngine openEngineWithoutCompaction(Path directory) {
+      return buffers.createEngine(
+          new MemoryShardEngine(this, directory, /* isCompactionEnabled= */ false));
     }
 
     @Override
@@ -95,6 +113,13 @@ final class MemoryShardEngine implements BaseEngine {
   private final Simulation simulation;
   private final Disk disk;
   private final Path directory;
+  private final Map<Path, Table> intactTables;
+  private final boolean isCompactionEnabled;
+
+  /** The live tables, as they were read or written. */
+  private final Map<Path, Table> liveTables = new HashMap<>();
+
+  private boolean hasCompactionFailed;
 
   /** Replaced, never modified, so that snapshots can share it. */
   private NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
@@ -107,12 +132,13 @@ final class MemoryShardEngine implements BaseEngine {
   private int nextFileNumber;
   private boolean isClosed;
 
-  private MemoryShardEngine(
-      Simulation simulation, Disk disk, Path directory, LongSupplier diskBytes) {
-    this.diskBytes = diskBytes;
-    this.simulation = simulation;
-    this.disk = disk;
+  private MemoryShardEngine(EngineFactory factory, Path directory, boolean isCompactionEnabled) {
+    simulation = factory.simulation();
+    disk = factory.disk();
+    diskBytes = factory.diskBytes();
+    intactTables = factory.intactTables();
     this.directory = directory;
+    this.isCompactionEnabled = isCompactionEnabled;
     manifest = readManifest(disk, directory);
     for (Entry entry : readEntries(manifest.tableNames()).values()) {
       entry.value().ifPresent(value -> entries.put(entry.key(), value));
@@ -202,25 +228,25 @@ final class MemoryShardEngine implements BaseEngine {
     checkOpen();
     List<String> names = manifest.tableNames();
     int keptCount =
-        names.size() < MAX_TABLE_COUNT || unflushedEntries.isEmpty()
+        names.size() < MAX_TABLE_COUNT || unflushedEntries.isEmpty() || !isCompactionEnabled
             ? names.size()
             : simulation.getRandom().nextInt(names.size());
     List<String> mergedNames = names.subList(keptCount, names.size());
-    NavigableMap<byte[], Entry> merged = readEntries(mergedNames);
+    NavigableMap<byte[], Entry> merged = readForCompaction(mergedNames);
     merged.putAll(unflushedEntries);
     List<String> nextNames = new ArrayList<>(names.subList(0, keptCount));
     if (!merged.isEmpty()) {
       nextNames.add("%06d%s".formatted(nextFileNumber++, TABLE_SUFFIX));
-      writeFile(
-          disk,
-          directory.resolve(nextNames.getLast()),
-          Table.class,
-          new Table(List.copyOf(merged.values())));
+      Path path = directory.resolve(nextNames.getLast());
+      var table = new Table(List.copyOf(merged.values()));
+      writeFile(disk, path, Table.class, table);
+      liveTables.put(path, table);
     }
     var nextManifest = new Manifest(state, nextNames, nextFileNumber);
     writeManifest(disk, directory, nextManifest);
     manifest = nextManifest;
     unflushedEntries.clear();
+    mergedNames.forEach(name -> liveTables.remove(directory.resolve(name)));
     runOnDisk(
         directory,
         () -> mergedNames.forEach(name -> disk.deleteRecursively(directory.resolve(name))));
@@ -269,13 +295,33 @@ final class MemoryShardEngine implements BaseEngine {
     }
   }
 
+  @Override
+  public boolean hasBackgroundError() {
+    return hasCompactionFailed;
+  }
+
+  private NavigableMap<byte[], Entry> readForCompaction(List<String> tableNames) {
+    try {
+      return readEntries(tableNames);
+    } catch (ShardException e) {
+      if (e.getKind() == ShardException.Kind.DAMAGED) {
+        hasCompactionFailed = true;
+        intactTables.putAll(liveTables);
+      }
+      throw e;
+    }
+  }
+
   /** Returns the newest entry of each key. */
   private NavigableMap<byte[], Entry> readEntries(List<String> tableNames) {
     NavigableMap<byte[], Entry> result = new TreeMap<>(Arrays::compareUnsigned);
     for (String name : tableNames) {
-      readFile(disk, directory.resolve(name), Table.class)
-          .entries()
-          .forEach(entry -> result.put(entry.key(), entry));
+      Path path = directory.resolve(name);
+      Table table =
+          Optional.ofNullable(isCompactionEnabled ? null : intactTables.get(path))
+              .orElseGet(() -> readFile(disk, path, Table.class));
+      liveTables.put(path, table);
+      table.entries().forEach(entry -> result.put(entry.key(), entry));
     }
     return result;
   }

@@ -55,11 +55,11 @@ final class RemovalDuringPromotionTest {
     simulation.runUntil(() -> raft.getProposedVoterNodeIds().size() == 3, TIMEOUT);
     int nodeId = leaving.getHeldNodeId();
     cluster.recordRemovalRequest(nodeId);
-    // The promotion cannot commit without the second voter, so the removal request precedes that.
-    voter.getProcess().setPaused(true);
+    // The promotion cannot commit without a follower, so the removal request precedes that.
+    List.of(voter, leaving).forEach(node -> node.getProcess().setPaused(true));
     var _ = nodes.getFirst().runCommand(core -> core.getSequencerClient().removeNode(nodeId));
     simulation.runFor(Duration.ofMillis(20));
-    voter.getProcess().setPaused(false);
+    List.of(voter, leaving).forEach(node -> node.getProcess().setPaused(false));
     simulation.runUntil(drainStart::isDone, TIMEOUT);
     assertThat(raft.getProposedVoterNodeIds()).contains(nodeId);
     voter.killProcess();

@@ -68,6 +68,7 @@ final class ShardCopy {
 
   private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration LOCAL_ERROR_DELAY = Duration.ofSeconds(1);
+  private static final Duration FAILED_SOURCE_DELAY = Duration.ofSeconds(2);
 
   /** A snapshot whose cursor the log does not reach in this time can be of a discarded history. */
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
@@ -598,7 +599,12 @@ final class ShardCopy {
   private void restart(String reason) {
     services.progress().recordRestart("shardIndex=" + shardIndex + ": " + reason);
     abandonSnapshot();
-    start();
+    if (availability.lacksSource()) {
+      // Each snapshot flushes its source, whose compaction can then meet the same damage.
+      steps.runStepAfter(FAILED_SOURCE_DELAY, this::start);
+    } else {
+      start();
+    }
   }
 
   private void stopDownload() {
