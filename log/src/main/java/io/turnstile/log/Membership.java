@@ -127,7 +127,8 @@ public record Membership(
 
   /**
    * Replaces each member's descriptor by one in {@code moves} with the same disk ID and a higher
-   * move count. Moved voters need each other's addresses before they can commit them.
+   * move count. Moved voters need each other's addresses before they can commit them. The release
+   * stays, because only a registration checks it against {@code clusterVersion}.
    */
   public Membership withMoves(List<NodeDescriptor> moves) {
     if (moves.isEmpty()) {
@@ -153,6 +154,7 @@ public record Membership(
         .filter(move -> move.diskId().equals(known.diskId()))
         .filter(move -> move.moveCount() > known.moveCount())
         .findFirst()
+        .map(move -> move.withRelease(known.release()))
         .map(move -> member.withDescriptor(move).withLiveness(Member.Liveness.LIVE))
         .orElse(member);
   }
