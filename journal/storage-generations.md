@@ -52,6 +52,8 @@ paths on which a repair discarded a shard for space. `ShardCopy` no longer reope
 - I expected the damaged segment to go as soon as the new shards were open. If it is the last segment, its end moves with the pins, and it never went. It is now ended first.
 - I assumed that any leader's shards can reach the successor's log. If the leader dies during the copy, the next one can know fewer commits, and cannot learn them by committing. It offered no shard, and writes
   stopped for good (`commitsSurviveTheLossOfTheLeadersDiskDuringTheCopy`). The request for its commit point now carries the successor's end.
+- A repair whose sources all had damage restarted without a delay, about 100 times in the test with three damaged voters. Each snapshot flushed a source, until its compaction read the damaged file. It now
+  waits 2 s after three failures. The simulated engine could not reopen without compaction either, so that test had passed by chance.
 - A successor that is no longer needed was to stay until the node serves. It would have taken the space that the live generation needs in order to catch up.
 
 ## Checks

@@ -131,7 +131,11 @@ final class PurgedMajorityTest {
     SimulatedNode absent = nodes.get(1);
     SimulatedNode lagging = nodes.get(2);
     LogPosition position = replaceRunningFollower(nodes);
-    simulation.runUntil(() -> hasPurged(lagging, position.plus(100)), TIMEOUT);
+    simulation.runUntil(
+        () ->
+            hasPurged(lagging, position.plus(100))
+                && hasPurged(nodes.getFirst(), position.plus(100)),
+        TIMEOUT);
     if (hasAbsentVoterReturned) {
       lagging.getProcess().setPaused(true);
       absent.startProcess();
