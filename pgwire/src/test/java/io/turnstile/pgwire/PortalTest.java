@@ -246,6 +246,22 @@ final class PortalTest extends ServerTestBase {
     assertThat(client.query("SET LOCAL lock_timeout = 50; FETCH 1 c")).endsWith("E:55P03 Z:E");
   }
 
+  /** The sequencer has forgotten the write, so it grants the lock. */
+  @Test
+  void skipLockedCursorSkipsARowThatChangedBeforeTheConflictWindow() throws IOException {
+    WireClient other = connect();
+    other.query("INSERT INTO items VALUES (2, 0), (3, 0); CREATE TABLE events (id int)");
+    client.query("DECLARE c CURSOR FOR " + FREE_ITEMS + "; FETCH 1 c");
+    other.query("UPDATE items SET total = -1 WHERE id = 2");
+    for (int i = 0; i < 8; i++) {
+      other.query("INSERT INTO events SELECT generate_series(1, 10000)");
+    }
+    // The snapshot then includes the change of row 2.
+    client.query("SELECT pg_advisory_xact_lock(1)");
+    assertThat(client.query("FETCH 1 c")).isEqualTo("T D:3 C:FETCH 1 Z:T");
+    assertThat(client.query("FETCH ALL c; COMMIT")).isEqualTo("T C:FETCH 0 C:COMMIT Z:I");
+  }
+
   @Test
   void fetchThatIsGrantedAnAdvisoryLockSeesWhatItsHolderCommitted() throws IOException {
     client.query(

@@ -11,6 +11,13 @@ public interface PinnedView extends KeyReader, AutoCloseable {
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 
   /**
+   * Makes the commit validate {@code key}. Returns false if its value in the transaction's snapshot
+   * already differs, which {@link #lockAvailable} misses once the sequencer has forgotten the
+   * write.
+   */
+  boolean trackKey(byte[] key);
+
+  /**
    * Makes the commit validate those stored entries of {@code range} that {@code filter} accepts.
    * Fails with {@code CONFLICT} if they already differ in the transaction's snapshot.
    *

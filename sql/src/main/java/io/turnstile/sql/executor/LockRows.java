@@ -337,17 +337,20 @@ public record LockRows(
       boolean isFilled = lockedIndexes.size() == count;
       int passedCount = isFilled ? lockedIndexes.getLast() + 1 : keys.size();
       List<Candidate> lockedRows = new ArrayList<>(lockedIndexes.size());
+      int grantCount = 0;
       for (int index = 0; index < passedCount; index++) {
-        if (lockedRows.size() < lockedIndexes.size()
-            && lockedIndexes.get(lockedRows.size()) == index) {
-          // This read is the one that the commit validates.
-          frame.getView().get(keys.get(index));
-          lockedRows.add(candidates.removeFirst());
-        } else {
-          removeFirstCandidate();
-          keyMemory.add(keys.get(index), Long.BYTES);
-          skippedKeys.add(keys.get(index));
+        byte[] key = keys.get(index);
+        if (grantCount < lockedIndexes.size() && lockedIndexes.get(grantCount) == index) {
+          grantCount++;
+          if (frame.getPinnedView().trackKey(key)) {
+            lockedRows.add(candidates.removeFirst());
+            continue;
+          }
+          changedKeys.add(key);
         }
+        removeFirstCandidate();
+        keyMemory.add(key, Long.BYTES);
+        skippedKeys.add(key);
       }
       lockedRows.reversed().forEach(candidates::addFirst);
       sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));

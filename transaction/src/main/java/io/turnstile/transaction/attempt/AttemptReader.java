@@ -10,6 +10,7 @@ import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.Transaction.Selection;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.Snapshot;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -281,6 +282,12 @@ final class AttemptReader {
     @Override
     public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
       return locker.lockAvailable(candidateKeys, count, snapshot.getPosition());
+    }
+
+    @Override
+    public boolean trackKey(byte[] key) {
+      byte[] value = AttemptReader.this.get(key, end);
+      return snapshot.equals(lifecycle.getSnapshot()) || Arrays.equals(value, get(key));
     }
 
     @Override
