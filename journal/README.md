@@ -8,6 +8,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [One log, or one per origin](one-log.md)
 - [Watermarks and cursors](watermarks-and-cursors.md)
 - [Change log: write behind, a sync mark, repair in place](change-log.md)
+- [A redundant index for each log segment](segment-index.md)
 - [Consensus: Ratis, MicroRaft or an own core](raft-core.md)
 - [Review of the consensus core](consensus-review.md)
 - [The recovery gate](recovery-gate.md)

@@ -15,6 +15,6 @@ committed entry, because one term has one history. They are not indexed: a mispl
 
 **Cost.** Finding damage reads the rest of the segment, and each read between two damaged entries searches it again.
 
-**Open.** If the second damaged entry ends the segment or borders a change of term, the reader has no entry that confirms the ones before it. They count as damaged until the first is repaired.
+**Replaced.** If the second damaged entry ended the segment or bordered a change of term, no entry confirmed the ones before it. The [segment index](segment-index.md) has replaced the second fix, and the first remains only in its rebuild.
 
 **Tests.** `ArchiveTest.archivesTheEntriesAfterAnArchivedDamagedEntryAfterARestart`, `SegmentedChangeLogTest.readsAfterADamagedEntryAfterARestart`, the four `...BetweenTwoDamagedEntries...` tests and `trustsNoEntryAfterDamageUnlessItChainsToTheSegmentEnd`.

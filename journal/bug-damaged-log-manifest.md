@@ -19,8 +19,8 @@ The rebuild remains for damage to both files, and the gate then names `recover`.
 **Both files.** An only voter whose voter record is purged takes its configuration from the view, if that names it as the sequencer of the log's last term and its commit mark is valid.
 The mark proves that at most two voters exist and that the log has all their commits, even if the view is stale. `VoterDiskSimulationTest.onlyVoterServesWithBothLogManifestsDamaged` tests that.
 
-**Open.** After a reboot the mark is only a lower bound, which proves neither, so the node waits for `recover`. A third copy would only move the limit, and the view alone is no safe source.
-`VoterDiskSimulationTest.rebootedOnlyVoterServesWithBothLogManifestsDamaged` marks that as a known issue, and requires that the recovery loses nothing.
+**After a reboot** the mark is only a lower bound, which proves neither, so the node waited for `recover`. Each segment now has a [header](segment-index.md) with the voters.
+`VoterDiskSimulationTest.rebootedOnlyVoterServesWithBothLogManifestsDamaged` tests that.
 
 **Failed attempt.** The file was first named `manifest.copy`, as an operator may name a copy made by hand. `OperatorFilesTest` has such a
 file, and failed in CI whenever the node renewed its own before the test ended.

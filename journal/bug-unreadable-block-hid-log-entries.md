@@ -16,4 +16,6 @@ An unreadable entry ends a chain as a corrupt one does. The conditions for trust
 **Cost.** A search makes about ten failed reads for one block, and about twenty for a whole segment. Between two unreadable ranges, it can pass a readable one that is shorter than
 the first. Those entries count as damaged until the first range is repaired.
 
-**Test.** `SegmentReaderTest`. Its `readsAShortRangeBetweenLongUnreadableRanges` is an expected failure.
+**Replaced** by the [segment index](segment-index.md), which needs no search.
+
+**Test.** `SegmentReaderTest`.

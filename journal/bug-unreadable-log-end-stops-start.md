@@ -10,6 +10,10 @@ The other voters continued, and the node served again once the error had ended.
 **Rejected, and not built.** Cutting the log there, as for a wrong checksum. A read error can end, and on shared storage it hits several voters, so that could
 [delete the only copy of commits](bug-read-error-discarded-log.md).
 
+Starting behind the recovery gate with the file kept is not enough either. The [segment index](segment-index.md) has only committed entries, so it does not tell where the log ended.
+A gated voter still answers polls with its log's end, so voters that all lack their ends would open at too low a floor. The node would have to answer no poll, across restarts, until it
+has a leader's fence. That rule needs a proof in the gate's model first.
+
 **Cost.** None.
 
 **Test.** `SegmentedChangeLogTest.opensWithAnUnreadableEntryAfterItsSyncMark`, an expected failure that also checks the message.

@@ -32,8 +32,7 @@ Raft log has been purged on the strength of that log. So a manifest records the 
 Beyond it, a bad entry is cut. Before it, the entry is damage. A batch is the same bytes on every node, so
 repair is an overwrite at the same offset with a peer's copy.
 
-The manifest also removes the need for index files and for reading segments at start. The sparse index is built
-by writes, and by the first read of an older segment, which costs a scan of up to 64 MiB.
+The manifest also removes the need for reading segments at start. An [index file](segment-index.md) has since replaced the sparse index in memory.
 
 ## The membership view must not be older than the log
 

@@ -115,7 +115,7 @@ public interface ChangeLog {
    */
   Optional<Cursor> findEndOfCurrentHistory();
 
-  /** Returns the cursor before a batch that a read found damaged and that is not yet repaired. */
+  /** Returns the cursor before the unrepaired batch that a read found damaged most recently. */
   Optional<Cursor> findDamage();
 
   /** Returns the request for a peer's batches after {@code damage}. Does not block. */
@@ -126,10 +126,13 @@ public interface ChangeLog {
 
   /**
    * Overwrites damaged entries with a peer's batches after {@link #findDamage}. Writes only those
-   * whose hash chain leads to an intact entry, the segment's end, or one of {@code sharedCursors},
-   * which the peer's log must have. Blocks.
+   * whose hash chain leads to a hash of the index, an intact entry, the segment's end, or one of
+   * {@code sharedCursors}, which the peer's log must have. Blocks.
    */
   void repair(List<Batch> batches, List<Cursor> sharedCursors);
+
+  /** Returns whether the entry after {@code damage} was overwritten and is still unreadable. */
+  boolean isUnreadableAfterRepair(Cursor damage);
 
   /** Reads the damaged entry again. If it is intact, clears the damage and its mark. Blocks. */
   void recheckDamage();

@@ -47,6 +47,10 @@ final class LogRecovery {
   private final List<Batch> suffix = new ArrayList<>();
   private final List<Segment> boundaries = new ArrayList<>();
   private CommitPoint commitPoint = LogManifest.EMPTY.getCommitPoint();
+
+  /** Read only if both manifests are lost. Applies once the scan reaches its cursor. */
+  private Optional<CommitPoint> headerPoint = Optional.empty();
+
   private boolean isVersion1;
   private boolean isEarlierVersion;
   private Optional<Runnable> pendingRewrite = Optional.empty();
@@ -71,9 +75,10 @@ final class LogRecovery {
       dropPurgedPrefix();
       scanBeyondMark();
     }
-    deleteOrphans();
     List<Segment> committedSegments =
         segments.isEmpty() ? List.of() : Segment.listThrough(segments, boundaries.getFirst());
+    trimDerivedFiles(committedSegments);
+    deleteOrphans();
     var manifest = LogManifest.create(committedSegments, commitPoint);
     if (isEarlierVersion) {
       // Before any batch is written that an earlier release would cut off, or take for committed.
@@ -106,6 +111,8 @@ final class LogRecovery {
             && SegmentFile.getPath(directory, first.getPreviousCursor()).equals(path)) {
           segments.add(Segment.createEmpty(first.getPreviousCursor()));
           commitPoint = CommitPoint.createInitial(first.getPreviousCursor());
+          headerPoint = SegmentHeader.findNewestPoint(disk, directory);
+          applyHeaderAt(commitPoint.cursor());
           return;
         }
       }
@@ -164,6 +171,7 @@ final class LogRecovery {
         segment = segment.extendTo(batch.getEndCursor(), scanner.getOffset(), epochMicros);
         suffix.add(batch);
         boundaries.add(segment);
+        applyHeaderAt(segment.end());
         if (isVersion1) {
           commitThrough(segment.end().position());
         }
@@ -193,6 +201,13 @@ final class LogRecovery {
               });
     }
     return segment;
+  }
+
+  private void applyHeaderAt(Cursor cursor) {
+    if (headerPoint.isPresent() && headerPoint.get().cursor().equals(cursor)) {
+      commitThrough(cursor.position());
+      commitPoint = headerPoint.get();
+    }
   }
 
   /** Repairs what an interrupted {@link #rewriteRange} may have torn. */
@@ -252,6 +267,20 @@ final class LogRecovery {
         DiskFile output = disk.openForWriting(target)) {
       SegmentFile.copyBytes(input, sourceOffset, output, targetOffset, lengthBytes);
       output.sync();
+    }
+  }
+
+  /** Leaves index records only for the entries of {@code committedSegments}. */
+  private void trimDerivedFiles(List<Segment> committedSegments) {
+    Set<Path> retained =
+        committedSegments.stream()
+            .flatMap(segment -> SegmentFile.getDerivedPaths(directory, segment).stream())
+            .collect(Collectors.toSet());
+    disk.listDirectory(directory, SegmentFile.DERIVED_NAME_PATTERN).stream()
+        .filter(path -> !retained.contains(path))
+        .forEach(disk::deleteRecursively);
+    if (!committedSegments.isEmpty()) {
+      SegmentIndexer.truncateIndex(disk, directory, committedSegments.getLast());
     }
   }
 

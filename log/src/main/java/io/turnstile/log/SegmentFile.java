@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFile {
   static final String NAME_PATTERN = "\\d{20}\\.log";
 
+  /** Matches the files that are derived from a segment. */
+  static final String DERIVED_NAME_PATTERN = "(\\d{20}|partial)\\.log\\.(index|header(\\.tmp)?)";
+
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
   private static final int READ_BUFFER_BYTES = 256 << 10;
   private static final int SEARCH_BYTES = 4 << 10;
-  private static final int SECTOR_BYTES = 512;
 
-  // The offsets of the previous cursor and of its position in an entry, in every batch version.
+  /** The offset of the previous cursor in an entry, in every batch version. */
   private static final int CURSOR_OFFSET = Integer.BYTES + 2 + Long.BYTES;
-  private static final int POSITION_OFFSET = CURSOR_OFFSET + 2 * Long.BYTES;
 
   /** Reads entries sequentially. Not thread-safe. */
   static final class Scanner implements AutoCloseable {
@@ -79,94 +80,31 @@ final class SegmentFile {
       return readNext(previous);
     }
 
-    /** Like {@link #readNext}, but also returns null if the entry is unreadable. */
-    @Nullable Batch tryReadNext(@Nullable Cursor previous) {
+    /** Like {@link #readAt}, but also returns null if the entry is unreadable. */
+    @Nullable Batch tryReadAt(long entryOffset, Cursor previous) {
       try {
-        return readNext(previous);
+        return readAt(entryOffset, previous);
       } catch (UncheckedIOException e) {
         return null;
       }
     }
 
-    /**
-     * Returns the first intact batch at or after {@code startOffset}, at any alignment, whose
-     * previous cursor is after {@code after} and before {@code before}. Skips unreadable sectors.
-     */
-    @Nullable Batch findEntry(
-        long startOffset, UUID clusterId, LogPosition after, LogPosition before) {
-      long clusterIdPrefix = clusterId.getMostSignificantBits();
-      int prefixBytes = POSITION_OFFSET + Long.BYTES;
-      for (long start = startOffset; start + prefixBytes < limitOffset; ) {
+    /** Returns the first intact batch at or after {@code startOffset}, at any alignment. */
+    @Nullable Batch findEntry(long startOffset, UUID clusterId) {
+      int prefixBytes = CURSOR_OFFSET + Long.BYTES;
+      for (long start = startOffset; start + prefixBytes < limitOffset; start += SEARCH_BYTES) {
         int length = (int) Math.min(SEARCH_BYTES + prefixBytes, limitOffset - start);
-        ByteBuffer window = readUntilError(start, length);
-        for (int i = 0; i + prefixBytes < window.limit(); i++) {
-          if (window.getLong(i + CURSOR_OFFSET) == clusterIdPrefix) {
-            var position = new LogPosition(window.getLong(i + POSITION_OFFSET));
-            offset = start + i;
-            Batch batch =
-                position.isAfter(after) && position.isBefore(before) ? tryReadNext(null) : null;
-            if (batch != null) {
-              return batch;
-            }
+        ByteBuffer window = ByteBuffer.wrap(readBytes(start, length));
+        for (int i = 0; i + prefixBytes < length; i++) {
+          boolean isCandidate =
+              window.getLong(i + CURSOR_OFFSET) == clusterId.getMostSignificantBits();
+          Batch batch = isCandidate ? readAt(start + i, null) : null;
+          if (batch != null) {
+            return batch;
           }
         }
-        start =
-            window.limit() == length
-                ? start + SEARCH_BYTES
-                : skipUnreadableSectors(start + window.limit());
       }
       return null;
-    }
-
-    /** Returns {@code length} bytes, or those before the first unreadable sector. */
-    private ByteBuffer readUntilError(long startOffset, int length) {
-      try {
-        return ByteBuffer.wrap(readBytes(startOffset, length));
-      } catch (UncheckedIOException e) {
-        return readSectorsUntilError(startOffset, length);
-      }
-    }
-
-    private ByteBuffer readSectorsUntilError(long startOffset, int length) {
-      ByteBuffer bytes = ByteBuffer.allocate(length);
-      try {
-        while (bytes.hasRemaining()) {
-          long readOffset = startOffset + bytes.position();
-          int remainingSectorBytes = SECTOR_BYTES - (int) (readOffset % SECTOR_BYTES);
-          bytes.put(readBytes(readOffset, Math.min(bytes.remaining(), remainingSectorBytes)));
-        }
-      } catch (UncheckedIOException e) {
-        // The caller detects the error by the short result.
-      }
-      return bytes.flip();
-    }
-
-    /**
-     * Returns the end of the unreadable sectors at {@code unreadableOffset}. A failed read can take
-     * seconds, so the search is exponential. It can pass a readable range that is shorter than the
-     * unreadable one before it, but never the last one.
-     */
-    private long skipUnreadableSectors(long unreadableOffset) {
-      long lowOffset = unreadableOffset - unreadableOffset % SECTOR_BYTES;
-      long firstOffset = lowOffset;
-      long highOffset = lowOffset + SECTOR_BYTES;
-      while (isUnreadable(highOffset)) {
-        lowOffset = highOffset;
-        highOffset += highOffset - firstOffset;
-      }
-      while (highOffset - lowOffset > SECTOR_BYTES) {
-        long middleOffset = (lowOffset + highOffset) / 2;
-        if (isUnreadable(middleOffset)) {
-          lowOffset = middleOffset;
-        } else {
-          highOffset = middleOffset;
-        }
-      }
-      return highOffset;
-    }
-
-    private boolean isUnreadable(long byteOffset) {
-      return byteOffset < limitOffset && !readSectorsUntilError(byteOffset, 1).hasRemaining();
     }
 
     private byte[] readBytes(long startOffset, int length) {
@@ -204,7 +142,18 @@ final class SegmentFile {
   }
 
   static Path getPath(Path directory, LogPosition start) {
-    return directory.resolve(String.format(Locale.ROOT, "%020d.log", start.value()));
+    return getPath(directory, start, ".log");
+  }
+
+  static Path getPath(Path directory, LogPosition start, String suffix) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d%s", start.value(), suffix));
+  }
+
+  /** Returns the paths of the index and the header of {@code segment}, which need not exist. */
+  static List<Path> getDerivedPaths(Path directory, Segment segment) {
+    return List.of(
+        getPath(directory, segment.start().position(), SegmentIndex.SUFFIX),
+        getPath(directory, segment.start().position(), SegmentHeader.SUFFIX));
   }
 
   static LogPosition getStart(Path file) {

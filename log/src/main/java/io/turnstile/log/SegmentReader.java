@@ -5,66 +5,115 @@ import io.turnstile.runtime.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads and repairs written segments. Thread-safe. Its sparse index is in memory only: writes add
- * to it, and so does the first scan of a segment from before the start.
+ * Reads and repairs written segments, at the offsets of their {@link SegmentIndex}. Thread-safe.
  */
 final class SegmentReader {
   private static final Logger logger = LoggerFactory.getLogger(SegmentReader.class);
-  private static final int INDEX_INTERVAL_SHIFT = 17;
+  private static final int MAX_READ_END_COUNT = 1_024;
 
   /** The batch after {@code cursor} begins at {@code offset} of its segment. */
   record Location(Cursor cursor, long offset) {}
 
   private final Disk disk;
   private final Path directory;
-  private final NavigableMap<Long, Location> index =
-      new java.util.concurrent.ConcurrentSkipListMap<>();
-  private final AtomicReference<@Nullable Location> damage = new AtomicReference<>();
-  private final AtomicLong damageCount = new AtomicLong();
+  private final DamagedRanges damage = new DamagedRanges();
+
+  /**
+   * Where recent reads ended, oldest first, so that a sequential reader scans a segment without an
+   * index only once. Guarded by itself.
+   */
+  private final SequencedMap<LogPosition, Location> readEnds = new LinkedHashMap<>();
 
   SegmentReader(Disk disk, Path directory) {
     this.disk = disk;
     this.directory = directory;
   }
 
-  /** Indexes {@code batch}, stored at {@code offset}, if it crosses a multiple of the interval. */
-  void indexEntry(Batch batch, long offset) {
-    if (offset >> INDEX_INTERVAL_SHIFT
-        != (offset + SegmentFile.getEntryBytes(batch)) >> INDEX_INTERVAL_SHIFT) {
-      Cursor cursor = batch.getPreviousCursor();
-      index.put(cursor.position().value(), new Location(cursor, offset));
-    }
-  }
-
-  /** Drops the index entries and the damage before {@code position}. */
+  /** Drops the read ends and the damage before {@code position}. */
   void forgetBefore(LogPosition position) {
-    index.headMap(position.value()).clear();
-    damage.updateAndGet(
-        known -> known != null && known.cursor.position().isBefore(position) ? null : known);
-  }
-
-  /** Drops the index entries of the batches after {@code position}. */
-  void forgetFrom(LogPosition position) {
-    index.tailMap(position.value()).clear();
+    synchronized (readEnds) {
+      readEnds.keySet().removeIf(position::isAfter);
+    }
+    damage.removeRanges(position::isAfter);
   }
 
   long getDamageCount() {
-    return damageCount.get();
+    return damage.getFoundCount();
   }
 
+  /** Returns the start of the damaged range that was read last. */
   @Nullable Location getDamage() {
-    return damage.get();
+    return damage.findLatestStart();
+  }
+
+  /** Returns the cursor before an intact entry that ends the damage after {@code position}. */
+  Optional<Cursor> findDamageEnd(LogPosition position) {
+    return damage.findEnd(position);
+  }
+
+  /** See {@link ChangeLog#isUnreadableAfterRepair}. */
+  boolean isUnreadableAfterRepair(LogPosition position) {
+    return damage.isRewritten(position);
+  }
+
+  /** Returns whether the entry at {@code location} reads correctly now. Records no damage. */
+  boolean isIntact(Segment segment, Location location) {
+    Path path = SegmentFile.getPath(directory, segment.start());
+    try (var scanner = new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
+      return isOwnBatch(segment, scanner.readNext(location.cursor));
+    } catch (UncheckedIOException e) {
+      logger.debug("Cannot read path={}: {}", path, e.getMessage());
+      return false;
+    }
+  }
+
+  /** A stale block can hold a batch of another history, which only the index's hash reveals. */
+  private boolean isOwnBatch(Segment segment, @Nullable Batch batch) {
+    return batch != null
+        && !findNeighbors(segment, batch.getPreviousCursor().position()).excludesBatch(batch);
+  }
+
+  /** Clears the recorded damage if it is at {@code location}. */
+  void clearDamage(Location location) {
+    damage.removeRanges(location.cursor.position()::equals);
+  }
+
+  /** Returns whether the index shows that the log has {@code cursor}. Blocks. */
+  boolean isIndexed(Segment segment, Cursor cursor) {
+    return findNeighbors(segment, cursor.position()).floor().cursor.equals(cursor);
+  }
+
+  private SegmentIndex.Neighbors findNeighbors(Segment segment, LogPosition position) {
+    return SegmentIndex.findNeighbors(disk, directory, segment.start(), position);
+  }
+
+  private Location findScanStart(Segment segment, LogPosition position) {
+    Location readEnd;
+    synchronized (readEnds) {
+      readEnd = readEnds.get(position);
+    }
+    return readEnd != null ? readEnd : findNeighbors(segment, position).floor();
+  }
+
+  private void recordReadEnd(Segment segment, Location end) {
+    // At the segment's end, the position can come to mean the start of the next segment.
+    if (end.cursor.position().isBefore(segment.end().position())) {
+      synchronized (readEnds) {
+        readEnds.putLast(end.cursor.position(), end);
+        if (readEnds.size() > MAX_READ_END_COUNT) {
+          readEnds.pollFirstEntry();
+        }
+      }
+    }
   }
 
   /**
@@ -72,106 +121,8 @@ final class SegmentReader {
    * beyond {@code limit}.
    */
   ChangeLog.ReadResult read(Segment segment, Cursor cursor, LogPosition limit, long maxBytes) {
-    while (true) {
-      Location start = findScanStart(segment, cursor);
-      ChangeLog.ReadResult result = readFrom(segment, start, cursor, limit, maxBytes);
-      if (!(result instanceof ChangeLog.ReadResult.Damaged)) {
-        return result;
-      }
-      if (findScanStart(segment, cursor).offset <= start.offset) {
-        List<Batch> batches = readBetweenDamagedEntries(segment, start, cursor, limit, maxBytes);
-        return batches.isEmpty() ? result : new ChangeLog.ReadResult.Batches(batches);
-      }
-    }
-  }
-
-  /**
-   * Returns the intact batches after {@code cursor}, if they chain to one with the term of the next
-   * indexed batch. A term has one sequencer and so one history, which that committed batch
-   * confirms. Their offsets stay unconfirmed, so they are not indexed, and no repair begins after
-   * them.
-   */
-  private List<Batch> readBetweenDamagedEntries(
-      Segment segment, Location start, Cursor cursor, LogPosition limit, long maxBytes) {
-    Location next = findNextIndexed(segment, cursor.position(), limit).orElse(null);
-    if (next == null || !start.cursor.position().isBefore(cursor.position())) {
-      return List.of();
-    }
-    Path path = SegmentFile.getPath(directory, segment.start());
-    try (var nextScanner = new SegmentFile.Scanner(disk, path, next.offset, segment.sizeBytes());
-        var scanner = new SegmentFile.Scanner(disk, path, start.offset, next.offset)) {
-      Batch nextBatch = nextScanner.readNext(next.cursor);
-      Batch batch =
-          scanner.findEntry(
-              start.offset,
-              start.cursor.clusterId(),
-              cursor.position().plus(-1),
-              cursor.position().plus(1));
-      if (nextBatch == null || batch == null || !batch.getPreviousCursor().equals(cursor)) {
-        return List.of();
-      }
-      List<Batch> batches = new ArrayList<>();
-      long totalBytes = 0;
-      boolean isConfirmed = false;
-      while (batch != null
-          && !batch.getEndCursor().position().isAfter(next.cursor.position())
-          && !(isConfirmed && totalBytes >= maxBytes)) {
-        totalBytes += batch.getBytes().length;
-        if (isConfirmed && batch.getTerm() != nextBatch.getTerm()) {
-          break;
-        }
-        isConfirmed = batch.getTerm() == nextBatch.getTerm();
-        if (batches.isEmpty() || totalBytes <= maxBytes) {
-          batches.add(batch);
-        }
-        batch = scanner.tryReadNext(batch.getEndCursor());
-      }
-      return isConfirmed ? batches : List.of();
-    } catch (UncheckedIOException e) {
-      logger.debug("Cannot search path={}", path, e);
-      return List.of();
-    }
-  }
-
-  /** Returns whether the entry at {@code location} reads correctly now. Records no damage. */
-  boolean isIntact(Segment segment, Location location) {
-    Path path = SegmentFile.getPath(directory, segment.start());
-    try (var scanner = new SegmentFile.Scanner(disk, path, location.offset, segment.sizeBytes())) {
-      return scanner.readNext(location.cursor) != null;
-    } catch (UncheckedIOException e) {
-      logger.debug("Cannot read path={}: {}", path, e.getMessage());
-      return false;
-    }
-  }
-
-  /** Clears the recorded damage if it is at {@code location}. */
-  void clearDamage(Location location) {
-    damage.updateAndGet(known -> location.equals(known) ? null : known);
-  }
-
-  /** Returns whether the index shows, without a read, that the log has {@code cursor}. */
-  boolean isIndexed(Segment segment, Cursor cursor) {
-    return findScanStart(segment, cursor).cursor.equals(cursor);
-  }
-
-  /** Returns the first indexed location after {@code position} and before {@code limit}. */
-  Optional<Location> findNextIndexed(Segment segment, LogPosition position, LogPosition limit) {
     LogPosition end = LogPosition.min(limit, segment.end().position());
-    return Optional.ofNullable(index.higherEntry(position.value()))
-        .map(Map.Entry::getValue)
-        .filter(location -> location.cursor.position().isBefore(end));
-  }
-
-  private Location findScanStart(Segment segment, Cursor cursor) {
-    var entry = index.floorEntry(cursor.position().value());
-    return entry != null && entry.getKey() >= segment.start().position().value()
-        ? entry.getValue()
-        : new Location(segment.start(), 0);
-  }
-
-  private ChangeLog.ReadResult readFrom(
-      Segment segment, Location start, Cursor cursor, LogPosition limit, long maxBytes) {
-    LogPosition end = LogPosition.min(limit, segment.end().position());
+    Location start = findScanStart(segment, cursor.position());
     Location location = start;
     List<Batch> batches = new ArrayList<>();
     long totalBytes = 0;
@@ -187,8 +138,6 @@ final class SegmentReader {
         if (batch == null) {
           break;
         }
-        indexEntry(batch, location.offset);
-        location = new Location(batch.getEndCursor(), scanner.getOffset());
         if (isRequested) {
           totalBytes += batch.getBytes().length;
           if (!batches.isEmpty() && totalBytes > maxBytes) {
@@ -196,21 +145,29 @@ final class SegmentReader {
           }
           batches.add(batch);
         }
+        location = new Location(batch.getEndCursor(), scanner.getOffset());
       }
     } catch (UncheckedIOException e) {
       logger.debug("Cannot read path={}", path, e);
     }
+    // The last batch's hash also covers those before it.
+    while (!batches.isEmpty() && !isOwnBatch(segment, batches.getLast())) {
+      Batch foreign = batches.removeLast();
+      long offset = location.offset - SegmentFile.getEntryBytes(foreign);
+      location = batches.isEmpty() ? start : new Location(foreign.getPreviousCursor(), offset);
+    }
     if (!batches.isEmpty()) {
+      recordReadEnd(segment, location);
       return new ChangeLog.ReadResult.Batches(batches);
     }
     if (!location.cursor.position().isBefore(end)) {
       return new ChangeLog.ReadResult.Diverged();
     }
-    if (!location.equals(damage.get()) || location.cursor.position().isBefore(cursor.position())) {
-      indexEntryAfterDamage(segment, location, limit);
+    Optional<Cursor> damageEnd = damage.findEnd(location.cursor.position());
+    if (damageEnd.isEmpty()) {
+      damageEnd = findIntactEntry(segment, location.cursor.position(), end);
     }
-    if (!location.equals(damage.getAndSet(location))) {
-      damageCount.incrementAndGet();
+    if (damage.addRange(location, damageEnd)) {
       logger.warn(
           "The change log is unreadable after position={} at offset={} of path={}",
           location.cursor.position(),
@@ -221,49 +178,42 @@ final class SegmentReader {
   }
 
   /**
-   * Indexes the first entry after {@code damaged} from which intact entries chain to the next known
-   * location. That chain excludes a misplaced entry, one of another history, and one inside a
-   * value.
+   * Returns the cursor before an intact entry that follows a damaged one, between {@code damaged}
+   * and {@code end}. A failed read can take seconds, so the search is exponential, then binary. It
+   * can pass intact entries between damaged ones, which stay readable.
    */
-  private void indexEntryAfterDamage(Segment segment, Location damaged, LogPosition limit) {
-    Location target =
-        findNextIndexed(segment, damaged.cursor.position(), limit)
-            .orElseGet(() -> new Location(segment.end(), segment.sizeBytes()));
+  private Optional<Cursor> findIntactEntry(Segment segment, LogPosition damaged, LogPosition end) {
+    Cursor intact = null;
     Path path = SegmentFile.getPath(directory, segment.start());
-    for (long offset = damaged.offset + 1; offset < target.offset; ) {
-      try (var scanner = new SegmentFile.Scanner(disk, path, offset, target.offset)) {
-        Batch first =
-            scanner.findEntry(
-                offset,
-                damaged.cursor.clusterId(),
-                damaged.cursor.position(),
-                target.cursor.position());
-        if (first == null) {
-          return;
+    try (var scanner = new SegmentFile.Scanner(disk, path, 0, segment.sizeBytes())) {
+      long low = damaged.value();
+      long high = end.value();
+      for (long step = 0; low < high; step = Math.min(4 * step + 1, high - low)) {
+        long probe = Math.min(low + step, (low + high) / 2);
+        Location next =
+            findNeighbors(segment, new LogPosition(probe))
+                .next()
+                .map(SegmentIndex.Entry::end)
+                .orElse(null);
+        if (next == null || !next.cursor.position().isBefore(end)) {
+          high = probe;
+        } else if (isOwnBatch(segment, scanner.tryReadAt(next.offset, next.cursor))) {
+          intact = next.cursor;
+          high = probe;
+        } else {
+          low = next.cursor.position().value();
         }
-        var start =
-            new Location(
-                first.getPreviousCursor(), scanner.getOffset() - SegmentFile.getEntryBytes(first));
-        Location end = start;
-        for (Batch batch = first; batch != null; batch = scanner.tryReadNext(end.cursor)) {
-          offset = scanner.getOffset();
-          end = new Location(batch.getEndCursor(), offset);
-        }
-        // A truncation can replace the entries after limit.
-        if (end.equals(target) && start.cursor.position().isBefore(limit)) {
-          index.put(start.cursor.position().value(), start);
-        }
-      } catch (UncheckedIOException e) {
-        logger.debug("Cannot search path={} from offset={}: {}", path, offset, e.getMessage());
-        offset += 1L << INDEX_INTERVAL_SHIFT;
       }
+    } catch (UncheckedIOException e) {
+      logger.debug("Cannot search path={}: {}", path, e.getMessage());
     }
+    return Optional.ofNullable(intact);
   }
 
   /**
    * Overwrites the entries from {@code location}, then checks the entry that follows them. The
    * caller has shown that {@code batches} belong to this log through {@code sharedPosition}.
-   * Returns whether it wrote a batch.
+   * Returns whether the entry at {@code location} is intact again.
    */
   boolean repair(
       Segment segment,
@@ -296,7 +246,13 @@ final class SegmentReader {
       file.sync();
     }
     disk.syncDirectory(directory);
-    damage.compareAndSet(location, null);
+    if (!isIntact(segment, location)) {
+      damage.markRewritten(location.cursor.position());
+      return false;
+    }
+    LogPosition repairedEnd = end.position();
+    damage.removeRanges(
+        start -> !start.isBefore(location.cursor.position()) && start.isBefore(repairedEnd));
     logger.info(
         "Repaired the change log from position={} through position={}",
         location.cursor.position(),
@@ -310,15 +266,18 @@ final class SegmentReader {
   /**
    * Returns how many of {@code batches} may be written at {@code location}. After a forced
    * recovery, a peer can continue the same cursor with another history. So beyond {@code
-   * sharedPosition}, the last batch must end the segment or precede an intact entry.
+   * sharedPosition}, the last batch must have the hash of the index or of the segment's end, or
+   * precede an intact entry.
    */
   private int countConsistentBatches(
       Segment segment, Location location, List<Batch> batches, LogPosition sharedPosition) {
-    int confirmedCount = 0;
-    for (int i = 0; i < batches.size(); i++) {
-      Cursor end = batches.get(i).getEndCursor();
-      if (!end.position().isAfter(sharedPosition) || end.equals(segment.end())) {
-        confirmedCount = i + 1;
+    int confirmedCount = batches.size();
+    for (; confirmedCount > 0; confirmedCount--) {
+      Cursor end = batches.get(confirmedCount - 1).getEndCursor();
+      if (!end.position().isAfter(sharedPosition)
+          || end.equals(segment.end())
+          || isIndexed(segment, end)) {
+        break;
       }
     }
     Path path = SegmentFile.getPath(directory, segment.start());

@@ -47,6 +47,9 @@ final class SegmentWriter {
    */
   private final Deque<Segment> boundaries = new ArrayDeque<>();
 
+  /** The written entries that {@link #takeUnindexedEntries} has not returned, in log order. */
+  private final Deque<SegmentIndex.Entry> unindexedEntries = new ArrayDeque<>();
+
   /** The last segment's file, once it has been needed. */
   private @Nullable DiskFile file;
 
@@ -80,6 +83,7 @@ final class SegmentWriter {
   synchronized void loadFiles(LogRecovery.Result recovered) {
     segments = recovered.segments();
     boundaries.addAll(recovered.boundaries());
+    addUnindexedEntries(recovered.suffix(), recovered.boundaries().stream().skip(1).toList());
     pendingRewrite = recovered.pendingRewrite();
   }
 
@@ -89,6 +93,7 @@ final class SegmentWriter {
     pendingRewrite = Optional.empty();
     segments = List.of();
     boundaries.clear();
+    unindexedEntries.clear();
     isDirectoryDirty = false;
     reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
     deleteSpareFile();
@@ -167,9 +172,32 @@ final class SegmentWriter {
     return LogManifest.create(Segment.listThrough(segments, findBoundary(point.cursor())), point);
   }
 
+  /** Removes and returns the unindexed entries that end at or before {@code committed}. */
+  synchronized List<SegmentIndex.Entry> takeUnindexedEntries(LogPosition committed) {
+    List<SegmentIndex.Entry> entries = new ArrayList<>();
+    while (!unindexedEntries.isEmpty()
+        && !unindexedEntries.getFirst().getEndPosition().isAfter(committed)) {
+      entries.add(unindexedEntries.removeFirst());
+    }
+    return entries;
+  }
+
+  /** {@code ends} has the then last segment after each of {@code batches}. */
+  private void addUnindexedEntries(List<Batch> batches, List<Segment> ends) {
+    for (int i = 0; i < ends.size(); i++) {
+      Segment end = ends.get(i);
+      if (end.sizeBytes() > 0) {
+        unindexedEntries.add(
+            SegmentIndex.Entry.create(end.start(), batches.get(i), end.sizeBytes()));
+      }
+    }
+  }
+
   /** Deletes all files, and starts again at {@code cursor}. */
   synchronized void reset(Cursor cursor) {
     unloadFiles();
+    disk.listDirectory(directory, SegmentFile.DERIVED_NAME_PATTERN)
+        .forEach(disk::deleteRecursively);
     SegmentFile.listFiles(disk, directory).forEach(disk::deleteRecursively);
     syncDirectory();
     segments = List.of(Segment.createEmpty(cursor));
@@ -209,6 +237,7 @@ final class SegmentWriter {
     } else {
       disk.deleteRecursively(getPath(oldest));
     }
+    SegmentFile.getDerivedPaths(directory, oldest).forEach(disk::deleteRecursively);
     // Otherwise a later deletion could survive power loss without this one, and look like damage.
     syncDirectory();
     if (isRecycled) {
@@ -239,40 +268,34 @@ final class SegmentWriter {
     List<Segment> newBoundaries = new ArrayList<>();
     do {
       Batch batch = batches.get(newBoundaries.size());
-      reader.indexEntry(batch, segment.sizeBytes());
       long endOffset = segment.sizeBytes() + SegmentFile.getEntryBytes(batch);
       segment = segment.extendTo(batch.getEndCursor(), endOffset, epochMicros);
       newBoundaries.add(segment);
     } while (newBoundaries.size() < batches.size() && segment.sizeBytes() < segmentBytes);
     DiskFile output = openFile();
     isFileDirty = true;
-    try {
-      Runnable write =
-          () ->
-              SegmentFile.writeEntries(
-                  output, startOffset, batches.subList(0, newBoundaries.size()));
-      verifier.ifPresentOrElse(
-          enabled ->
-              enabled.runCheckedWrite(
-                  output,
-                  segments.getLast(),
-                  () -> scrubber.orElseThrow().runOwnWrite(segments.getLast(), write)),
-          write);
-      long endOffset = segment.sizeBytes();
-      // Zeros double the bytes written, which pays only for writes that are much smaller.
-      if (shouldPreallocate
-          && endOffset > fileSizeBytes
-          && endOffset - startOffset < PREALLOCATION_BYTES / 4) {
-        int zeroCount = Math.clamp(segmentBytes - endOffset, 0, PREALLOCATION_BYTES);
-        output.writeFully(ByteBuffer.allocate(zeroCount), endOffset);
-        fileSizeBytes = endOffset + zeroCount;
-      }
-    } catch (UncheckedIOException e) {
-      reader.forgetFrom(segments.getLast().end().position());
-      throw e;
+    Runnable write =
+        () ->
+            SegmentFile.writeEntries(output, startOffset, batches.subList(0, newBoundaries.size()));
+    verifier.ifPresentOrElse(
+        enabled ->
+            enabled.runCheckedWrite(
+                output,
+                segments.getLast(),
+                () -> scrubber.orElseThrow().runOwnWrite(segments.getLast(), write)),
+        write);
+    long endOffset = segment.sizeBytes();
+    // Zeros double the bytes written, which pays only for writes that are much smaller.
+    if (shouldPreallocate
+        && endOffset > fileSizeBytes
+        && endOffset - startOffset < PREALLOCATION_BYTES / 4) {
+      int zeroCount = Math.clamp(segmentBytes - endOffset, 0, PREALLOCATION_BYTES);
+      output.writeFully(ByteBuffer.allocate(zeroCount), endOffset);
+      fileSizeBytes = endOffset + zeroCount;
     }
     shouldRecycle |= shouldPreallocate;
     boundaries.addAll(newBoundaries);
+    addUnindexedEntries(batches, newBoundaries);
     segments = Segment.listThrough(segments, segment);
     return newBoundaries.size();
   }
@@ -280,7 +303,7 @@ final class SegmentWriter {
   /** Removes uncommitted batches. The next sync makes that durable, with their replacements. */
   private void truncateAfter(Cursor cursor) {
     Segment boundary = findBoundary(cursor);
-    reader.forgetFrom(cursor.position());
+    unindexedEntries.removeIf(entry -> entry.getEndPosition().isAfter(cursor.position()));
     for (Segment segment : segments.reversed()) {
       if (segment.start().position().isAfter(boundary.start().position())) {
         closeFile();

@@ -91,11 +91,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   // Guarded by maintenanceLock.
   private long lastMarkNanos;
-  private LogManifest manifest = LogManifest.EMPTY;
-  private boolean keepsManifestCopy;
-
-  /** The last segment of the manifest's copy, if this process has written one. */
-  private @Nullable Segment copiedSegment;
+  private final ManifestWriter manifestWriter;
+  private final SegmentIndexer indexer;
+  private boolean keepsIndex = true;
 
   private SegmentedChangeLog(
       Environment environment,
@@ -112,6 +110,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     cache = new BatchCache(configuration.cacheBytes());
     reader = new SegmentReader(disk, directory);
     writer = new SegmentWriter(environment, directory, configuration.segmentBytes(), reader, cache);
+    manifestWriter = new ManifestWriter(disk, directory);
+    indexer = new SegmentIndexer(disk, directory);
     retention = new RetentionPolicy(clock, configuration);
     minFreeBytes = configuration.minFreeBytes();
     segmentBytes = configuration.segmentBytes();
@@ -155,6 +155,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         String.join(
             "|",
             SegmentFile.NAME_PATTERN,
+            SegmentFile.DERIVED_NAME_PATTERN,
             LogRecovery.COPY_NAME_PATTERN,
             LogManifest.NAME_PATTERN));
   }
@@ -165,7 +166,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
    */
   public void enableManifestCopy() {
     synchronized (maintenanceLock) {
-      keepsManifestCopy = true;
+      manifestWriter.enableCopies();
     }
   }
 
@@ -175,6 +176,10 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
    * Returns the scrubber of all segments, which the caller runs, also after {@link #close}.
    */
   public SegmentScrubber enableVerification() {
+    synchronized (maintenanceLock) {
+      // An archive is read only by sequential scans, and another process prunes it.
+      keepsIndex = false;
+    }
     return writer.enableVerification(durablePosition);
   }
 
@@ -240,9 +245,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         () -> {
           CommitPoint point = CommitPoint.createInitial(cursor);
           createDirectoryIfAbsent(disk, directory);
-          deleteManifestCopy();
-          // The empty manifest comes first, so that recovery chains no old file to the new start.
-          LogManifest.getFile(disk, directory).write(LogManifest.EMPTY);
+          manifestWriter.clearFiles();
           writer.reset(cursor);
           writeManifest(LogManifest.create(writer.getSegments(), point));
           cache.reset(point, List.of());
@@ -277,8 +280,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         resetSequence.incrementAndGet();
         try {
           cache.reset(LogManifest.EMPTY.getCommitPoint(), List.of());
-          manifest = LogManifest.EMPTY;
-          copiedSegment = null;
+          manifestWriter.forgetManifest();
+          indexer.restartChecks();
           durablePosition = LogPosition.ZERO;
           replacement.run();
         } finally {
@@ -479,8 +482,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
                   instanceof ReadResult.Batches(List<Batch> batches)
               ? Optional.of(batches.getLast().getEndCursor())
               : reader
-                  .findNextIndexed(segment, cursor.position(), limit)
-                  .map(SegmentReader.Location::cursor)
+                  .findDamageEnd(cursor.position())
                   .filter(intact -> !intact.position().isAfter(position));
       if (next.isEmpty()) {
         break;
@@ -526,8 +528,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   /**
-   * Returns the next indexed cursor, if any, which a lagging peer is likeliest to have, and the
-   * committed end of the segment, which confirms the most batches.
+   * Returns the end of the damaged range, if known, which a lagging peer is likeliest to have, and
+   * the committed end of the segment, which confirms the most batches.
    */
   private List<Cursor> listCursorsAfter(LogPosition position) {
     Cursor committed = cache.getCommitPoint().cursor();
@@ -538,8 +540,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     Cursor end =
         segment.end().position().isBefore(committed.position()) ? segment.end() : committed;
     return reader
-        .findNextIndexed(segment, position, end.position())
-        .map(next -> List.of(next.cursor(), end))
+        .findDamageEnd(position)
+        .map(next -> List.of(next, end))
         .orElseGet(() -> List.of(end));
   }
 
@@ -590,9 +592,15 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         Segment segment = writer.findSegment(damage.cursor().position()).orElse(null);
         if (segment != null && reader.repair(segment, damage, limit, batches, sharedPosition)) {
           unrepairableDamage = null;
+          indexer.restartChecks();
         }
       }
     }
+  }
+
+  @Override
+  public boolean isUnreadableAfterRepair(Cursor damage) {
+    return reader.isUnreadableAfterRepair(damage.position());
   }
 
   @Override
@@ -688,7 +696,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         return;
       }
       // A segment that still has uncommitted batches is the manifest's last, until a later call.
-      LogPosition lastStart = manifest.segments().getLast().start().position();
+      LogPosition lastStart = manifestWriter.getManifest().segments().getLast().start().position();
       if (damaged.get().isBefore(lastStart)) {
         while (writer.findSegment(damaged.get()).isPresent()) {
           writer.purgeOldest(false);
@@ -838,34 +846,15 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     return isDiverged ? AppendResult.DIVERGED : AppendResult.DUPLICATE;
   }
 
+  /** The index comes first, so that it covers every entry that can count as damaged. */
   private void writeManifest(LogManifest next) {
-    if (!next.equals(manifest)) {
-      updateManifestCopy(next);
-      LogManifest.getFile(disk, directory).write(next);
-      manifest = next;
-      durablePosition = next.getCommitPoint().cursor().position();
+    LogPosition end = next.getCommitPoint().cursor().position();
+    List<SegmentIndex.Entry> entries = writer.takeUnindexedEntries(end);
+    if (keepsIndex) {
+      indexer.appendEntries(entries);
     }
-  }
-
-  /** Precedes the manifest, so that the copy's last segment is never purged. */
-  private void updateManifestCopy(LogManifest next) {
-    Segment last = next.segments().getLast();
-    if (keepsManifestCopy
-        && (copiedSegment == null
-            || !copiedSegment.start().equals(last.start())
-            || last.sizeBytes() - copiedSegment.sizeBytes() >= MAX_SYNC_BYTES
-            || !next.initialVoters().equals(manifest.initialVoters()))) {
-      LogManifest.getCopyFile(disk, directory).write(next);
-      copiedSegment = last;
-    }
-  }
-
-  private void deleteManifestCopy() {
-    Path path = LogManifest.getCopyFile(disk, directory).path();
-    if (disk.exists(path)) {
-      disk.deleteRecursively(path);
-      disk.syncDirectory(directory);
-    }
+    manifestWriter.writeManifest(next);
+    durablePosition = end;
   }
 
   private void runMaintenance(boolean isMarkForced) {
@@ -881,6 +870,9 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
               || clock.getMonotonicNanos() - lastMarkNanos >= MARK_INTERVAL.toNanos()) {
             writeManifest(next);
             lastMarkNanos = clock.getMonotonicNanos();
+            if (keepsIndex) {
+              indexer.runStep(next.segments());
+            }
           }
         } finally {
           purgeSegments();

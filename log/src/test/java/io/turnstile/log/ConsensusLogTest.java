@@ -317,6 +317,15 @@ final class ConsensusLogTest {
 
   @Test
   void copyOfADamagedManifestHasTheVotersOfPurgedBatches() {
+    assertVotersOfPurgedBatchesSurviveDamage(List.of("manifest"));
+  }
+
+  @Test
+  void segmentHeaderHasTheVotersOfPurgedBatches() {
+    assertVotersOfPurgedBatchesSurviveDamage(List.of("manifest", "manifest.spare"));
+  }
+
+  private void assertVotersOfPurgedBatchesSurviveDamage(List<String> fileNames) {
     createLog(1);
     log.enableManifestCopy();
     var _ = log.createPin(new LogPosition(Long.MAX_VALUE));
@@ -328,7 +337,7 @@ final class ConsensusLogTest {
     }
     Cursor end = log.getState().last();
     log.close();
-    disk.corruptByte(DIRECTORY.resolve("manifest"), 9, 1);
+    fileNames.forEach(fileName -> disk.corruptByte(DIRECTORY.resolve(fileName), 9, 1));
 
     openLog();
 

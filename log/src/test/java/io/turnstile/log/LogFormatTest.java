@@ -8,6 +8,7 @@ import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.transport.Address;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -77,6 +78,18 @@ class LogFormatTest {
             new Address("http", 8432),
             "zone");
     return new Member(nodeId, descriptor, new LogPosition(130), servingSince, isVoter);
+  }
+
+  @Test
+  void writesAndReadsIndexRecord() {
+    var end = new Cursor(CURSOR.clusterId(), new LogPosition(305), 6);
+    var entry = new SegmentIndex.Entry(CURSOR, new SegmentReader.Location(end, 1_000), 200);
+    String record = "0000000000000131000000000000000600000000000003e8000000c8883dbbcf";
+
+    assertThat(HEX.formatHex(entry.encode())).isEqualTo(record);
+    assertThat(SegmentIndex.Entry.decode(CURSOR, ByteBuffer.wrap(HEX.parseHex(record))))
+        .isEqualTo(entry);
+    assertThat(SegmentIndex.Entry.decode(end, ByteBuffer.wrap(HEX.parseHex(record)))).isNull();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.Simulation;
 import java.io.IOException;
@@ -45,6 +44,7 @@ final class SegmentReaderTest {
     try (DiskFile file = disk.openForWriting(SEGMENT_PATH)) {
       SegmentFile.writeEntries(file, 0, chain);
     }
+    new SegmentIndexer(disk, DIRECTORY).runStep(List.of(segment));
   }
 
   @Test
@@ -66,10 +66,8 @@ final class SegmentReaderTest {
 
   @Test
   void readsAShortRangeBetweenLongUnreadableRanges() {
-    KnownIssue.expectFailure(
-        () ->
-            assertOnlyOverlappingEntriesAreDamaged(
-                List.of(new ByteRange(0, 81_920), new ByteRange(90_112, 81_920))));
+    assertOnlyOverlappingEntriesAreDamaged(
+        List.of(new ByteRange(0, 81_920), new ByteRange(90_112, 81_920)));
   }
 
   @Test
@@ -82,8 +80,21 @@ final class SegmentReaderTest {
     assertThat(reader.read(segment, cursor, LogPosition.MAX, 1))
         .isInstanceOf(ReadResult.Damaged.class);
 
-    KnownIssue.expectFailure(
-        () -> assertThat(reader.getDamage()).isEqualTo(new SegmentReader.Location(cursor, offset)));
+    assertThat(reader.getDamage()).isEqualTo(new SegmentReader.Location(cursor, offset));
+  }
+
+  @Test
+  void findsTheEndOfADamagedRange() {
+    for (int damagedCount : List.of(1, 2, 3, 50, 700)) {
+      long endOffset =
+          chain.stream().limit(damagedCount).mapToLong(SegmentFile::getEntryBytes).sum();
+      SegmentReader reader = createReader(List.of(new ByteRange(0, endOffset)));
+
+      var _ = reader.read(segment, INITIAL, LogPosition.MAX, 1);
+
+      assertThat(reader.findDamageEnd(INITIAL.position()))
+          .contains(chain.get(damagedCount).getPreviousCursor());
+    }
   }
 
   @Test
@@ -95,7 +106,7 @@ final class SegmentReaderTest {
     assertThat(errorCount).isLessThan(20);
   }
 
-  /** Reads each entry with an empty index, as after a restart, and with a reused one. */
+  /** Reads each entry with a new reader, as after a restart, and with a reused one. */
   private void assertOnlyOverlappingEntriesAreDamaged(List<ByteRange> unreadableRanges) {
     SegmentReader reusedReader = createReader(unreadableRanges);
     long offset = 0;
@@ -121,7 +132,9 @@ final class SegmentReaderTest {
     InvocationHandler handler =
         (_, method, arguments) -> {
           Object result = method.invoke(disk, arguments);
-          return result instanceof DiskFile file ? injectErrors(file, unreadableRanges) : result;
+          return result instanceof DiskFile file && arguments[0].equals(SEGMENT_PATH)
+              ? injectErrors(file, unreadableRanges)
+              : result;
         };
     return new SegmentReader(createProxy(Disk.class, handler), DIRECTORY);
   }

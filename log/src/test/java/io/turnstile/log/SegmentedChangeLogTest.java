@@ -217,6 +217,7 @@ class SegmentedChangeLogTest {
       openLog();
 
       assertReadable(2);
+      assertDamaged(chain.get(1));
       assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
       assertThat(readAndRepair()).isEqualTo(1);
     }
@@ -234,7 +235,7 @@ class SegmentedChangeLogTest {
         .extracting(Batch::getEndCursor)
         .isEqualTo(chain.subList(2, 5).stream().map(Batch::getEndCursor).toList());
     assertDamaged(chain.get(5));
-    assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
+    assertThat(log.findDamage()).contains(chain.get(5).getPreviousCursor());
     assertThat(readAndRepair()).isPositive();
     assertReadable(3);
   }
@@ -260,7 +261,7 @@ class SegmentedChangeLogTest {
 
     assertReadable(15);
     assertDamaged(chain.get(16));
-    assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
+    assertThat(log.findDamage()).contains(chain.get(16).getPreviousCursor());
     assertThat(readAndRepair()).isPositive();
     openLog();
     assertThat(readAndRepair()).isZero();
@@ -273,9 +274,155 @@ class SegmentedChangeLogTest {
     disk.corruptByte(path, disk.getStatus(path).sizeBytes() - 1, 0x40);
     openLog();
 
-    KnownIssue.expectFailure(() -> assertReadable(3));
+    assertReadable(3);
     assertThat(readAndRepair()).isPositive();
     assertReadable(3);
+  }
+
+  @Test
+  void readsBetweenDamagedEntriesOfTheOpenSegmentAfterAPowerLoss() {
+    configuration = new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 1 << 20, 8_000, 0);
+    createLog(1, 100, 300);
+    appendAll(chain);
+    process.kill();
+    disk.losePower();
+    corruptEntry(1);
+    corruptEntry(99);
+    openLog();
+
+    IntStream.range(2, 99).forEach(this::assertReadable);
+  }
+
+  @Test
+  void repairsEachDamagedRangeByItsHashAlone() {
+    createLogWithDamageInSecondEntry(20);
+    List.of(5, 6, 7).forEach(this::corruptEntry);
+    assertDamaged(chain.get(5));
+    assertThat(log.findDamageEnd()).contains(chain.get(7).getEndCursor().position());
+
+    for (int index : List.of(5, 6, 7, 1)) {
+      assertThat(log.findDamage()).contains(chain.get(index).getPreviousCursor());
+      log.repair(List.of(chain.get(index)), List.of());
+    }
+
+    assertThat(log.findDamage()).isEmpty();
+    assertThat(readAndRepair()).isZero();
+  }
+
+  @Test
+  void keepsDamageThatARepairLeavesUnreadable() {
+    createLogWithDamageInSecondEntry(20);
+    Cursor damage = chain.get(1).getPreviousCursor();
+    Path segmentPath = SegmentFile.getPath(DIRECTORY, INITIAL);
+    disk.injectErrors(
+        (operation, path) -> operation == SimulatedDisk.Operation.READ && path.equals(segmentPath));
+    assertThat(log.isUnreadableAfterRepair(damage)).isFalse();
+
+    log.repair(chain.subList(1, 2), List.of());
+
+    assertThat(log.findDamage()).contains(damage);
+    assertThat(log.isUnreadableAfterRepair(damage)).isTrue();
+  }
+
+  @Test
+  void repairsAnEntryOfAnotherHistoryThatContinuesItsCursor() {
+    createLogWithDamageInSecondEntry(20);
+    overwriteEntries(1, createOtherHistory(1));
+    openLog();
+
+    assertDamaged(chain.get(1));
+    log.recheckDamage();
+
+    assertThat(log.findDamage()).contains(chain.get(1).getPreviousCursor());
+    assertThat(readAndRepair()).isPositive();
+  }
+
+  @Test
+  void readsWithoutAnIntactIndexAndRebuildsIt() {
+    for (int seed = 0; seed < 30; seed++) {
+      createLog(seed, 100, 300);
+      appendAll(chain);
+      List<Path> paths = disk.listDirectory(DIRECTORY, ".*\\.index");
+      List<byte[]> expectedContents = paths.stream().map(disk::readAllBytes).toList();
+      assertThat(paths).hasSameSizeAs(SegmentFile.listFiles(disk, DIRECTORY));
+      process.kill();
+      paths.forEach(path -> damageIndex(path, expectedContents));
+      openLog();
+
+      IntStream.range(0, chain.size()).map(i -> chain.size() - 1 - i).forEach(this::assertReadable);
+      simulation.runFor(Duration.ofSeconds(10));
+
+      assertThat(paths.stream().map(disk::readAllBytes))
+          .as("seed=%d", seed)
+          .containsExactlyElementsOf(expectedContents);
+      assertThat(log.getDamageCount()).isZero();
+    }
+  }
+
+  private void damageIndex(Path path, List<byte[]> allContents) {
+    var random = simulation.getRandom();
+    long offset = random.nextLong(disk.getStatus(path).sizeBytes());
+    switch (random.nextInt(4)) {
+      case 0 -> disk.deleteRecursively(path);
+      case 1 -> disk.corruptByte(path, offset, 0x40);
+      case 2 -> disk.writeAtomically(path, allContents.get(random.nextInt(allContents.size())));
+      default -> disk.writeAtomically(path, Arrays.copyOf(disk.readAllBytes(path), (int) offset));
+    }
+  }
+
+  @Test
+  void indexesTheEntriesAfterDamageInASegmentOfAnEarlierRelease() {
+    createLogWithDamageInSecondEntry(0);
+    List<Batch> otherHistory = createOtherHistory(2).subList(1, 4);
+    overwriteEntries(2, otherHistory);
+    disk.listDirectory(DIRECTORY, ".*\\.index").forEach(disk::deleteRecursively);
+    openLog();
+
+    simulation.runFor(Duration.ofSeconds(10));
+
+    otherHistory.forEach(this::assertDamaged);
+    assertReadable(20);
+    assertThat(readAndRepair()).isPositive();
+  }
+
+  @Test
+  void startRemovesTheIndexRecordsBeyondTheSyncMark() {
+    createLog(1, 10, 100);
+    appendAll(chain.subList(0, 1));
+    Path manifestPath = DIRECTORY.resolve("manifest");
+    byte[] manifest = disk.readAllBytes(manifestPath);
+    appendAll(chain.subList(1, 10));
+    process.kill();
+    disk.writeAtomically(manifestPath, manifest);
+    process = new SimulatedProcess(simulation, "node", disk);
+    log = SegmentedChangeLog.open(process, DIRECTORY, configuration);
+    List<Batch> otherHistory = createOtherHistory(1);
+
+    appendAll(otherHistory);
+    openLog();
+
+    assertThat(log.read(chain.getFirst().getEndCursor(), 1 << 20))
+        .isInstanceOfSatisfying(
+            ReadResult.Batches.class,
+            result ->
+                assertThat(result.batches().getLast().getEndCursor())
+                    .isEqualTo(otherHistory.getLast().getEndCursor()));
+  }
+
+  @Test
+  void purgeAndResetDeleteTheDerivedFiles() {
+    configuration = new ChangeLogConfiguration(8_000, Duration.ofDays(1), 4_000, 8_000, 0);
+    createLog(1, 200, 300);
+    log.enableManifestCopy();
+    var _ = log.createPin(LogPosition.MAX);
+    chain.forEach(batch -> appendAll(List.of(batch)));
+
+    assertThat(getBounds().start()).isNotEqualTo(INITIAL);
+    assertThat(disk.listDirectory(DIRECTORY, SegmentFile.DERIVED_NAME_PATTERN))
+        .hasSize(2 * SegmentFile.listFiles(disk, DIRECTORY).size());
+
+    log.reset(INITIAL);
+    assertThat(disk.listDirectory(DIRECTORY, ".*\\.index")).isEmpty();
   }
 
   private void corruptEntry(int index) {
@@ -647,8 +794,9 @@ class SegmentedChangeLogTest {
     Path manifest = DIRECTORY.resolve("manifest");
     long readBytesBefore = disk.getReadBytes();
     openLog();
-    assertThat(disk.getReadBytes() - readBytesBefore)
-        .isEqualTo(disk.getStatus(manifest).sizeBytes());
+    // The rest is a binary search in the index of the last segment.
+    assertThat(disk.getReadBytes() - readBytesBefore - disk.getStatus(manifest).sizeBytes())
+        .isBetween(0L, 5L * SegmentIndex.RECORD_BYTES);
     log.close();
     disk.corruptByte(manifest, 9, 1);
     openLog();
@@ -712,7 +860,8 @@ class SegmentedChangeLogTest {
         new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 4_000, 8_000, 1_000_000);
     createLog(1, 2_000, 300);
     appendAll(chain.subList(0, 1_980));
-    disk.setCapacityBytes(log.estimateBytesAfter(LogPosition.ZERO) + 40_000);
+    long indexBytes = 1_980L * SegmentIndex.RECORD_BYTES;
+    disk.setCapacityBytes(log.estimateBytesAfter(LogPosition.ZERO) + indexBytes + 40_000);
     openLog();
     var _ = log.createPin(LogPosition.ZERO);
     advanceOneSecond();
@@ -752,7 +901,9 @@ class SegmentedChangeLogTest {
     appendAll(chain);
     assertRetainedBytes(120_000);
     assertThat(log.isStartRevocablyPinned()).as("it delays no discard of damage").isFalse();
-    disk.setCapacityBytes(140_000);
+    long meanEntryBytes = chain.stream().mapToLong(SegmentFile::getEntryBytes).sum() / chain.size();
+    long retainedIndexBytes = 100_000 / meanEntryBytes * SegmentIndex.RECORD_BYTES;
+    disk.setCapacityBytes(140_000 + retainedIndexBytes);
     assertRetainedBytes(100_000);
     pin.cancel();
     assertRetainedBytes(20_000);

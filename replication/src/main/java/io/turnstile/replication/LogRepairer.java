@@ -24,10 +24,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces damaged entries of the change log with a peer's. It asks the members in turn; if none
- * has the entry, it reads the entry again. If the damage lasts and a serving member has purged the
- * entry, this node's shards that need it are copied, and the damaged segment is purged here too
- * once nothing pins it. Damage that stays is marked unrepairable, so that peers copy the shards
- * instead of waiting. Confined to the tail's event loop.
+ * has the entry, it reads the entry again. If the damage lasts, and a serving member has purged the
+ * entry or its copy does not make it readable, this node's shards that need it are copied, and the
+ * damaged segment is purged here too once nothing pins it. Damage that stays is marked
+ * unrepairable, so that peers copy the shards instead of waiting. Confined to the tail's event
+ * loop.
  */
 final class LogRepairer {
   private static final Logger logger = LoggerFactory.getLogger(LogRepairer.class);
@@ -93,8 +94,7 @@ final class LogRepairer {
 
   private void askNext(Cursor cursor, Iterator<Member> members, boolean isPurgedOnPeer) {
     if (!members.hasNext()) {
-      Runnable finishRound = () -> finishFailedRound(cursor);
-      recheckDamage(isPurgedOnPeer ? () -> discardIfReplaceable(cursor, finishRound) : finishRound);
+      finishRound(cursor, isPurgedOnPeer);
       return;
     }
     Member member = members.next();
@@ -116,7 +116,13 @@ final class LogRepairer {
                 modifyLog(
                     cursor,
                     () -> context.changeLog().repair(batches, response.sharedCursors()),
-                    () -> askNext(cursor, members, isPurgedOnPeer));
+                    () -> {
+                      if (context.changeLog().isUnreadableAfterRepair(cursor)) {
+                        finishRound(cursor, /* isUnrepairable= */ true);
+                      } else {
+                        askNext(cursor, members, isPurgedOnPeer);
+                      }
+                    });
               } else {
                 // Shards from before this log's forced recovery cannot replace this node's.
                 boolean hasCurrentHistory =
@@ -134,6 +140,11 @@ final class LogRepairer {
               readBytes = MIN_READ_BYTES;
               askNext(cursor, members, isPurgedOnPeer);
             });
+  }
+
+  private void finishRound(Cursor cursor, boolean isUnrepairable) {
+    Runnable retryLater = () -> finishFailedRound(cursor);
+    recheckDamage(isUnrepairable ? () -> discardIfReplaceable(cursor, retryLater) : retryLater);
   }
 
   /** Runs {@code onDamaged} on the event loop if any damage remains. */

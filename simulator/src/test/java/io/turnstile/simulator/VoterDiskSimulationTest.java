@@ -3,16 +3,13 @@ package io.turnstile.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The disks of a majority of the voters have a fault. */
@@ -52,27 +49,10 @@ final class VoterDiskSimulationTest {
     node.moveToHost(node.getHost(), /* isRebooted= */ true);
     node.startProcess();
 
-    boolean isServing = simulation.pollUntil(node::isServing, TIMEOUT);
-
-    KnownIssue.expectFailure(() -> assertThat(isServing).isTrue());
-    assertThat(node.getCore().getConsensus().getWaitReason().orElseThrow())
-        .contains("turnstile recover");
-    // The model fails the test if this recovery discards a commit.
-    long keptPosition =
-        simulation
-            .await(node.runCommand(core -> core.getConsensus().planRecovery()))
-            .keptPosition();
-    // The manifests had the commit position and the voters, so the log's end is in doubt.
-    simulation.await(
-        node.runCommand(
-            core ->
-                core.getConsensus()
-                    .executeRecovery(
-                        keptPosition,
-                        Optional.of(InDoubtAction.COMMIT),
-                        /* shouldVerifyTables= */ true)));
+    assertThat(simulation.pollUntil(node::isServing, TIMEOUT)).as(node::describeState).isTrue();
     operator.restoreWrites();
     node.checkContents();
+    assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
   @Test
