@@ -13,6 +13,7 @@ The gate and the rule that a learner must catch up are unchanged.
 
 **Cost.** After a stall, each faulty candidate that precedes a healthy one is tried again, for 3 s.
 
-**Limit.** A stall below 15 s can still exclude a healthy learner for 30 s. No voter skips its log in such a stall.
+**It returned** with [storage generations](storage-generations.md). An installation can end a stall before 15 s: after 9 s in the test, whose limit had been raised from 3 s to a minute, and the promotion followed 24 s later.
+A commit that is pending for 1 s now suspends the timeout for silence. That is the rejected option, but the timeout for catching up continues, so a dead candidate still yields after 5 s.
 
-**Test.** `PendingDiscardTest.replacementIsNotExcludedFromPromotionAfterTheSkip`.
+**Tests.** `PendingDiscardTest.replicaReplacesTheAbsentVoterAfterTheInstallation`, `LaggingLearnerTest.faultyReplicaDoesNotBlockAHealthyOneWhileCommitsAreSlow`.

@@ -23,6 +23,10 @@ Two voters already existed, after a removal and for a moment during growth, so o
 Writes stop while either node is down, and the permanent loss of one needs `recover`, which then loses nothing. A replica that is to be stopped without `node remove`
 needs `--never-vote`. A join still refuses no write: the second node is promoted only once it serves and has caught up as a learner, and it reports ready only after that.
 
+That leaves one step. With real processes under load, a joiner that was killed or paused in `COPYING`, `CATCHING_UP`, `CHECKING_DIGESTS` or at the start of `SERVING` stopped no write. At the leader's change of voters,
+before the joiner was ready, both faults stopped all writes until `recover`, which lost nothing; `node remove` timed out. The leader could withdraw a change that it has not committed, because the joiner cannot be elected without it.
+That would only move the step by one round trip, so it is not built.
+
 ## Tests
 
 33 simulated cases had used two nodes to get an only voter with a replica. Their second node now has `--never-vote`. Two others had relied on the timing of the

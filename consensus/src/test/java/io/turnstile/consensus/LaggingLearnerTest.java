@@ -51,6 +51,29 @@ final class LaggingLearnerTest {
     assertThat(cluster.voterNodeIds).hasSize(5).contains(healthyId);
   }
 
+  /** Slow commits suspend the timeout for silence, so only the one for catching up applies. */
+  @Test
+  void faultyReplicaDoesNotBlockAHealthyOneWhileCommitsAreSlow() {
+    TestCluster cluster = createCluster(3, 1);
+    cluster.startLoad(Duration.ofMillis(100), 1, () -> true);
+    int failedId = stopFollower(cluster);
+    int leaderId = cluster.waitForLeader().nodeId;
+    int faultyId = cluster.addNode("a");
+    int healthyId = cluster.addNode("a");
+    // The remaining follower's data arrives only in one second of every three.
+    cluster.requestFilter =
+        (_, targetId, request) ->
+            request instanceof AppendRequest append
+                && (targetId == faultyId
+                    || (targetId != healthyId
+                        && !append.batches().isEmpty()
+                        && Duration.ofNanos(cluster.simulation.getNowNanos()).toSeconds() % 3 > 0));
+
+    waitForRemoval(cluster, failedId);
+
+    assertThat(cluster.voterNodeIds).hasSize(3).contains(leaderId, healthyId);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void replicaThatStopsLaggingIsPromotedAfterItsTimeouts(int recoveredIndex) {

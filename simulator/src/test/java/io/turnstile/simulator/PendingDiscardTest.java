@@ -139,9 +139,10 @@ final class PendingDiscardTest {
     installing.getProcess().setPaused(false);
     simulation.runUntil(() -> !listResetCounts(List.of(installing)).equals(resetCounts), TIMEOUT);
 
-    simulation.runUntil(
-        () -> cluster.getRaftChecker().getCommittedVoterNodeIds().contains(replica.getHeldNodeId()),
-        TIMEOUT);
+    simulation.runFor(SETTLING_TIME);
+
+    assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
+        .contains(replica.getHeldNodeId());
     waitUntilServing(installing);
     installing.checkContents();
   }
@@ -229,12 +230,13 @@ final class PendingDiscardTest {
     lagging.getDisk().injectErrors((_, path) -> path.endsWith("log/successor"));
     lagging.getProcess().setPaused(false);
     simulation.runUntil(() -> getPhase(lagging) == Phase.STARTING_TAIL, TIMEOUT);
+    // The replica would otherwise be promoted at the first commit.
+    replica.killProcess();
 
     cluster.getLinks().unblockAll();
     cluster.getLinks().blockDirection(leader.getHost(), logHolder.getHost());
     cluster.getLinks().blockDirection(logHolder.getHost(), leader.getHost());
     simulation.runUntil(() -> getPhase(lagging) != Phase.STARTING_TAIL, TIMEOUT);
-    replica.killProcess();
 
     waitUntilServing(lagging);
     assertThat(listResetCounts(List.of(lagging))).isEqualTo(resetCounts);

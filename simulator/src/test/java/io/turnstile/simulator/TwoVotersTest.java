@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.time.Duration;
@@ -52,6 +54,29 @@ final class TwoVotersTest {
 
     operator.restoreWrites();
     assertThat(listVoterNodeIds()).containsExactly(1);
+  }
+
+  /** See journal/two-voters.md. The joiner has not reported ready at that step. */
+  @Test
+  void joinerThatDiesDuringItsPromotionStopsNoWrite() {
+    cluster.addNodes(1, 0);
+    SimulatedNode voter = nodes.getFirst();
+    SimulatedNode joiner = nodes.getLast();
+    simulation.runUntil(
+        () -> voter.getCore().getChangeLog().getState().voters().size() == 2, TIMEOUT);
+    cluster.markEstablishedNodeFaulted();
+    joiner.killProcess();
+    simulation.runFor(Duration.ofSeconds(1));
+    LogPosition position = cluster.getModel().getCommittedPosition();
+
+    boolean hasCommitted =
+        simulation.pollUntil(
+            () -> cluster.getModel().getCommittedPosition().isAfter(position), TIMEOUT);
+
+    KnownIssue.expectFailure(() -> assertThat(hasCommitted).isTrue());
+    joiner.startProcess();
+    operator.restoreWrites();
+    assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
   @Test

@@ -39,6 +39,13 @@ public final class VoterManager {
   private static final Duration PLANNING_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
   private static final Duration LEARNER_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * A learner refuses appends until its recovery gate opens, which needs a commit. So {@link
+   * #LEARNER_TIMEOUT} is suspended while a commit has been pending for this long.
+   */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(1);
+
   private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(30);
   private static final Duration INITIAL_CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_BACKOFF_EXPONENT = 3;
@@ -73,8 +80,10 @@ public final class VoterManager {
 
   private long lastPlanTick;
 
-  /** The last planning tick at which {@link Leader#isStalled} held, or 0. */
-  private long lastStallTick;
+  /**
+   * The last planning tick at which a commit had been pending for {@link #MAX_COMMIT_DELAY}, or 0.
+   */
+  private long lastCommitDelayTick;
 
   private @Nullable RemovalCheck removalCheck;
   private @Nullable Membership lastMembership;
@@ -123,10 +132,11 @@ public final class VoterManager {
     lastPlanTick = node.getTick();
     exclusionTicks.values().removeIf(tick -> node.hasElapsed(tick, EXCLUSION_PERIOD));
     endExclusionsOfRepairedNodes(membership);
+    if (leader.hasAwaitedCommitFor(MAX_COMMIT_DELAY)) {
+      lastCommitDelayTick = node.getTick();
+    }
     if (leader.isStalled()) {
-      // A learner refuses appends until its recovery gate opens, which needs a commit. So its
-      // timeout is no evidence of a fault, and only the exclusions of demoted nodes remain.
-      lastStallTick = node.getTick();
+      // The stall can have caused earlier timeouts, so only the exclusions of demoted nodes remain.
       exclusionTicks.keySet().retainAll(demotionPositions.keySet());
       learnerTimeoutCounts.clear();
       catchUpStartTick = node.getTick();
@@ -320,7 +330,7 @@ public final class VoterManager {
       leader.startLearner(candidate);
       catchUpStartTick = node.getTick();
     } else if (!leader.hasProgressedWithin(candidate.nodeId(), LEARNER_TIMEOUT)
-        && node.hasElapsed(lastStallTick, LEARNER_TIMEOUT)) {
+        && node.hasElapsed(lastCommitDelayTick, LEARNER_TIMEOUT)) {
       logger.warn(
           "Not promoting nodeId={}, which took no part of the log for {} s",
           candidate.nodeId(),
