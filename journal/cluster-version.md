@@ -57,7 +57,13 @@ HikariCP connects in the background and retries. A drain now takes the backlog, 
 balancer's next check instead would have added a fixed delay to every stop. The next two runs had no failure in 34,580 and 31,509 writes, not even at the sequencer's kill, because
 HAProxy gives the sequencer no new connections.
 
-## Left open
+## Ways around the log's check
 
-A joiner can install a snapshot from after the finalization before its own log or view has that version. If it is then rolled back, against
-the manual, its directory has no marker. It can neither register nor serve, so only its own copy is at risk.
+| Path | Found by | Fix |
+|---|---|---|
+| A move replaced the member's whole descriptor, so a node that moved with the previous release put that release into a finalized view | 2 of about 1,300 seeds; none of the next 4,000, at a later commit | A move keeps the registered release |
+| A snapshot can be ahead of the receiver's log and view | Review, then a directed test. No invariant looked at the files. | The source names its cluster version, and the receiver admits it first |
+| A successor's log starts after the leader's view, whose offer was ignored if the marker could not be written | Review, then a directed test | The step fails and repeats |
+
+The snapshot's version is in the response and not in its manifest, which is stored, and so would have needed a new format. It is the version of the
+source's committed view. Its marker can stem from a finalization that never commits, which must not end another node's rollback.

@@ -137,6 +137,7 @@ final class ShardFetcher {
     Path directory = incomingDirectory.resolve(request.shardIndex() + "-" + attemptNumber);
     return sources
         .call(SnapshotProtocol.OPEN_SNAPSHOT, request, OPEN_TIMEOUT)
+        .thenApply(SnapshotProtocol.OpenResponse::manifest)
         .thenCompose(
             manifest -> {
               CompletableFuture<Store.Checkpoint> checkpoint = fetchCheckpoint(manifest, directory);

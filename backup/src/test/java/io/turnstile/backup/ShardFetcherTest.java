@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.SnapshotManifest;
@@ -55,7 +56,8 @@ final class ShardFetcherTest {
                 return CompletableFuture.completedFuture(renewedIds.add(arguments[2]));
               }
               assertThat(arguments[1]).isEqualTo(SnapshotProtocol.OPEN_SNAPSHOT);
-              return CompletableFuture.completedFuture(manifest);
+              return CompletableFuture.completedFuture(
+                  new SnapshotProtocol.OpenResponse(manifest, ClusterVersion.FIRST));
             });
     var linkedNames = new CompletableFuture<Set<String>>();
     var fetcher =
@@ -104,7 +106,9 @@ final class ShardFetcherTest {
                 method.getName().equals("fetch")
                     ? scheduleTimeout(loop)
                     : CompletableFuture.completedFuture(
-                        arguments[1].equals(SnapshotProtocol.OPEN_SNAPSHOT) ? manifest : grant));
+                        arguments[1].equals(SnapshotProtocol.OPEN_SNAPSHOT)
+                            ? new SnapshotProtocol.OpenResponse(manifest, ClusterVersion.FIRST)
+                            : grant));
     CompletableFuture<Void> fetch =
         new ShardFetcher(
                 process,

@@ -79,13 +79,19 @@ public final class VersionGate {
    * Must precede storing anything that announces {@code version}, committed or not, because that
    * version's formats can follow at once. Blocks only for a version that is new to the directory.
    *
-   * @throws UnsupportedClusterVersionException if the release cannot read that version
+   * @throws UnsupportedClusterVersionException if the release cannot read that version, which also
+   *     completes {@link #getRefusal}
    */
   public void admitVersion(ClusterVersion version) {
     if (admittedVersion.isAtLeast(version)) {
       return;
     }
-    release.checkReads(SUBJECT, version);
+    try {
+      release.checkReads(SUBJECT, version);
+    } catch (UnsupportedClusterVersionException e) {
+      refusal.complete(String.valueOf(e.getMessage()));
+      throw e;
+    }
     synchronized (this) {
       if (!admittedVersion.isAtLeast(version)) {
         if (marker != null) {
@@ -96,20 +102,17 @@ public final class VersionGate {
     }
   }
 
-  /**
-   * Like {@link #admitVersion}, but returns false instead of throwing. An unsupported version also
-   * completes {@link #getRefusal}.
-   */
+  /** Like {@link #admitVersion}, but returns false instead of throwing. */
   public boolean tryAdmitVersion(ClusterVersion version) {
     try {
       admitVersion(version);
       return true;
     } catch (UnsupportedClusterVersionException e) {
-      refusal.complete(String.valueOf(e.getMessage()));
+      return false;
     } catch (UncheckedIOException e) {
       logger.warn("Cannot record clusterVersion={}: {}", version, e.getMessage());
+      return false;
     }
-    return false;
   }
 
   /**

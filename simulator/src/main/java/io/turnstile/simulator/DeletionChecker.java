@@ -1,12 +1,15 @@
 package io.turnstile.simulator;
 
+import static io.turnstile.simulator.StoredPositions.LOG_DIRECTORY;
+import static io.turnstile.simulator.StoredPositions.SEGMENT_NAME_PATTERN;
+import static io.turnstile.simulator.StoredPositions.SHARDS_DIRECTORY;
+
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.storage.ShardException;
 import io.turnstile.testing.SimulatedDisk;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,14 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class DeletionChecker {
   private record Removal(Path path, Optional<Cursor> recoverableEnd) {}
 
-  private static final Path LOG_DIRECTORY = SimulatedNode.DATA_DIRECTORY.resolve("log");
-  private static final Path SHARDS_DIRECTORY = SimulatedNode.DATA_DIRECTORY.resolve("shards");
-  private static final String SEGMENT_NAME_PATTERN = "\\d+\\.log";
-
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final ChangeLog changeLog;
   private final Disk disk;
+  private final StoredPositions storedPositions;
 
   /** The committed end of the log after the last step in which it had one. */
   private @Nullable Cursor logEnd;
@@ -44,6 +44,7 @@ final class DeletionChecker {
     this.changeLog = changeLog;
     SimulatedDisk nodeDisk = node.getDisk();
     disk = nodeDisk.createInspectionView();
+    storedPositions = new StoredPositions(disk);
     nodeDisk.setRemovalListener(this::recordRemoval);
   }
 
@@ -94,13 +95,8 @@ final class DeletionChecker {
     if (end == null || shardCursors.size() < cluster.getScenario().shardCount() || !isVerified()) {
       return Optional.empty();
     }
-    // A segment's name is the position after which it starts.
     LogPosition logStart =
-        disk.listDirectory(LOG_DIRECTORY, SEGMENT_NAME_PATTERN).stream()
-            .findFirst()
-            .map(path -> String.valueOf(path.getFileName()).replace(".log", ""))
-            .map(digits -> new LogPosition(Long.parseLong(digits)))
-            .orElse(end.position());
+        storedPositions.listSegmentStarts(LOG_DIRECTORY).findFirst().orElse(end.position());
     return Optional.of(end)
         .filter(_ -> shardCursors.stream().noneMatch(shard -> shard.position().isBefore(logStart)));
   }
@@ -123,15 +119,7 @@ final class DeletionChecker {
                     .map(SHARDS_DIRECTORY::resolve)
                     .filter(disk::exists)
                     .limit(1))
-        .flatMap(directory -> readCursor(directory).stream())
+        .flatMap(directory -> storedPositions.readShardCursor(directory).stream())
         .toList();
-  }
-
-  private Optional<Cursor> readCursor(Path directory) {
-    try {
-      return Optional.of(MemoryShardEngine.readDurableCursor(disk, directory));
-    } catch (ShardException e) {
-      return Optional.empty();
-    }
   }
 }

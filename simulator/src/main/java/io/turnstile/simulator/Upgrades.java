@@ -4,6 +4,7 @@ import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Terms;
@@ -50,7 +51,9 @@ final class Upgrades {
   private final Set<SimulatedNode> upgradedNodes = new HashSet<>();
   private boolean isFinalizeRequested;
   private boolean isFinalizeAcknowledged;
-  private boolean isNewVersionCommitted;
+
+  /** The position of the first committed view with {@link #NEW_VERSION}, once there is one. */
+  private @Nullable LogPosition finalizationPosition;
 
   Upgrades(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -105,18 +108,19 @@ final class Upgrades {
     List<SimulatedNode> nodes =
         cluster.getNodes().stream().filter(SimulatedNode::isServing).toList();
     if (!nodes.isEmpty()) {
-      isFinalizeRequested = true;
-      var _ =
-          simulation
-              .drawElement(nodes)
-              .runCommand(core -> core.getSequencerClient().finalizeUpgrade(NEW_VERSION))
-              .whenComplete(
-                  (_, failure) -> {
-                    isFinalizeAcknowledged |= failure == null;
-                    simulation.countEvent(
-                        failure == null ? "finalizations" : "refusedFinalizations");
-                  });
+      requestFinalize(simulation.drawElement(nodes));
     }
+  }
+
+  void requestFinalize(SimulatedNode node) {
+    isFinalizeRequested = true;
+    var _ =
+        node.runCommand(core -> core.getSequencerClient().finalizeUpgrade(NEW_VERSION))
+            .whenComplete(
+                (_, failure) -> {
+                  isFinalizeAcknowledged |= failure == null;
+                  simulation.countEvent(failure == null ? "finalizations" : "refusedFinalizations");
+                });
   }
 
   /**
@@ -178,7 +182,13 @@ final class Upgrades {
     void checkInvariants() {
       ConsensusLog log = core.getChangeLog();
       Optional<Membership> committedView = log.getLatestMembership();
-      isNewVersionCommitted |= committedView.filter(this::hasNewVersion).isPresent();
+      if (finalizationPosition == null) {
+        finalizationPosition =
+            committedView.filter(this::hasNewVersion).map(Membership::position).orElse(null);
+      } else if (!gate.getAdmittedVersion().isAtLeast(NEW_VERSION)
+          && !cluster.getModel().hasDiscardedCommits()) {
+        checkFilesPrecede(finalizationPosition);
+      }
       LogState state = log.getState();
       if (isFinalizeRequested && !state.last().equals(checkedEnd)) {
         checkedEnd = state.last();
@@ -188,13 +198,23 @@ final class Upgrades {
           suffix.forEach(batch -> batch.findLastMembership().ifPresent(this::checkLoggedView));
         }
       }
-      if (gate.isActive(NEW_VERSION) && !isNewVersionCommitted) {
+      if (gate.isActive(NEW_VERSION) && finalizationPosition == null) {
         // A forced recovery announces the view of its uncommitted suffix.
         simulation.checkInvariant(
             Terms.getRecoveryCount(core.getMembershipView().getMembership().orElseThrow().term())
                 > 0,
             () -> "version: " + node + " may write new formats before the finalization commits");
       }
+    }
+
+    /** A copy brings logs and shards in the new formats without the view that announces them. */
+    private void checkFilesPrecede(LogPosition position) {
+      var files = new StoredPositions(node.getDisk().createInspectionView());
+      simulation.checkInvariant(
+          files.listPositionsOfBothGenerations().allMatch(stored -> stored.isBefore(position)),
+          () ->
+              "version: %s stores data from after the finalization at position=%s without a marker"
+                  .formatted(node, position));
     }
 
     private void checkLoggedView(Membership view) {

@@ -2,6 +2,7 @@ package io.turnstile.snapshot;
 
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.storage.FileSample;
 import io.turnstile.transport.BulkMethod;
 import io.turnstile.transport.RpcMethod;
@@ -29,6 +30,9 @@ public final class SnapshotProtocol {
 
   /** Asks for a shared or new snapshot whose cursor is at or after {@code minimumPosition}. */
   public record OpenRequest(int shardIndex, LogPosition minimumPosition) {}
+
+  /** A snapshot whose files have no format of a later version than {@code clusterVersion}. */
+  public record OpenResponse(SnapshotManifest manifest, ClusterVersion clusterVersion) {}
 
   /**
    * What has changed on a receiver since its previous claim in the same session.
@@ -103,19 +107,16 @@ public final class SnapshotProtocol {
       RpcMethod.of("copy.listSnapshots", TrafficClass.CONTROL, RpcMethod.Empty.class, Offer.class);
   public static final RpcMethod<ComparisonRequest, Long> COMPARE_FILES =
       RpcMethod.of("copy.compareFiles", TrafficClass.CONTROL, ComparisonRequest.class, Long.class);
-  public static final RpcMethod<OpenRequest, SnapshotManifest> OPEN_SNAPSHOT =
+  public static final RpcMethod<OpenRequest, OpenResponse> OPEN_SNAPSHOT =
       RpcMethod.of(
-          "copy.openSnapshot", TrafficClass.CONTROL, OpenRequest.class, SnapshotManifest.class);
+          "copy.openSnapshot", TrafficClass.CONTROL, OpenRequest.class, OpenResponse.class);
 
   /**
    * Like {@link #OPEN_SNAPSHOT}, but a node that does not serve answers too, for an intact shard.
    */
-  public static final RpcMethod<OpenRequest, SnapshotManifest> OPEN_REPAIR_SNAPSHOT =
+  public static final RpcMethod<OpenRequest, OpenResponse> OPEN_REPAIR_SNAPSHOT =
       RpcMethod.of(
-          "copy.openRepairSnapshot",
-          TrafficClass.CONTROL,
-          OpenRequest.class,
-          SnapshotManifest.class);
+          "copy.openRepairSnapshot", TrafficClass.CONTROL, OpenRequest.class, OpenResponse.class);
 
   public static final RpcMethod<Claim, Grant> CLAIM_CHUNKS =
       RpcMethod.of("copy.claimChunks", TrafficClass.CONTROL, Claim.class, Grant.class);

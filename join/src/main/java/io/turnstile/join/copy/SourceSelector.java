@@ -204,7 +204,14 @@ final class SourceSelector {
                 Futures.unwrapFailure(failure) instanceof NoSourceException
                     ? openRepairSnapshot(request)
                     : CompletableFuture.failedFuture(failure),
-            transfer.loop());
+            transfer.loop())
+        .thenApplyAsync(this::admitSnapshot, transfer.loop());
+  }
+
+  /** A snapshot can be ahead of the log, which marks the directory only at the finalization. */
+  private SnapshotManifest admitSnapshot(SnapshotProtocol.OpenResponse response) {
+    transfer.environment().getVersionGate().admitVersion(response.clusterVersion());
+    return response.manifest();
   }
 
   /** Fails unless some node offers a snapshot of the shard. */
@@ -228,7 +235,7 @@ final class SourceSelector {
             transfer.loop());
   }
 
-  private CompletableFuture<SnapshotManifest> openRepairSnapshot(
+  private CompletableFuture<SnapshotProtocol.OpenResponse> openRepairSnapshot(
       SnapshotProtocol.OpenRequest request) {
     return findRepairSource(request.shardIndex())
         .thenCompose(

@@ -9,6 +9,7 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Membership;
 import io.turnstile.log.Terms;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.membership.identity.RefusalFile;
@@ -227,7 +228,11 @@ public final class GenerationReplacer {
         .thenApplyAsync(
             point -> {
               installer.checkReplaceable(point, isContradicted);
-              node.membershipView().offer(point.membership().orElseThrow());
+              Membership view = point.membership().orElseThrow();
+              // An offer that cannot be admitted is ignored, but the new log starts after this
+              // view.
+              node.environment().getVersionGate().admitVersion(view.clusterVersion());
+              node.membershipView().offer(view);
               return point;
             },
             worker);

@@ -6,13 +6,13 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.RateLimiter;
-import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.SnapshotProtocol.ChunkRequest;
 import io.turnstile.snapshot.SnapshotProtocol.Claim;
 import io.turnstile.snapshot.SnapshotProtocol.Grant;
 import io.turnstile.snapshot.SnapshotProtocol.Offer;
 import io.turnstile.snapshot.SnapshotProtocol.OpenRequest;
+import io.turnstile.snapshot.SnapshotProtocol.OpenResponse;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.ReadView;
@@ -181,8 +181,7 @@ public final class SnapshotSource {
                         + ", or is low on disk space"));
   }
 
-  private CompletableFuture<SnapshotManifest> openSnapshot(
-      OpenRequest request, Cursor appliedCursor) {
+  private CompletableFuture<OpenResponse> openSnapshot(OpenRequest request, Cursor appliedCursor) {
     SnapshotLease lease =
         leases.values().stream()
             .filter(candidate -> candidate.satisfies(request))
@@ -193,7 +192,12 @@ public final class SnapshotSource {
                         context, snapshotsDirectory, request, appliedCursor, seedDurations));
     leases.put(lease.getSnapshotId(), lease);
     lease.renew(false);
-    return lease.getContents().thenApply(SnapshotLease.Contents::manifest);
+    // The view is read after the checkpoint, which can follow a finalization.
+    return lease
+        .getContents()
+        .thenApply(
+            contents ->
+                new OpenResponse(contents.manifest(), context.getMembership().clusterVersion()));
   }
 
   private boolean renewLease(UUID snapshotId) {
