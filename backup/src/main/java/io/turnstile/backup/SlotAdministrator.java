@@ -7,6 +7,7 @@ import io.turnstile.log.SlotCursor;
 import io.turnstile.runtime.Futures;
 import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.server.backup.BackupProtocol.CommittedSlots;
 import io.turnstile.server.backup.BackupProtocol.NodeSlots;
 import io.turnstile.server.backup.BackupProtocol.SlotDescription;
 import io.turnstile.transport.RpcMethod;
@@ -63,21 +64,23 @@ public final class SlotAdministrator implements AutoCloseable {
   /** Returns the slots of the newest view that a member has. Needs no majority. */
   public List<SlotStatus> listSlots() {
     List<NodeSlots> nodes = fetchNodeSlots();
-    return Collections.max(
-            nodes,
-            Comparator.comparingLong(NodeSlots::viewTerm).thenComparing(NodeSlots::viewPosition))
-        .slots()
-        .stream()
+    return getNewestSlots(nodes).stream()
         .map(description -> createStatus(description, nodes))
         .toList();
   }
 
-  /** Drops the slot of each archive that is not running, and returns their names. */
+  /**
+   * Drops the slot of each archive that is not running, and returns their names. Without a majority
+   * it fails, but the nodes that answer stop keeping log for those slots.
+   */
   public List<String> releaseStoppedArchives() {
-    return dropStoppedSlots(
-        fetchCommittedSlots().stream()
-            .filter(slot -> slot.kind() == RetentionSlot.Kind.ARCHIVE)
-            .toList());
+    List<RetentionSlot> slots;
+    try {
+      slots = fetchCommittedSlots();
+    } catch (BackupException e) {
+      return releaseOnEachNode(e);
+    }
+    return dropStoppedSlots(selectArchives(slots));
   }
 
   /** Fails if the slot is absent, or if the cluster or a running archiver would create it again. */
@@ -106,20 +109,65 @@ public final class SlotAdministrator implements AutoCloseable {
     cluster.close();
   }
 
-  /** An archiver that starts meanwhile has a new epoch, which no drop matches. */
   private List<String> dropStoppedSlots(List<RetentionSlot> slots) {
     List<RetentionSlot> stoppedSlots = findStoppedSlots(slots);
-    List<RetentionSlot> remaining =
-        cluster
-            .changeSlots(
-                stoppedSlots.stream()
-                    .<SlotChange>map(slot -> new SlotChange.Drop(slot.name(), slot.ownerEpoch()))
-                    .toList())
-            .slots();
-    return stoppedSlots.stream()
-        .map(RetentionSlot::name)
-        .filter(name -> RetentionSlot.findSlot(remaining, name).isEmpty())
+    return listDroppedNames(stoppedSlots, cluster.changeSlots(createDrops(stoppedSlots)));
+  }
+
+  /** The majority may be waiting for exactly this; see {@code RetentionService.startDrop}. */
+  private List<String> releaseOnEachNode(BackupException commitFailure) {
+    List<RetentionSlot> stoppedSlots =
+        findStoppedSlots(
+            selectArchives(
+                getNewestSlots(fetchNodeSlots()).stream().map(SlotDescription::slot).toList()));
+    if (stoppedSlots.isEmpty()) {
+      throw commitFailure;
+    }
+    List<CompletableFuture<Optional<CommittedSlots>>> calls =
+        cluster.listMemberAddresses().stream()
+            .map(
+                address ->
+                    cluster
+                        .startSlotChange(address, createDrops(stoppedSlots))
+                        .handle((committed, _) -> Optional.ofNullable(committed)))
+            .toList();
+    return Futures.collectAll(calls).join().stream()
+        .flatMap(Optional::stream)
+        .findFirst()
+        .map(committed -> listDroppedNames(stoppedSlots, committed))
+        .orElseThrow(
+            () ->
+                new BackupException(
+                    Kind.CONNECTION_FAILURE,
+                    "no majority of the voters has confirmed the drop of slots="
+                        + stoppedSlots.stream().map(RetentionSlot::name).toList()
+                        + ". The nodes that answer keep no log for them, and drop them once a majority is back, unless the node restarts or the archiver runs first; see 'turnstile log slots'"));
+  }
+
+  /** An archiver that starts meanwhile has a new epoch, which no drop matches. */
+  private static List<SlotChange> createDrops(List<RetentionSlot> slots) {
+    return slots.stream()
+        .<SlotChange>map(slot -> new SlotChange.Drop(slot.name(), slot.ownerEpoch()))
         .toList();
+  }
+
+  private static List<String> listDroppedNames(
+      List<RetentionSlot> slots, CommittedSlots remaining) {
+    return slots.stream()
+        .map(RetentionSlot::name)
+        .filter(name -> RetentionSlot.findSlot(remaining.slots(), name).isEmpty())
+        .toList();
+  }
+
+  private static List<RetentionSlot> selectArchives(List<RetentionSlot> slots) {
+    return slots.stream().filter(slot -> slot.kind() == RetentionSlot.Kind.ARCHIVE).toList();
+  }
+
+  private static List<SlotDescription> getNewestSlots(List<NodeSlots> nodes) {
+    return Collections.max(
+            nodes,
+            Comparator.comparingLong(NodeSlots::viewTerm).thenComparing(NodeSlots::viewPosition))
+        .slots();
   }
 
   /**

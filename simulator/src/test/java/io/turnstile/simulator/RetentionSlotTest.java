@@ -130,6 +130,44 @@ final class RetentionSlotTest {
         .isEqualTo(Optional.of(cursor).filter(_ -> isRecovered));
   }
 
+  /** A lagging voter waits for the discard of a damaged entry as long as an archive pins it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDropWithoutAMajorityEndsThePinUnlessTheArchiveResumes(boolean hasResumed) {
+    startVoters(3);
+    LogPosition position = acquireSlot();
+    var cursor = new SlotCursor(0, position, Optional.empty());
+    SimulatedNode node = findFollower();
+    var _ = registerBackupHandlers(node);
+    simulation.runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(other -> !other.equals(node)).toList();
+    others.forEach(RetentionSlotTest::stopNode);
+
+    CompletableFuture<?> drop =
+        node.getNetwork()
+            .call(
+                node.getAddress(),
+                BackupProtocol.CHANGE_SLOTS,
+                new BackupProtocol.SlotChanges(
+                    getLog(node).getLastBounds().end().clusterId(),
+                    List.of(new SlotChange.Drop(NAME, OWNER_EPOCH))),
+                TIMEOUT);
+    waitUntil(drop::isDone);
+    assertThat(drop.exceptionNow()).hasMessageContaining("needs a majority");
+    assertThat(getLog(node).getArchivePinPosition()).isEqualTo(LogPosition.MAX);
+    if (hasResumed) {
+      reportProgress(node, cursor);
+      assertThat(getLog(node).getArchivePinPosition()).isEqualTo(position);
+    }
+
+    others.forEach(SimulatedNode::startProcess);
+    waitUntilAllServe();
+    simulation.runFor(PURGE_DELAY);
+    assertThat(cluster.getNodes())
+        .allSatisfy(peer -> assertThat(findSlot(peer, NAME).isPresent()).isEqualTo(hasResumed));
+  }
+
   @Test
   void anIdleLogStopsGrowingAlthoughTheOwnerAdvancesOverEachRecord() {
     startVoters(3);

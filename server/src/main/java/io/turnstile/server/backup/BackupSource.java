@@ -5,6 +5,7 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.NodeCore;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.storage.KeyValueIterator;
@@ -84,10 +85,19 @@ public final class BackupSource {
     var _ =
         eventLoop.schedule(
             BackupProtocol.SLOT_CHANGE_TIMEOUT,
-            () ->
-                change.completeExceptionally(
-                    new IllegalStateException(
-                        "no sequencer has confirmed the change of the retention slots; it needs a majority of the voters")));
+            () -> {
+              if (change.isDone()) {
+                return;
+              }
+              for (SlotChange requested : request.changes()) {
+                if (requested instanceof SlotChange.Drop drop) {
+                  core.getRetention().startDrop(drop);
+                }
+              }
+              change.completeExceptionally(
+                  new IllegalStateException(
+                      "no sequencer has confirmed the change of the retention slots; it needs a majority of the voters"));
+            });
     return change.thenApply(
         view -> new BackupProtocol.CommittedSlots(view.position(), view.slots()));
   }

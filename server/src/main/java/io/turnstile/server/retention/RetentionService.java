@@ -12,11 +12,13 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.sequencer.SequencerClient;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -33,12 +35,16 @@ public final class RetentionService {
   private final EventLoop eventLoop;
   private final ConsensusLog changeLog;
   private final MembershipView membershipView;
+  private final SequencerClient sequencerClient;
   private final ProvisionalSlots provisionalSlots;
   private final MemberSlotKeeper memberSlots;
 
   /** Guarded by this object's lock. */
   private final Map<RetentionSlot.Kind, ChangeLog.Pin> pinsByKind =
       new EnumMap<>(RetentionSlot.Kind.class);
+
+  /** The running commits of {@link #startDrop}. Guarded by this object's lock. */
+  private final Map<SlotChange.Drop, CompletableFuture<?>> commitsByDrop = new HashMap<>();
 
   /** Zero until {@link #start}; meanwhile the node holds every slot. */
   private volatile int nodeId;
@@ -54,6 +60,7 @@ public final class RetentionService {
       Path dataDirectory) {
     this.changeLog = changeLog;
     this.membershipView = membershipView;
+    this.sequencerClient = sequencerClient;
     eventLoop = environment.createEventLoop("retention");
     provisionalSlots = new ProvisionalSlots(environment.getDisk(), dataDirectory);
     memberSlots =
@@ -96,7 +103,24 @@ public final class RetentionService {
     membershipView
         .getMembership()
         .ifPresent(view -> provisionalSlots.recordArchive(archiveId, cursor, view));
+    cancelDrops(RetentionSlot.getArchiveSlotName(archiveId));
     updatePins();
+  }
+
+  /**
+   * Stops pinning a slot that an operator gives up, and commits that once a majority exists. That
+   * majority can need a voter which waits for the discard of a damaged entry that the slot pins. A
+   * restart, or a report of the archive, cancels the drop.
+   */
+  public synchronized void startDrop(SlotChange.Drop drop) {
+    var _ = commitsByDrop.computeIfAbsent(drop, _ -> sequencerClient.changeSlots(List.of(drop)));
+    updatePins();
+  }
+
+  private synchronized void cancelDrops(String slotName) {
+    commitsByDrop.entrySet().stream()
+        .filter(entry -> entry.getKey().name().equals(slotName))
+        .forEach(entry -> entry.getValue().cancel(false));
   }
 
   /**
@@ -131,7 +155,13 @@ public final class RetentionService {
 
   /** A cursor before the log's start keeps the whole log, because a peer may have the rest. */
   private synchronized void updatePins() {
-    List<RetentionSlot> slots = listSlots();
+    commitsByDrop.values().removeIf(CompletableFuture::isDone);
+    List<RetentionSlot> slots =
+        listSlots().stream()
+            .filter(
+                slot ->
+                    !commitsByDrop.containsKey(new SlotChange.Drop(slot.name(), slot.ownerEpoch())))
+            .toList();
     pinsByKind.forEach(
         (kind, pin) ->
             pin.moveTo(
