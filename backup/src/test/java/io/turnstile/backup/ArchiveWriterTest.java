@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -115,6 +116,22 @@ final class ArchiveWriterTest {
     replica.batches = recovered.subList(7, 30);
     archiveOnce(recovered);
     assertArchiveHas(recovered);
+  }
+
+  @Test
+  void acquiresAnotherSlotOnceACloneHasTakenItsOwnDuringTheRun() {
+    StubMember member = addMember(original.subList(0, 10));
+    member.hasClone = true;
+    member.reader =
+        cursor -> {
+          if (member.requestedSlotNames.stream().distinct().count() > 1) {
+            member.batches = original;
+          }
+          return CompletableFuture.completedFuture(member.readAfter(cursor));
+        };
+    archiveOnce(original);
+    assertArchiveHas(original);
+    assertThat(member.requestedSlotNames.stream().distinct()).hasSize(2);
   }
 
   @Test
@@ -529,6 +546,11 @@ final class ArchiveWriterTest {
     volatile Cursor barrier = Cursor.createInitial(CLUSTER_ID);
     volatile LogPosition reportedPosition = LogPosition.ZERO;
     volatile LogPosition slotPosition = LogPosition.ZERO;
+    final List<String> requestedSlotNames = new CopyOnWriteArrayList<>();
+
+    /** Gives the first requested slot to another owner after that request. */
+    volatile boolean hasClone;
+
     volatile boolean isDown;
     volatile boolean shouldFreezeAtRead;
     volatile Function<Cursor, CompletableFuture<ChangeLog.ReadResult>> reader =
@@ -561,6 +583,12 @@ final class ArchiveWriterTest {
                   case SlotChange.Drop _, SlotChange.ImportArchive _ ->
                       throw new AssertionError(request);
                 };
+            requestedSlotNames.add(slot.name());
+            if (hasClone
+                && requestedSlotNames.size() > 1
+                && slot.name().equals(requestedSlotNames.getFirst())) {
+              slot = new RetentionSlot(slot.name(), slot.kind(), new UUID(3, 4), slot.cursor());
+            }
             slotPosition = slot.cursor().position();
             return new BackupProtocol.CommittedSlots(LogPosition.ZERO, List.of(slot));
           });
