@@ -20,6 +20,7 @@ import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -130,7 +131,42 @@ final class RetentionSlotTest {
         .isEqualTo(Optional.of(cursor).filter(_ -> isRecovered));
   }
 
-  /** A lagging voter waits for the discard of a damaged entry as long as an archive pins it. */
+  /** The third voter is lost, so the restarted one cannot register before the other has copied. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaggingVoterCopiesFromARestartedOneWhoseLogIsDamaged(boolean hasArchive) {
+    startVoters(3);
+    cluster.setShardDiskBytes(16 << 20);
+    var _ = acquireSlot();
+    SimulatedNode source = cluster.findLeader().orElseThrow();
+    SimulatedNode lagging = findFollower();
+    String voterSlotName = "voter-" + lagging.getHeldNodeId();
+    stopNode(lagging);
+    waitUntil(() -> findSlot(source, voterSlotName).isPresent());
+    if (!hasArchive) {
+      var _ = changeSlot(new SlotChange.Drop(NAME, OWNER_EPOCH));
+    }
+    Path logDirectory = SimulatedNode.DATA_DIRECTORY.resolve("log");
+    Path damagedSegment =
+        Collections.max(source.getDisk().listDirectory(logDirectory, "\\d+\\.log"));
+    simulation.runFor(Duration.ofSeconds(90));
+    stopNode(findFollower());
+    stopNode(source);
+    source.getDisk().corruptByte(damagedSegment, 200, 1);
+
+    source.startProcess();
+    lagging.startProcess();
+    if (hasArchive) {
+      assertThat(simulation.pollUntil(lagging::isServing, PURGE_DELAY)).isFalse();
+      var _ = registerBackupHandlers(source);
+      requestDropWithoutMajority(source);
+    }
+
+    waitUntil(() -> source.isServing() && lagging.isServing());
+    assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isPositive();
+    lagging.checkContents();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDropWithoutAMajorityEndsThePinUnlessTheArchiveResumes(boolean hasResumed) {
@@ -144,17 +180,7 @@ final class RetentionSlotTest {
         cluster.getNodes().stream().filter(other -> !other.equals(node)).toList();
     others.forEach(RetentionSlotTest::stopNode);
 
-    CompletableFuture<?> drop =
-        node.getNetwork()
-            .call(
-                node.getAddress(),
-                BackupProtocol.CHANGE_SLOTS,
-                new BackupProtocol.SlotChanges(
-                    getLog(node).getLastBounds().end().clusterId(),
-                    List.of(new SlotChange.Drop(NAME, OWNER_EPOCH))),
-                TIMEOUT);
-    waitUntil(drop::isDone);
-    assertThat(drop.exceptionNow()).hasMessageContaining("needs a majority");
+    requestDropWithoutMajority(node);
     assertThat(getLog(node).getArchivePinPosition()).isEqualTo(LogPosition.MAX);
     if (hasResumed) {
       reportProgress(node, cursor);
@@ -363,6 +389,20 @@ final class RetentionSlotTest {
     assertThat(changeCount.get()).isBetween(1, 2);
     waitUntilAllServe();
     waitUntil(() -> sequencer.getCore().getRetention().listSlots().isEmpty());
+  }
+
+  private void requestDropWithoutMajority(SimulatedNode node) {
+    CompletableFuture<?> drop =
+        node.getNetwork()
+            .call(
+                node.getAddress(),
+                BackupProtocol.CHANGE_SLOTS,
+                new BackupProtocol.SlotChanges(
+                    getLog(node).getLastBounds().end().clusterId(),
+                    List.of(new SlotChange.Drop(NAME, OWNER_EPOCH))),
+                TIMEOUT);
+    waitUntil(drop::isDone);
+    assertThat(drop.exceptionNow()).hasMessageContaining("needs a majority");
   }
 
   private void assertLogIsKeptUntilTheSlotAdvances(LogPosition position) {

@@ -49,9 +49,24 @@ final class IncomingDirectory {
     startupPin.cancel();
   }
 
+  /** Unlike {@link #loadEarlierDownloads}, it deletes nothing, and so may run beside a copy. */
+  CompletableFuture<Void> unpinLogIfEmpty() {
+    return CompletableFuture.runAsync(
+        () -> {
+          if (listDownloads().isEmpty()) {
+            startupPin.cancel();
+          }
+        },
+        transfer.workers());
+  }
+
+  private List<Path> listDownloads() {
+    return transfer.getDisk().listDirectory(directory, "\\d+-" + Disk.UUID_PATTERN);
+  }
+
   private List<PartialSnapshot> readDownloads() {
     List<PartialSnapshot> snapshots = new ArrayList<>();
-    for (Path path : transfer.getDisk().listDirectory(directory, "\\d+-" + Disk.UUID_PATTERN)) {
+    for (Path path : listDownloads()) {
       PartialSnapshot.load(transfer.getDisk(), path)
           .ifPresentOrElse(snapshots::add, () -> transfer.deleteDirectory(path));
     }

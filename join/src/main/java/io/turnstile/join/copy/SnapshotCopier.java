@@ -171,6 +171,14 @@ public final class SnapshotCopier {
     }
   }
 
+  /**
+   * Ends the pin for the downloads of an earlier process, if there are none. Requires that no shard
+   * is missing. Unlike {@link #copyShards}, it can precede the node's registration.
+   */
+  public CompletableFuture<Void> unpinLogWithoutDownloads() {
+    return services.incoming().unpinLogIfEmpty();
+  }
+
   /** Returns whether no copy runs or is queued. */
   public boolean isIdle() {
     return copies.isEmpty() && queuedShards.isEmpty();

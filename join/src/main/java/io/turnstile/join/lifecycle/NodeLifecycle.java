@@ -446,6 +446,11 @@ public final class NodeLifecycle {
                 absentShardIndexes -> {
                   verification.markUnverified(absentShardIndexes);
                   handleEvent(new Event.StoreOpened(shardCount, absentShardIndexes));
+                  // The registration can need a voter that waits while damaged log is pinned.
+                  if (machine.listMissingShardIndexes().isEmpty()) {
+                    startupSteps.runStep(
+                        "unpin the log", copier::unpinLogWithoutDownloads, _ -> {});
+                  }
                 }));
   }
 
