@@ -41,6 +41,7 @@ got its gap again. Such a node now stores a provisional slot. It commits it only
 
 - A release is a commit, so at first it needed a majority. With one voter dead, one lagging, and a damaged entry that a stopped archive pinned on the third, the majority in turn needed the release, and only `recover` restored writes.
   A node that cannot commit a drop now stops pinning that slot, and retries. It keeps that only in memory, so that no returning node undoes a later acquisition.
+  That alone did not restore writes, and the same steps without an archive stopped too: a restarted node pinned its whole log for earlier downloads until it had registered, which is a commit. That pin now ends when all shards are open and no download exists.
 - A node that is down from before the upgrade until after a release imports its old file, and the slot has to be dropped once more.
 - An archiver whose first run ends before a majority answers has no slot. It warns meanwhile.
 - The epoch does not replace the [check of an archive's location](bug-copied-archive-shared-id.md), as the design had hoped. A clone that starts while the original is stopped has the latest epoch, so without that check
