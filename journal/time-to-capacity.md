@@ -25,6 +25,7 @@ An overloaded run now reports higher p99s than the same run did, and can report 
 - The reads begin after the last joiner serves, not when each one does. Otherwise twenty read loads would change time to serve, above all on one machine. Early joiners get no warming traffic, so the figure errs high.
 - The resolution is one second, and the minimum is one to two seconds after time to serve, because the clients connect first.
 - The limit is twice the existing nodes' *median* second. I first used their p99 over the whole window, but one pause there would have let any joiner pass.
+  The first real run showed a second hole: on a saturated machine the existing node's p99 was 8.5 s, and the joiner "had its capacity" at once. The limit is now at most 200 ms.
 - On separate machines the readers first run for 5 s against an existing node. A joiner's machine runs no other clients, so its driver would be compiled during the measurement.
 
 ## Checking seat maps

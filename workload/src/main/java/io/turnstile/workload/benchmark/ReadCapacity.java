@@ -26,6 +26,9 @@ public record ReadCapacity(
     LatencySummary existingNodeLatency) {
   private static final double MAX_P99_RATIO = 2;
 
+  /** A slower existing node does not carry its own share, and so is no standard for a joiner. */
+  private static final double MAX_BASELINE_MILLIS = 100;
+
   /** A joiner has its capacity from the first of this many consecutive seconds within the ratio. */
   private static final int STABLE_SECOND_COUNT = 3;
 
@@ -42,7 +45,8 @@ public record ReadCapacity(
             .mapToDouble(LatencySummary::p99Millis)
             .sorted()
             .toArray();
-    double maxP99Millis = MAX_P99_RATIO * baselineMillis[baselineMillis.length / 2];
+    double medianMillis = baselineMillis[baselineMillis.length / 2];
+    double maxP99Millis = MAX_P99_RATIO * Math.min(medianMillis, MAX_BASELINE_MILLIS);
     List<Long> capacitySeconds =
         joinerIntervals.stream()
             .map(

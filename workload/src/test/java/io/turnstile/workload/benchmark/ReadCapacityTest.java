@@ -28,6 +28,13 @@ final class ReadCapacityTest {
     assertThat(computeSeconds(createNode(9, NO_READ, NO_READ, NO_READ, 9, 9, 9))).isNull();
   }
 
+  @Test
+  void isNotReachedByMatchingAnOverloadedExistingNode() {
+    List<List<LoadInterval>> nodes = List.of(createNode(900, 900, 900, 900, 900, 900, 900));
+    assertThat(ReadCapacity.compute(JOIN_SECOND, RANGE, 1, nodes, nodes).timeToCapacitySeconds())
+        .isNull();
+  }
+
   /** The existing node's p99 is 2 ms, but for one pause. */
   @SafeVarargs
   private static Double computeSeconds(List<LoadInterval>... joiners) {
