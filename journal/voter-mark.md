@@ -97,4 +97,7 @@ sparing a single node would have left the known loss in place for it. Where ther
 - A run of the same ID on another machine is known to the peers only once its start record has committed. Until then, a restart of the original by its mark is as safe as a pause of the original.
 - A voter that is killed between the commit of its own start record and its receipt looks as if it had run elsewhere. Its next start beside a dead voter needs the command.
 - `confirm-disks` and `recover` cannot revoke a token at a witness that is cut off. If that witness returns with its term unchanged, an image of that clean stop opens once.
+- The mark widens an exclusion of the fault model. After a `recover` on one of three voters, the other two were restarted with their directories while the survivor was paused. In 0.3.1 they waited, and then joined it.
+  Now they acknowledged a write 11 s after their start. When the survivor resumed, they took its term, elected one of them in the next, and the survivor stopped serving.
+  They cannot tell that start from one beside a dead voter. Requiring one accepting voter that has not restarted would close it, and a restart of all voters beside a dead one would then need the command; that is not built.
 - A clean reboot needs all witnesses, in their term. If one dies or restarts meanwhile, and the rest are no majority, the command is needed.

@@ -12,6 +12,7 @@ import io.turnstile.consensus.core.Quorums;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.testing.defect.Defect;
 import io.turnstile.testing.defect.WithDefect;
@@ -208,22 +209,33 @@ final class VoterMarkSimulationTest {
   void formerVotersElectNoLeaderBesideTheSurvivorOfARecovery() {
     List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 0);
     List<SimulatedNode> formerVoters = voters.subList(0, 2);
-    SimulatedNode survivor = voters.getLast();
-    formerVoters.forEach(SimulatedNode::killProcess);
-    simulation.runFor(SETTLING_TIME);
-    long keptPosition =
-        simulation
-            .await(survivor.runCommand(core -> core.getConsensus().planRecovery()))
-            .keptPosition();
-    cluster.getModel().allowDiscardAfter(new LogPosition(keptPosition));
-    simulation.await(
-        survivor.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
+    recoverWithout(formerVoters, voters.getLast());
     long electionCount = getElectionCount();
 
     formerVoters.forEach(SimulatedNode::startProcess);
     simulation.runFor(TIMEOUT);
 
     assertThat(getElectionCount()).isEqualTo(electionCount);
+  }
+
+  /** Their start equals one beside a dead voter. See journal/voter-mark.md. */
+  @Test
+  void formerVotersElectNoLeaderWhileTheSurvivorOfARecoveryIsPaused() {
+    List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 0);
+    List<SimulatedNode> formerVoters = voters.subList(0, 2);
+    recoverWithout(formerVoters, voters.getLast());
+    voters.getLast().getProcess().setPaused(true);
+    cluster.getRaftChecker().allowFork();
+
+    formerVoters.forEach(SimulatedNode::startProcess);
+    boolean hasLeader =
+        simulation.pollUntil(
+            () ->
+                formerVoters.stream()
+                    .anyMatch(node -> node.getCore().getConsensus().getStatus().isLeader()),
+            TIMEOUT);
+
+    KnownIssue.expectFailure(() -> assertThat(hasLeader).isFalse());
   }
 
   @ParameterizedTest
@@ -362,6 +374,18 @@ final class VoterMarkSimulationTest {
     long electionCount = getElectionCount();
     simulation.runFor(TIMEOUT);
     assertThat(getElectionCount()).isEqualTo(electionCount);
+  }
+
+  private void recoverWithout(List<SimulatedNode> formerVoters, SimulatedNode survivor) {
+    formerVoters.forEach(SimulatedNode::killProcess);
+    simulation.runFor(SETTLING_TIME);
+    long keptPosition =
+        simulation
+            .await(survivor.runCommand(core -> core.getConsensus().planRecovery()))
+            .keptPosition();
+    cluster.getModel().allowDiscardAfter(new LogPosition(keptPosition));
+    simulation.await(
+        survivor.runCommand(core -> core.getConsensus().executeRecovery(keptPosition)));
   }
 
   private long getElectionCount() {
