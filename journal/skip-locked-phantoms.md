@@ -23,4 +23,8 @@ fails. Both only add conflicts.
 **Costs.** A short result scans twice. Its commit needs a refresh if anything in the range was written. A block that takes a short batch of jobs gets `40001` if a producer adds one before
 its commit, where PostgreSQL commits; the fourth attempt makes the producers wait. A filled `LIMIT` costs nothing: see [the round trips](streaming-locks.md#round-trips).
 
+An independent tester (a model) ran three workers that hold each batch for 20 ms, beside one producer of about 30 jobs a second, for 15 s. With `LIMIT 10`, 243 attempts got `40001`
+and 35 committed a batch; in 0.3.1, none failed and 203 committed. With `LIMIT 1` none failed. PostgreSQL at `SERIALIZABLE` aborted none of one worker's 354 batches, but most attempts of three workers,
+which conflict with each other there. Removing the cost needs one of the last two options.
+
 **Limit.** A filled `LIMIT` promises some matching rows, not the first. Validating the range before them would make each buyer conflict with each released hold.

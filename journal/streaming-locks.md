@@ -28,6 +28,7 @@ That was PostgreSQL at `READ COMMITTED`. At `SERIALIZABLE`, which Turnstile prom
   A digest of each candidate, as before, needs the row even in an index-only scan. Instead `PinnedView` keeps one snapshot for all candidates, and the lock request names its position.
 - **A wrong guess about that position.** The sequencer remembers about three seconds of peak writes. The first version assumed that it reports every row of an older snapshot as changed.
   It reports none, so a slow cursor whose transaction had moved its snapshot returned a stale row again. `PinnedView.trackKey` now compares a granted row on both snapshots if they differ.
+  A new sequencer has forgotten every write: under failovers, an independent tester (a model) saw the first version sell one of 27,953 seats twice, in the first commits of a term.
 - **A sort below the lock.** Skipped rows need replacements, but an unbounded sort gives `53200` for `ORDER BY ... LIMIT 1 FOR UPDATE` on a large table. The sort keeps its bound,
   and runs again with a larger one when asked for more; it fails with `40001` unless the rows that it has returned are the same. A volatile input is sorted whole if rows can be skipped.
 - **Releasing an advisory lock only when a later statement waits** would keep the node's retry after `pg_advisory_unlock`. It needs a hook in every wait, including the commit's. Not built:

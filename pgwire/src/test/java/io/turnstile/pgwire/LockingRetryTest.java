@@ -2,8 +2,10 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.testing.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,5 +41,16 @@ SELECT id FROM items LIMIT 100 FOR UPDATE SKIP LOCKED           | INSERT INTO it
       assertThat(writeReply).contains(isLast ? "E:55P03" : "C:");
       assertThat(reply).contains(isLast ? "C:COMMIT" : "E:40001");
     }
+  }
+
+  /** PostgreSQL commits, because the producer reads nothing that the worker writes. */
+  @Test
+  void workerWithAShortBatchCommitsBesideAProducer() throws IOException {
+    assertThat(client.query("BEGIN; SELECT id FROM items LIMIT 10 FOR UPDATE SKIP LOCKED"))
+        .endsWith("C:SELECT 9 Z:T");
+    connect().query("INSERT INTO items VALUES (10, 0)");
+    String reply = client.query("DELETE FROM items WHERE id = 1; COMMIT");
+    KnownIssue.expectFailure(() -> assertThat(reply).endsWith("C:COMMIT Z:I"));
+    assertThat(reply).contains("E:40001");
   }
 }

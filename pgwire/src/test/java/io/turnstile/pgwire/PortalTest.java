@@ -262,6 +262,19 @@ final class PortalTest extends ServerTestBase {
     assertThat(client.query("FETCH ALL c; COMMIT")).isEqualTo("T C:FETCH 0 C:COMMIT Z:I");
   }
 
+  /** A new sequencer knows no earlier write, and the buyer has no lock that it could lose. */
+  @Test
+  void skipLockedCursorSkipsASeatThatWasSoldBeforeAFailover() throws IOException {
+    WireClient other = connect();
+    other.query("INSERT INTO items VALUES (2, 0), (3, 0), (4, 0)");
+    client.query("DECLARE c CURSOR FOR " + FREE_ITEMS + "; SAVEPOINT a; FETCH 1 c; ROLLBACK TO a");
+    other.query("UPDATE items SET total = -1 WHERE id = 2");
+    replica.simulateFailover();
+    // This lock moves the snapshot past the sale.
+    assertThat(client.query("UPDATE items SET total = -2 WHERE id = 4")).endsWith("Z:T");
+    assertThat(client.query("FETCH 1 c; COMMIT")).isEqualTo("T D:3 C:FETCH 1 C:COMMIT Z:I");
+  }
+
   @Test
   void fetchThatIsGrantedAnAdvisoryLockSeesWhatItsHolderCommitted() throws IOException {
     client.query(

@@ -216,8 +216,19 @@ SELECT count(*) FROM (%s) free LIMIT 1                                         |
     assertThat(database.query(HOLD_BEST_SEATS)).isEqualTo("1;2");
   }
 
+  /** The rollback releases the lock. Losing it would fail the commit without any validation. */
   @Test
   void skipLockedValidatesTheRowsThatItReturns() {
+    try (var buyer = new TestSession(database)) {
+      buyer.execute("BEGIN; SAVEPOINT a; " + FREE_SEATS + " LIMIT 1; ROLLBACK TO a");
+      database.query("UPDATE seats SET is_held = true WHERE id = 1");
+      assertThatThrownBy(() -> buyer.execute("INSERT INTO seats VALUES (0); COMMIT"))
+          .hasMessageContaining("changed data read");
+    }
+  }
+
+  @Test
+  void skipLockedBuyerThatLostItsLockDoesNotCommit() {
     try (Transaction buyer = database.begin()) {
       database.query(buyer, "SELECT id FROM seats ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
       database.query(buyer, "INSERT INTO seats VALUES (0)");
