@@ -14,4 +14,4 @@ If the sequencer accepts them, they hold on that snapshot without a comparison. 
 
 **Cost.** One or two round trips for such a commit.
 
-**Test.** `SlowRefreshTest.commitsDespiteHeartbeats`. `conflictsWithAWriteDuringAComparison` checks that a changed read still conflicts.
+**Test.** `SlowRefreshTest.commitsDespiteChangesOfTheStageDirectory`. `conflictsWithAWriteDuringAComparison` checks that a changed read still conflicts.

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,9 +27,14 @@ final class SlowRefreshTest {
   private final TestCluster cluster =
       new TestCluster(1, 3, WINDOW_WRITE_COUNT, new TransactionLimits(1 << 20, 1 << 18, 8 << 20));
 
+  @BeforeEach
+  void startRewritingTheStageDirectory() {
+    cluster.rewriteStageDirectoryRepeatedly();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void commitsDespiteHeartbeats(boolean overflowsWindow) {
+  void commitsDespiteChangesOfTheStageDirectory(boolean overflowsWindow) {
     CompletableFuture<LogPosition> commit = startSlowCommit();
 
     runUntilDone(commit, 120, overflowsWindow);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,10 +30,15 @@ final class StagedLockingTest {
 
   private static final int UNLISTED_ROW = 100;
 
-  /** Includes a heartbeat of the stages, which makes a waiting publication stale. */
+  /** Includes a rewrite of the stage directory, which makes a waiting publication stale. */
   private static final Duration WAIT_DURATION = Duration.ofSeconds(7);
 
   private TestCluster cluster = new TestCluster(1, 3, 1024, StagingTest.LIMITS);
+
+  @BeforeEach
+  void startRewritingTheStageDirectory() {
+    cluster.rewriteStageDirectoryRepeatedly();
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {LISTED_ROW, UNLISTED_ROW})
@@ -151,6 +157,7 @@ final class StagedLockingTest {
   @ValueSource(ints = {32_767, 32_768})
   void scanIncludesTheKeysAtABatchBoundary(int row) {
     cluster = new TestCluster(1, 3, 1 << 14, new TransactionLimits(64 << 10, 16 << 10, 1 << 20));
+    cluster.rewriteStageDirectoryRepeatedly();
     Transaction holder = lockRow(row);
     CompletableFuture<?> commit = startBlockedCommit(writeRows(cluster.beginStrict(1), 40_000));
 
@@ -159,16 +166,19 @@ final class StagedLockingTest {
     cluster.simulation.await(commit);
   }
 
-  /** The 32,768 listed keys take 8 s to send, which is longer than the heartbeat interval. */
+  /**
+   * The 32,768 listed keys take 8 s to send, which is longer than the interval between rewrites.
+   */
   @Test
   void publicationCommitsOnASlowLink() {
     cluster = new TestCluster(1, 3, 1 << 16, new TransactionLimits(1 << 20, 16 << 10, 8 << 20));
+    cluster.rewriteStageDirectoryRepeatedly();
     Transaction load = writeRows(cluster.beginStrict(1), 100_000);
     load.put(createKey(2, 0), new byte[1 << 20]);
     cluster.simulation.await(load.stageWritesIfNeeded());
     cluster.simulation.runFor(WAIT_DURATION);
     cluster.nodes.get(1).endpoint.setRequestBytesPerSecond(32 << 10);
-    // Makes the publication a bulk commit, which the heartbeats overtake.
+    // Makes the publication a bulk commit, which the rewrites of the directory overtake.
     load.put(createKey(2, 1), new byte[64 << 10]);
 
     CompletableFuture<?> commit = load.commit();

@@ -301,6 +301,23 @@ final class TestCluster {
         .thenCompose(transaction -> runAttempt(transaction, body));
   }
 
+  /** Has the effect of other loads, which open and delete their stages, every 5 s from now on. */
+  void rewriteStageDirectoryRepeatedly() {
+    simulation.schedule(
+        Duration.ofSeconds(5),
+        () -> {
+          Node node = nodes.getFirst();
+          node.environment.runStep(
+              () -> {
+                var _ =
+                    node.origin
+                        .getSystemCommits()
+                        .commit(0, plan -> plan.updateDirectory(directory -> directory));
+              });
+          rewriteStageDirectoryRepeatedly();
+        });
+  }
+
   void assertFails(CompletableFuture<?> future, TransactionException.Reason expectedReason) {
     assertThatThrownBy(() -> simulation.await(future))
         .isInstanceOfSatisfying(

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits one attempt's commit, and refreshes its reads, until it passes or a read has changed. */
 final class AttemptCommitter {
-  /** Half of the interval at which heartbeats rewrite the stage directory. */
+  /**
+   * Other loads are likely to rewrite the stage directory during a request that takes this long.
+   */
   private static final Duration SLOW_REQUEST_DURATION = Duration.ofMillis(2500);
 
   /**

@@ -4,6 +4,7 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.snapshot.ChangeIterator;
 import io.turnstile.transaction.snapshot.Keys;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stageId the negative, even relation ID of the staged writes. The next ID holds markers for
  *     the keys and prefixes that the statement read.
- * @param heartbeat counts up while the owner is alive
+ * @param takeoverCount rises with each change of {@code owner}
  */
-public record Stage(long stageId, long relationId, State state, Owner owner, long heartbeat) {
+public record Stage(long stageId, long relationId, State state, Owner owner, long takeoverCount) {
   /** The life cycle of a stage. The ordinal is part of the disk format. */
   public enum State {
     /** Invisible. A commit that writes anything the stage read or wrote discards it. */
@@ -55,11 +56,21 @@ public record Stage(long stageId, long relationId, State state, Owner owner, lon
   }
 
   public Stage withState(State newState) {
-    return new Stage(stageId, relationId, newState, owner, heartbeat);
+    return new Stage(stageId, relationId, newState, owner, takeoverCount);
   }
 
-  Stage renewFor(Owner newOwner) {
-    return new Stage(stageId, relationId, state, newOwner, heartbeat + 1);
+  Stage withOwner(Owner newOwner) {
+    return new Stage(stageId, relationId, state, newOwner, takeoverCount + 1);
+  }
+
+  /**
+   * Returns the key that the owner rewrites while it is alive. It is not the directory, which every
+   * step of a load reads, so a step may take longer than the interval between heartbeats.
+   */
+  byte[] getHeartbeatKey() {
+    BinaryWriter key = KeyLayout.startKey(StageDirectory.RELATION_ID);
+    KeyLayout.writeInteger(key, stageId);
+    return key.toByteArray();
   }
 
   long getMarkerRelationId() {

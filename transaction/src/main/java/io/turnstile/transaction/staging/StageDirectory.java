@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All stages, stored under one key. Published stages are in commit order. Usually empty. */
 public record StageDirectory(List<Stage> stages) {
-  public static final byte[] KEY = KeyLayout.startKey(-1).toByteArray();
+  static final long RELATION_ID = -1;
+  public static final byte[] KEY = KeyLayout.startKey(RELATION_ID).toByteArray();
   public static final StageDirectory EMPTY = new StageDirectory(List.of());
   private static final int FORMAT_VERSION = 1;
   private static final Codec<StageDirectory> BODY_CODEC = Codec.derive(StageDirectory.class);

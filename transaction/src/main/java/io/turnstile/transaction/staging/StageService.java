@@ -9,12 +9,14 @@ import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.SnapshotSource;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,9 +51,12 @@ public final class StageService {
 
   /**
    * @param connectedNanos how long this node has had a sequencer between its first observation of
-   *     {@code heartbeat} and {@code observedNanos}
+   *     {@code activity} and {@code observedNanos}
    */
-  private record Observation(long heartbeat, long observedNanos, long connectedNanos) {}
+  private record Observation(Activity activity, long observedNanos, long connectedNanos) {}
+
+  /** Changes while a stage has a live owner. A stage of an earlier release has no heartbeat. */
+  private record Activity(long takeoverCount, Optional<ByteBuffer> heartbeat) {}
 
   private final OriginContext context;
   private final SnapshotSource snapshots;
@@ -131,6 +136,7 @@ public final class StageService {
                   takeOverPublishedStages(plan, stage.relationId());
                 }
                 plan.invalidateWriters(stage.relationId());
+                writeHeartbeat(plan, stage);
               }
               plan.updateDirectory(current -> current.withLast(stages));
             })
@@ -143,15 +149,23 @@ public final class StageService {
 
   /** A slow mover keeps renewing its stages, and would otherwise make every later load wait. */
   private void takeOverPublishedStages(CommitPlan plan, long relationId) {
-    renewStages(plan, plan.readDirectory().findPublishedStages(relationId));
+    takeOverStages(plan, plan.readDirectory().findPublishedStages(relationId));
   }
 
-  private void renewStages(CommitPlan plan, List<Stage> stages) {
+  private void takeOverStages(CommitPlan plan, List<Stage> stages) {
     if (!stages.isEmpty()) {
       plan.updateDirectory(
           current ->
-              current.withReplaced(stages.stream().map(stage -> stage.renewFor(owner)).toList()));
+              current.withReplaced(stages.stream().map(stage -> stage.withOwner(owner)).toList()));
     }
+  }
+
+  /** The read of the directory keeps the key from being written after its stage's deletion. */
+  private static void writeHeartbeat(CommitPlan plan, Stage stage) {
+    plan.addPointRead(StageDirectory.KEY);
+    byte[] value =
+        ByteBuffer.allocate(Long.BYTES).putLong(plan.getSnapshot().getPosition()).array();
+    plan.addStoredWrite(new Mutation(Mutation.Kind.PUT, stage.getHeartbeatKey(), value));
   }
 
   private static boolean isMoverBehind(StageDirectory directory, List<Stage> stages) {
@@ -220,10 +234,16 @@ public final class StageService {
       boolean isHeartbeatDue = nowNanos - lastHeartbeatNanos > HEARTBEAT_INTERVAL.toNanos();
       List<Stage> renewedStages =
           directory.stages().stream()
-              .filter(stage -> stage.owner().equals(owner) ? isHeartbeatDue : isAbandoned(stage))
+              .filter(
+                  stage -> stage.owner().equals(owner) ? isHeartbeatDue : isAbandoned(plan, stage))
               .toList();
       if (!renewedStages.isEmpty()) {
-        renewStages(plan, renewedStages);
+        List<Stage> abandonedStages =
+            renewedStages.stream().filter(stage -> !stage.owner().equals(owner)).toList();
+        // A heartbeat that this snapshot lacks prevents the takeover.
+        abandonedStages.forEach(stage -> plan.addPointRead(stage.getHeartbeatKey()));
+        takeOverStages(plan, abandonedStages);
+        renewedStages.forEach(stage -> writeHeartbeat(plan, stage));
         continueAfterCommit(() -> lastHeartbeatNanos = nowNanos);
         return;
       }
@@ -258,23 +278,25 @@ public final class StageService {
           };
     }
 
-    private boolean isAbandoned(Stage stage) {
+    private boolean isAbandoned(CommitPlan plan, Stage stage) {
       if (stage.owner().nodeId() == owner.nodeId()
           && stage.owner().incarnation().isBefore(owner.incarnation())) {
         return true;
       }
+      byte[] heartbeat = plan.getSnapshot().getStoredView().get(stage.getHeartbeatKey());
+      var activity =
+          new Activity(stage.takeoverCount(), Optional.ofNullable(heartbeat).map(ByteBuffer::wrap));
       Observation observation = observations.get(stage.stageId());
       long nowNanos = context.getNowNanos();
       long connectedNanos = 0;
-      if (observation != null && observation.heartbeat() == stage.heartbeat()) {
+      if (observation != null && observation.activity().equals(activity)) {
         // No owner can commit a heartbeat during an outage.
         connectedNanos =
             observation.connectedNanos()
                 + Math.min(
                     nowNanos - observation.observedNanos(), connectedDuration.get().toNanos());
       }
-      observations.put(
-          stage.stageId(), new Observation(stage.heartbeat(), nowNanos, connectedNanos));
+      observations.put(stage.stageId(), new Observation(activity, nowNanos, connectedNanos));
       return connectedNanos > takeoverTimeoutNanos;
     }
 
@@ -310,6 +332,8 @@ public final class StageService {
 
     private void deleteStage(CommitPlan plan, Stage stage) {
       plan.updateDirectory(directory -> directory.without(stage.stageId()));
+      plan.addStoredWrite(
+          new Mutation(Mutation.Kind.DELETE, stage.getHeartbeatKey(), Keys.EMPTY_VALUE));
       plan.addStoredWrite(Keys.createRangeDeletion(Keys.getRelationRange(stage.stageId())));
       plan.addStoredWrite(
           Keys.createRangeDeletion(Keys.getRelationRange(stage.getMarkerRelationId())));

@@ -36,6 +36,7 @@ class StageFormatTest {
     assertThat(HEX.formatHex(stage.getEntryKey(key))).isEqualTo("13fc1507");
     assertThat(HEX.formatHex(stage.getMarkerKey(key))).isEqualTo("13fd1507");
     assertThat(HEX.formatHex(stage.getExistenceMarkerKey(key))).isEqualTo("13fd150700");
+    assertThat(HEX.formatHex(stage.getHeartbeatKey())).isEqualTo("13ff13fc");
     assertThat(Stage.decodeEntry(HEX.parseHex("010203"))).containsExactly(2, 3);
     assertThat(Stage.decodeEntry(HEX.parseHex("00"))).isNull();
   }
