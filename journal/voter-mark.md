@@ -22,7 +22,7 @@ It exists exactly when a gate has been open, for any number of voters, so `Commi
 
 | Start | Evidence | Peers must confirm |
 |---|---|---|
-| In the same boot | The exact mark, and a log that reaches it | A majority knows of no later start of the ID, and of no `recover` |
+| In the same boot | The exact mark, and a log that reaches it | A majority knows of no later start of the ID, and of no `recover`; one of those voters has opened its own gate |
 | After a clean stop and a reboot | The mark's copy in the data directory | Every witness of the stop grants its token, once |
 | Any other | None. An operator's `confirm-disks` makes the voter count as *current* | The ordinary poll |
 
@@ -45,6 +45,29 @@ its floor, and its comparison with the commits that replicas know.
 | A token that each start announces itself to revoke | A fence would first need a poll of a majority. The leader is a witness instead, and revokes at each fence. |
 | A second fsync on another device for each commit | The only local evidence after a power loss. It doubles the commit's fsyncs, and a whole-machine image defeats it anyway. |
 | A confirmation that opens each gate at its own log | As etcd. It would skip the comparison with the replicas, and trust a damaged vote file. |
+
+## Restarted voters must not accept only each other
+
+The first version needed only a majority of acceptances. A fault test (by a model) killed two of three voters, ran `recover` on the third, committed, paused it, and restarted the two in the same boot.
+They accepted each other's marks, acknowledged writes after 11 s, and later deposed the survivor, whose commits were lost. 0.3.1 had waited and lost nothing.
+The wrong guess was that 500 ms for a rejection would do. For the two, that start is identical to one beside a dead voter, so neither may resume.
+
+| Option | Verdict |
+|---|---|
+| Document it | A loss that the previous release did not have. |
+| An accepting voter has run, with an open gate, since before the marked process ended | Safe. Without clocks, the mark would have to name its peers' processes, which changes its format. It also refuses a voter that a poll has opened since. |
+| An accepting voter's process has opened its gate | Chosen: one boolean in the response. |
+
+The argument is an induction. If every voter of the old history is stopped at the `recover`, or learns of it, then the first gate to open again in that history has no such acceptance, and no leader for a fence.
+It needs a poll, as in 0.3.1. The responder's term must be in the mark's history, because `recover` opens the survivor's gate before its view changes. The witnesses of a clean stop always qualify, since their tokens are only in memory.
+
+The cost: after a kill of all running voters at once, they need the poll, which takes over a second, and beside one dead voter of three or two of five, `confirm-disks`.
+A voter that runs through the `recover` without learning of it can still accept the marks of the others; the [fault model](../docs/guarantees.md#fault-model) lists what remains.
+`models/voter_mark.pml` is unchanged. It has no `recover`, and the rule only removes behaviors, so its safety results hold. `MARK_WITHOUT_OPEN_GATE` shows the failure in the simulator.
+
+The former voters depose the survivor because they adopt its term from any refusal or append, and then elect each other in the next one. A history is only a range of terms, so their logs then count as the newer ones of the survivor's history.
+Two refusals were considered and not built. A voter whose term is in a later history than its log could decline to stand; but a `recover` that fails after its term raise leaves that term without any log, and then nobody could stand,
+while `recover` refuses because a poll suffices. Ignoring such a term in responses leaves the appends and polls, and would exclude the node of that failed `recover` for good. A fix needs the history's identity in the vote request.
 
 ## Each rule and its counterexample
 
@@ -97,7 +120,4 @@ sparing a single node would have left the known loss in place for it. Where ther
 - A run of the same ID on another machine is known to the peers only once its start record has committed. Until then, a restart of the original by its mark is as safe as a pause of the original.
 - A voter that is killed between the commit of its own start record and its receipt looks as if it had run elsewhere. Its next start beside a dead voter needs the command.
 - `confirm-disks` and `recover` cannot revoke a token at a witness that is cut off. If that witness returns with its term unchanged, an image of that clean stop opens once.
-- The mark widens an exclusion of the fault model. After a `recover` on one of three voters, the other two were restarted with their directories while the survivor was paused. In 0.3.1 they waited, and then joined it.
-  Now they acknowledged a write 11 s after their start. When the survivor resumed, they took its term, elected one of them in the next, and the survivor stopped serving.
-  They cannot tell that start from one beside a dead voter. Requiring one accepting voter that has not restarted would close it, and a restart of all voters beside a dead one would then need the command; that is not built.
 - A clean reboot needs all witnesses, in their term. If one dies or restarts meanwhile, and the rest are no majority, the command is needed.

@@ -365,7 +365,7 @@ final class NodeCommand {
   @Command(
       name = "confirm-disks",
       description =
-          "Confirm that no running voter's disk has been restored from a copy or damaged. A majority of the voters then continues without the missing ones, and nothing is discarded.",
+          "Confirm that no running voter's disk has been restored from a copy or damaged, and that no missing node has continued by a forced recovery. A majority of the voters then continues without the missing ones, and nothing is discarded.",
       defaultValueProvider = OptionDefaults.class)
   void confirmDisks(@Mixin EndpointOptions endpoints) {
     try (NodeClient client = endpoints.createClient()) {

@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a minority of the voters faults that persist, restarts other nodes, and requires that every
- * client of every healthy node keeps committing. The operator acts only if restarted voters have
- * lost their marks and too few voters answer a poll, and then only confirms the disks.
+ * client of every healthy node keeps committing. The operator acts only if too few voters answer a
+ * poll, and restarted voters have lost their marks or include all healthy ones. It then only
+ * confirms the disks.
  */
 final class MinorityFaults {
   private enum Fault {
@@ -74,6 +75,9 @@ final class MinorityFaults {
 
   /** Whether the restarts lose the voter marks, as a power loss does. */
   private boolean losesMarks;
+
+  /** Whether all healthy voters were down at once, so that none has an open gate. */
+  private boolean haveAllHealthyVotersRestarted;
 
   private boolean isConfirmationAllowed;
 
@@ -140,9 +144,9 @@ final class MinorityFaults {
             .count();
     Disruption disruption = simulation.drawElement(List.of(Disruption.values()));
     losesMarks = simulation.drawChance(0.5);
+    boolean lacksPollQuorum = silentCount > (voters.size() == 5 ? 1 : 0);
     isConfirmationAllowed =
-        silentCount > (voters.size() == 5 ? 1 : 0)
-            && (losesMarks || disruption == Disruption.CLEAN_REBOOT_OF_ONE);
+        lacksPollQuorum && (losesMarks || disruption == Disruption.CLEAN_REBOOT_OF_ONE);
     if (simulation.drawChance(0.5)) {
       faults.forEach(this::injectFault);
       simulation.runFor(simulation.drawDuration(10, 20_000));
@@ -151,6 +155,7 @@ final class MinorityFaults {
       disruptNodes(disruption, cluster.getNodes());
       faults.forEach(this::injectFault);
     }
+    isConfirmationAllowed |= lacksPollQuorum && haveAllHealthyVotersRestarted;
     return disruption;
   }
 
@@ -260,6 +265,11 @@ final class MinorityFaults {
   }
 
   private void restartNodes(List<SimulatedNode> nodes) {
+    List<Integer> voterNodeIds = cluster.getRaftChecker().getCommittedVoterNodeIds();
+    haveAllHealthyVotersRestarted =
+        listHealthyNodes().stream()
+            .filter(node -> voterNodeIds.contains(node.getLastNodeId()))
+            .allMatch(nodes::contains);
     nodes.forEach(SimulatedNode::killProcess);
     if (losesMarks) {
       nodes.forEach(node -> node.getMachine().loseExactMarks());

@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the documented commands. After the faults it does only what the manual requires: it updates
  * {@code --join} and confirms moves after address changes. If a voter is permanently lost, it
- * confirms the disks of a majority that has lost its voter marks, and runs {@code recover} only if
- * no majority has intact disks. A cluster that needs anything else violates liveness.
+ * confirms the disks of a majority that has lost its voter marks or has no open gate, and runs
+ * {@code recover} only if no majority has intact disks. A cluster that needs anything else violates
+ * liveness.
  */
 final class Operator {
   private static final Logger logger = LoggerFactory.getLogger(Operator.class);
@@ -103,7 +104,7 @@ final class Operator {
       if (!hasIntervened && version.equals(cluster.getModel().getVersion()) && isVoterLost()) {
         if (!hasMajority(node -> !node.hasLostData())) {
           recoverCluster();
-        } else if (!hasMajority(node -> !node.hasLostData() && node.getMachine().hasExactMark())) {
+        } else if (!hasMajority(Operator::canOpenGateByMark)) {
           confirmDisks(simulation.drawElement(cluster.getNodes()));
         }
       }
@@ -119,6 +120,12 @@ final class Operator {
           .filter(nodeIds -> !nodeIds.isEmpty())
           .ifPresent(_ -> simulation.countEvent("diskConfirmations"));
     }
+  }
+
+  private static boolean canOpenGateByMark(SimulatedNode node) {
+    return !node.hasLostData()
+        && node.getMachine().hasExactMark()
+        && !node.describeState().contains("no voter with an open gate");
   }
 
   private boolean isVoterWithLostData(SimulatedNode node) {

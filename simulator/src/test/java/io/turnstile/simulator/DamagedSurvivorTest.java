@@ -212,7 +212,7 @@ final class DamagedSurvivorTest {
   }
 
   @Test
-  void damagedMajorityWithItsMarksRepairsItselfWithoutARecovery() {
+  void damagedMajorityRepairsItselfAfterAConfirmationWithoutARecovery() {
     List<SimulatedNode> survivors = startNodes(2);
     long firstOffset = commitBarriers(survivors.getFirst());
     long lastOffset = commitBarriers(survivors.getLast());
@@ -223,6 +223,8 @@ final class DamagedSurvivorTest {
     corruptShard(survivors.getLast(), 1);
 
     survivors.forEach(SimulatedNode::startProcess);
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.await(survivors.getFirst().runCommand(core -> core.getConsensus().confirmDisks()));
 
     for (SimulatedNode node : survivors) {
       assertThat(simulation.pollUntil(node::isServing, TIMEOUT)).as(node::describeState).isTrue();
@@ -562,7 +564,7 @@ final class DamagedSurvivorTest {
             core -> core.getStore().createCheckpoint(shardIndex, LogPosition.ZERO, directory)));
   }
 
-  /** Also loses the voter marks, with which two of three voters would need no recovery. */
+  /** Also loses the voter marks, as a power loss does. */
   private void stopNodes() {
     nodes.forEach(SimulatedNode::killProcess);
     nodes.forEach(node -> node.getMachine().loseExactMarks());

@@ -12,7 +12,6 @@ import io.turnstile.consensus.core.Quorums;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.testing.defect.Defect;
 import io.turnstile.testing.defect.WithDefect;
@@ -77,13 +76,38 @@ final class VoterMarkSimulationTest {
   }
 
   @Test
-  void majorityThatIsKilledAtOnceResumesInTheSameBoot() {
+  void majorityThatIsKilledAtOnceBesideADeadVoterNeedsAConfirmation() {
     List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 1);
     voters.forEach(SimulatedNode::killProcess);
 
     voters.subList(1, 3).forEach(SimulatedNode::startProcess);
 
-    waitUntilServing(voters.getLast(), RESTART_TIMEOUT);
+    checkNoLeaderIsElected();
+    assertThat(voters.getLast().describeState())
+        .contains("turnstile node confirm-disks", "no voter with an open gate");
+    assertThat(confirmDisks(voters.getLast())).hasSize(2);
+    waitUntilServing(voters.getLast(), Duration.ofSeconds(8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void restartOfAllVotersNeedsNoOperator(int voterCount) {
+    List<SimulatedNode> voters = startVoters(voterCount, /* clientCount= */ 1);
+    voters.forEach(SimulatedNode::killProcess);
+
+    voters.forEach(SimulatedNode::startProcess);
+
+    voters.forEach(voter -> waitUntilServing(voter, Duration.ofSeconds(8)));
+  }
+
+  @Test
+  void oneRunningVoterOfFiveOpensTheGatesOfTwoRestartedOnes() {
+    List<SimulatedNode> voters = startVoters(5, /* clientCount= */ 1);
+    voters.subList(0, 4).forEach(SimulatedNode::killProcess);
+
+    voters.subList(2, 4).forEach(SimulatedNode::startProcess);
+
+    voters.subList(2, 4).forEach(voter -> waitUntilServing(voter, RESTART_TIMEOUT));
   }
 
   @ParameterizedTest
@@ -172,10 +196,11 @@ final class VoterMarkSimulationTest {
     List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 0);
     SimulatedNode witness = voters.getFirst();
     SimulatedNode stopped = voters.get(1);
-    voters.getLast().killProcess();
+    cluster.separateNodes(List.of(voters.getLast()));
     assertThat(stopped.stopCleanly()).isTrue();
+    cluster.getLinks().unblockAll();
     cluster.separateNodes(List.of(witness));
-    voters.subList(1, 3).forEach(SimulatedNode::startProcess);
+    stopped.startProcess();
 
     checkNoLeaderIsElected();
 
@@ -235,7 +260,33 @@ final class VoterMarkSimulationTest {
                     .anyMatch(node -> node.getCore().getConsensus().getStatus().isLeader()),
             TIMEOUT);
 
-    KnownIssue.expectFailure(() -> assertThat(hasLeader).isFalse());
+    assertThat(hasLeader).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void pausedSurvivorsOfARecoveryCommitAgainAfterTheFormerVotersRestart(int voterCount) {
+    List<SimulatedNode> voters = startVoters(voterCount, /* clientCount= */ 0);
+    List<SimulatedNode> formerVoters = voters.subList(0, voterCount / 2 + 1);
+    List<SimulatedNode> survivors = voters.subList(voterCount / 2 + 1, voterCount);
+    recoverWithout(formerVoters, survivors.getLast());
+    commitBarriers(survivors.getLast());
+    survivors.forEach(survivor -> survivor.getProcess().setPaused(true));
+
+    formerVoters.forEach(SimulatedNode::startProcess);
+
+    checkNoLeaderIsElected();
+    survivors.forEach(survivor -> survivor.getProcess().setPaused(false));
+    simulation.runFor(TIMEOUT);
+    survivors.forEach(survivor -> waitUntilServing(survivor, TIMEOUT));
+    commitBarriers(survivors.getLast());
+  }
+
+  @Test
+  @WithDefect(Defect.MARK_WITHOUT_OPEN_GATE)
+  void formerVotersElectALeaderIfClosedGatesSufficeToAcceptAMark() {
+    assertThatThrownBy(this::formerVotersElectNoLeaderWhileTheSurvivorOfARecoveryIsPaused)
+        .hasMessageContaining("to be false but was true");
   }
 
   @ParameterizedTest
@@ -281,14 +332,17 @@ final class VoterMarkSimulationTest {
     List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 0);
     SimulatedNode restored = voters.get(1);
     restored.saveImage();
-    voters.getLast().killProcess();
+    // The lagging voter keeps its open gate, so only the old log keeps the mark from counting.
+    cluster.separateNodes(List.of(voters.getLast()));
     commitBarriers(voters.getFirst());
-    voters.forEach(SimulatedNode::killProcess);
+    voters.subList(0, 2).forEach(SimulatedNode::killProcess);
+    simulation.runFor(TIMEOUT);
+    cluster.getLinks().unblockAll();
     restored.restoreImage(/* isWholeMachine= */ false);
     if (isRebooted) {
       restored.rebootMachine();
     }
-    voters.subList(1, 3).forEach(SimulatedNode::startProcess);
+    restored.startProcess();
     return voters;
   }
 
@@ -313,13 +367,14 @@ final class VoterMarkSimulationTest {
     List<SimulatedNode> voters = startVoters(5, /* clientCount= */ 0);
     SimulatedNode voter = voters.getLast();
     voter.saveImage();
-    voters.subList(0, 4).forEach(SimulatedNode::killProcess);
+    voters.subList(0, 3).forEach(SimulatedNode::killProcess);
     assertThat(requestVote(voter, voters.get(0))).isTrue();
     voter.killProcess();
     voter.restoreImage(/* isWholeMachine= */ false);
-    // Without their marks, these two answer the voter and stand in no election.
-    voters.subList(2, 4).forEach(VoterMarkSimulationTest::cutPower);
-    voters.subList(2, 5).forEach(SimulatedNode::startProcess);
+    // Without its mark this node accepts the voter's, but grants no vote, so no election begins.
+    cutPower(voters.get(2));
+    voters.get(2).startProcess();
+    voter.startProcess();
     simulation.runFor(SETTLING_TIME);
     assertThat(voter.describeState()).contains("no leader");
     return requestVote(voter, voters.get(1));

@@ -298,7 +298,13 @@ public final class ConsensusProtocol {
     public record Claim(long token, long claimantId) {}
   }
 
-  public record MarkResponse(boolean isAccepted) {}
+  /**
+   * The answer to a {@link MarkRequest}.
+   *
+   * @param hasGateOpened whether the responder's process has opened its recovery gate, and its term
+   *     is in the history of the mark
+   */
+  public record MarkResponse(boolean isAccepted, boolean hasGateOpened) {}
 
   /** Asks a voter with the same term and voters to witness a {@link VoterMark.Stop}. */
   public record DepositRequest(

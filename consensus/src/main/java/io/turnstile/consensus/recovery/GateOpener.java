@@ -213,7 +213,7 @@ public final class GateOpener {
       waitReason =
           deficiency.get()
               + (result.findDeficiencyAfterConfirmation(_ -> true).isEmpty()
-                  ? "; restart the missing voters, or run `turnstile node confirm-disks` if no running voter's disk has been restored or damaged, or else `turnstile recover`"
+                  ? "; restart the missing voters, or run `turnstile node confirm-disks` if no running voter's disk has been restored or damaged and no missing node has continued by a forced recovery, or else `turnstile recover`"
                   : "; restart the missing voters, or run `turnstile recover` if they are lost");
       return false;
     }

@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
  * <p>An exact mark covers every run on this machine, so a majority only has to know of no later
  * start elsewhere, and of no forced recovery. The copy that a clean stop leaves in the data
  * directory also needs the claim of its token from every witness.
+ *
+ * <p>A stopped voter cannot know of a forced recovery, so one accepting voter must have opened its
+ * own gate. Each chain of such acceptances begins at a poll, a fence or the bootstrap, and has no
+ * instant without a running voter. Voters that were all stopped at once therefore need a poll.
  */
 public final class MarkVerifier {
   private static final Logger logger = LoggerFactory.getLogger(MarkVerifier.class);
@@ -45,6 +49,9 @@ public final class MarkVerifier {
   private final List<Integer> witnessNodeIds;
   private final Set<Integer> acceptingNodeIds = new HashSet<>();
   private final Set<Integer> pendingNodeIds = new HashSet<>();
+
+  /** The subset of {@link #acceptingNodeIds} with {@link MarkResponse#hasGateOpened}. */
+  private final Set<Integer> openGateNodeIds = new HashSet<>();
 
   /** Whether a peer has rejected the mark, or the gate has opened, which outdates the mark. */
   private boolean isFinished;
@@ -69,17 +76,23 @@ public final class MarkVerifier {
   public static MarkResponse handleRequest(
       RaftNode node, Optional<Membership> view, MarkRequest request) {
     if (view.filter(known -> hasLaterRun(known, request)).isPresent()) {
-      return new MarkResponse(false);
+      return new MarkResponse(/* isAccepted= */ false, /* hasGateOpened= */ false);
     }
+    // A forced recovery opens the survivor's gate and raises its term before it changes the view.
+    boolean hasGateOpened =
+        node.hasGateOpened()
+            && Terms.getRecoveryCount(node.getTerm())
+                == Terms.getRecoveryCount(request.lastKnownEntry().term());
     if (request.claim().isEmpty()) {
       node.getStopTokens().revokeToken(request.nodeId());
-      return new MarkResponse(true);
+      return new MarkResponse(/* isAccepted= */ true, hasGateOpened);
     }
     var _ = node.checkLog();
     MarkRequest.Claim claim = request.claim().get();
     return new MarkResponse(
         node.getStopTokens()
-            .claimToken(request.nodeId(), claim.token(), node.getTerm(), claim.claimantId()));
+            .claimToken(request.nodeId(), claim.token(), node.getTerm(), claim.claimantId()),
+        hasGateOpened);
   }
 
   public void onTick() {
@@ -93,6 +106,7 @@ public final class MarkVerifier {
       return;
     }
     if (hasRequiredAnswers(log.voters())
+        && hasOpenGateAcceptance(log.voters())
         && (pendingNodeIds.isEmpty() || node.hasElapsed(firstRequestTick, REJECTION_TIMEOUT))) {
       node.getGate().openAtPolledEntry(mark.floor());
       logger.info("Recovery gate opened by mark={} with isExact={}", mark, isExact);
@@ -113,7 +127,19 @@ public final class MarkVerifier {
         .or(
             () ->
                 Optional.of("a peer cannot exclude that this node has run since its voter mark")
-                    .filter(_ -> isFinished));
+                    .filter(_ -> isFinished))
+        .or(
+            () ->
+                Optional.of("no voter with an open gate has accepted this node's voter mark")
+                    .filter(_ -> lacksOnlyOpenGate(node.checkLog().voters())));
+  }
+
+  private boolean lacksOnlyOpenGate(List<Voter> voters) {
+    return hasRequiredAnswers(voters) && !hasOpenGateAcceptance(voters);
+  }
+
+  private boolean hasOpenGateAcceptance(List<Voter> voters) {
+    return Quorums.getNodeIds(voters).stream().anyMatch(openGateNodeIds::contains);
   }
 
   private static boolean hasLaterRun(Membership view, MarkRequest request) {
@@ -150,7 +176,11 @@ public final class MarkVerifier {
         .ifPresent(
             view -> view.members().forEach(peer -> peers.put(peer.nodeId(), Voter.of(peer))));
     for (Voter peer : peers.values()) {
-      if (!acceptingNodeIds.contains(peer.nodeId()) && pendingNodeIds.add(peer.nodeId())) {
+      // A voter that has accepted behind a closed gate can have opened it since.
+      boolean isAnswerNeeded =
+          !acceptingNodeIds.contains(peer.nodeId())
+              || (Quorums.contains(voters, peer.nodeId()) && !hasOpenGateAcceptance(voters));
+      if (isAnswerNeeded && pendingNodeIds.add(peer.nodeId())) {
         sendRequest(peer);
       }
     }
@@ -172,6 +202,9 @@ public final class MarkVerifier {
               pendingNodeIds.remove(peerNodeId);
               if (response.isAccepted()) {
                 acceptingNodeIds.add(peerNodeId);
+                if (response.hasGateOpened()) {
+                  openGateNodeIds.add(peerNodeId);
+                }
               } else if (!isFinished) {
                 isFinished = true;
                 logger.info("nodeId={} cannot exclude a run after mark={}", peerNodeId, mark);

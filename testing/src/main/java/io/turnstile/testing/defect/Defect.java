@@ -85,6 +85,8 @@ public enum Defect {
   MARK_WITHOUT_ENTRY,
   /** A restarted voter takes its vote from its disk alone. */
   MARK_WITHOUT_VOTE,
+  /** Voters behind closed gates suffice to accept each other's marks. */
+  MARK_WITHOUT_OPEN_GATE,
   /** A witness accepts every claim of a clean stop's token. */
   REUSABLE_STOP_TOKEN,
   /** A poll counts every responder as current, so that any majority opens a gate. */
@@ -191,6 +193,8 @@ public enum Defect {
       case READ_INDEX_WITHOUT_EARLY_REPLIES ->
           List.of(replace("QuorumReads", "report.earlyPosition() > report.position()", "false"));
       case MARK_WITHOUT_ENTRY -> List.of(replace("MarkVerifier", "|| !mark.isReachedBy(log)", ""));
+      case MARK_WITHOUT_OPEN_GATE ->
+          List.of(replace("MarkVerifier", "&& hasOpenGateAcceptance(log.voters())", ""));
       case MARK_WITHOUT_VOTE ->
           List.of(
               replace(
