@@ -1,5 +1,6 @@
 package io.turnstile.server;
 
+import io.turnstile.runtime.SystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,10 +32,10 @@ final class HardwareIds {
   private static List<String> listDeviceAddresses(Path sysfs) {
     try (Stream<Path> interfaces = Files.list(sysfs.resolve("class/net"))) {
       return interfaces
-          .filter(path -> Files.exists(path.resolve("device")))
           .filter(
               path ->
                   readText(path.resolve("addr_assign_type")).equals(Optional.of(PERMANENT_ADDRESS)))
+          .filter(path -> new SystemDisk().exists(path.resolve("device")))
           .flatMap(path -> readText(path.resolve("address")).stream())
           .toList();
     } catch (IOException absentDirectory) {
