@@ -77,6 +77,27 @@ final class PurgedMajorityTest {
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
   }
 
+  /** The restarted leader knows fewer commits than the only source of shards has applied. */
+  @Test
+  void laggingVoterKeepsShardsThatAreAheadOfTheLeadersCommitPoint() {
+    List<SimulatedNode> nodes = startWithLaggingLastVoter();
+    cluster.addNonVoters(1, 0);
+    SimulatedNode replica = nodes.getLast();
+    simulation.runUntil(replica::isServing, TIMEOUT);
+    LogPosition position = cluster.getModel().getCommittedPosition().plus(20);
+    simulation.runUntil(
+        () -> replica.getCore().getStore().getAppliedPosition().isAfter(position), TIMEOUT);
+    nodes.subList(0, 3).forEach(SimulatedNode::killProcess);
+    // The leader cannot learn the last commits from the replica's tail.
+    replica.getProcess().hangThread("tail");
+    nodes.getFirst().startProcess();
+    nodes.get(2).startProcess();
+
+    waitForCommitAfter(cluster.getModel().getCommittedPosition());
+
+    assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
+  }
+
   @Test
   void laggingVotersKeepTheirShardsWhileTheLeaderLacksOne() {
     List<SimulatedNode> nodes = startWithLaggingLastVoter();

@@ -5,7 +5,6 @@ import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.StepRunner;
 import io.turnstile.join.copy.PeerShards;
 import io.turnstile.join.copy.ShardTransfers;
-import io.turnstile.log.ChangeLog;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -239,9 +238,7 @@ public final class GenerationReplacer {
   }
 
   private Optional<Cursor> findSuccessorEnd() {
-    return Optional.ofNullable(builder)
-        .flatMap(current -> current.getSuccessor().changeLog().getBounds())
-        .map(ChangeLog.Bounds::end);
+    return Optional.ofNullable(builder).flatMap(SuccessorBuilder::findLatestCursor);
   }
 
   private CompletableFuture<SuccessorBuilder> openBuilder() {

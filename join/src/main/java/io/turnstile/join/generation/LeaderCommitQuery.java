@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * commit, so a leader that cannot commit without the asking voter has one too.
  */
 final class LeaderCommitQuery {
-  /** {@code committedCursor} is the end of the asking node's successor log, if it has one. */
+  /** {@code committedCursor} is the latest cursor of the asking node's successor log and shards. */
   private record Request(Optional<Cursor> committedCursor) {}
 
   private static final RpcMethod<Request, CommitPoint> GET_COMMIT_POINT =

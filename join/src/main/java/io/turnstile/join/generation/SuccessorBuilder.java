@@ -6,6 +6,7 @@ import io.turnstile.join.StepRunner;
 import io.turnstile.join.copy.PeerShards;
 import io.turnstile.join.copy.ShardTransfers;
 import io.turnstile.join.copy.SnapshotCopier;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.ConsensusLog;
@@ -18,13 +19,16 @@ import io.turnstile.runtime.Futures;
 import io.turnstile.storage.GenerationFiles;
 import io.turnstile.storage.Store;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Fills the successor generation, without any commit, and without changing the live one. Confined
@@ -97,6 +101,14 @@ final class SuccessorBuilder {
 
   Generation getSuccessor() {
     return successor;
+  }
+
+  /** Returns the latest commit that the successor has. A copied shard can be ahead of its log. */
+  Optional<Cursor> findLatestCursor() {
+    return Stream.concat(
+            log.getBounds().map(ChangeLog.Bounds::end).stream(),
+            isStoreOpen ? store.listUnconfirmedCursors().stream() : Stream.empty())
+        .max(Comparator.comparing(Cursor::position));
   }
 
   /** Runs all steps. Also follows a completed build that could not be installed. */
