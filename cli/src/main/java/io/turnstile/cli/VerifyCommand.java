@@ -54,7 +54,10 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Give all nodes this node's values of the refused keys that no log decides.")
   private @Nullable Integer keptNodeId;
 
-  @Option(names = "--skip-indexes", description = "Do not compare indexes with their tables.")
+  @Option(
+      names = "--skip-indexes",
+      fallbackValue = "true",
+      description = "Do not compare indexes with their tables.")
   private boolean skipsIndexes;
 
   @Override
