@@ -479,6 +479,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A large transaction's `COMMIT` never ended](bug-heartbeat-starves-staged-commit.md)
 - [Repeated loads kept a commit with slow reads from ending](bug-loads-starve-slow-commit.md)
 - [A load on a slow disk never ended, and kept its table lock](bug-heartbeats-starve-slow-load.md)
+- [Purged voters copied their shards forever beside a restarted leader](bug-successor-ahead-of-leader.md)
+- [Open: replicas keep a slow source of their tail](bug-replica-stays-on-slow-tail-source.md)
 - [Two development builds in one cluster lost a write](bug-mixed-builds-lose-write.md)
 - [The floor of `SerializabilityTest` failed after a change to staging](serializability-test-floor.md)
 - [After an outage, other nodes deleted a live origin's stages](bug-stages-taken-over-after-outage.md)
