@@ -123,6 +123,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The mix `shop`, and one command for separate machines](shop-benchmark.md)
 - [A `shop` whose work does not grow](stationary-shop.md)
 - [Latency across a window's end, and time to capacity](time-to-capacity.md)
+- [Measuring overload and a login storm](overload-benchmark.md)
 - [Independent check of the promises](independent-check.md)
 - [Independent check of 0.3.0](independent-check-0.3.0.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)
