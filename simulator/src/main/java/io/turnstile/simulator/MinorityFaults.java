@@ -112,6 +112,17 @@ final class MinorityFaults {
     }
   }
 
+  /** Runs a combination that few seeds draw, in a cluster whose nodes all vote. */
+  void runCleanRebootBesideDeadVoter() {
+    cluster.markEstablishedNodeFaulted();
+    faults.put(simulation.drawElement(cluster.getNodes()), Fault.KILL);
+    faults.forEach(this::injectFault);
+    simulation.runFor(simulation.drawDuration(10, 20_000));
+    disruptNodes(Disruption.CLEAN_REBOOT_OF_ONE, listHealthyNodes());
+    simulation.runFor(Duration.ofSeconds(1));
+    checkProgress(Disruption.CLEAN_REBOOT_OF_ONE);
+  }
+
   /** The leader dies once a follower has the change that removes a dead voter from four. */
   private void killLeaderDuringReplacement(List<SimulatedNode> voters) {
     SimulatedNode first = simulation.drawElement(voters);

@@ -74,6 +74,17 @@ final class SeedRunner {
     return new SeedRunner(new Simulation(seed), scenario).joinNodes(joinerCount, secondWaveDelay);
   }
 
+  /** Requires progress without an operator among three voters. Returns counts. */
+  static Map<String, Long> runCleanRebootBesideDeadVoter(long seed) {
+    var simulation = new Simulation(seed);
+    var runner = new SeedRunner(simulation, Scenario.draw(simulation));
+    runner.startCluster(3, 1, Duration.ZERO);
+    runner.waitForPromotions();
+    simulation.runFor(simulation.drawDuration(1000, 3000));
+    new MinorityFaults(runner.cluster, runner.operator).runCleanRebootBesideDeadVoter();
+    return simulation.getCounts();
+  }
+
   private void runMinorityFaultPhase() {
     startCluster(simulation.drawElement(List.of(3, 4, 5, 5, 5, 6, 7)), 1, Duration.ZERO);
     waitForPromotions();

@@ -26,7 +26,6 @@ class SimulatorTest {
             "forcedRecoveries",
             "diskConfirmations",
             "witnessedStops",
-            "rebootsBesideDeadNodes",
             "discardedSuffixes",
             "removedNodes",
             "finalizations",
@@ -82,6 +81,14 @@ class SimulatorTest {
             "acknowledgmentsBeforeCommit",
             "chainHandoffs")) {
       assertThat(report.counts().get(name)).as(name).isPositive();
+    }
+  }
+
+  @Test
+  void progressesAfterACleanRebootBesideADeadVoter() {
+    for (long seed = 0; seed < 5; seed++) {
+      assertThat(SeedRunner.runCleanRebootBesideDeadVoter(seed))
+          .containsKey("rebootsBesideDeadNodes");
     }
   }
 
