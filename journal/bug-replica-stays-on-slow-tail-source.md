@@ -1,6 +1,6 @@
 # Open: replicas keep a slow source of their tail
 
-`bin/simulate 46761 1` at `9a585079` fails `progress`. It is one of 17,000 seeds. The seed passes at later commits, none of which addresses it.
+`bin/simulate 46761 1` at `9a585079` fails `progress`. It is one of 20,000 seeds. The seed passes at later commits, none of which addresses it.
 
 **Trace.** Node 1 has a slow disk, and all nodes restart. Two replicas start successor generations whose logs begin at position 16, far behind their own position 290, and take that tail from node 1.
 They then keep their old generations, "because they can catch up", and subscribe to node 1 again and again. After a minute they have reached about 560 of 2,215.

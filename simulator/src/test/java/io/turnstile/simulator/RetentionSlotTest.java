@@ -141,7 +141,10 @@ final class RetentionSlotTest {
     SimulatedNode source = cluster.findLeader().orElseThrow();
     SimulatedNode lagging = findFollower();
     String voterSlotName = "voter-" + lagging.getHeldNodeId();
-    stopNode(lagging);
+    long joinBytes = lagging.getStatus().orElseThrow().snapshotBytesReceived();
+    // Paused instead of stopped, because its open gate must accept the restarted voter's mark.
+    lagging.markFaulted();
+    lagging.getProcess().setPaused(true);
     waitUntil(() -> findSlot(source, voterSlotName).isPresent());
     if (!hasArchive) {
       var _ = changeSlot(new SlotChange.Drop(NAME, OWNER_EPOCH));
@@ -150,20 +153,22 @@ final class RetentionSlotTest {
     Path damagedSegment =
         Collections.max(source.getDisk().listDirectory(logDirectory, "\\d+\\.log"));
     simulation.runFor(Duration.ofSeconds(90));
-    stopNode(findFollower());
-    stopNode(source);
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(lagging))
+        .forEach(RetentionSlotTest::stopNode);
     source.getDisk().corruptByte(damagedSegment, 200, 1);
 
     source.startProcess();
-    lagging.startProcess();
+    lagging.getProcess().setPaused(false);
     if (hasArchive) {
-      assertThat(simulation.pollUntil(lagging::isServing, PURGE_DELAY)).isFalse();
+      assertThat(simulation.pollUntil(source::isServing, PURGE_DELAY)).isFalse();
+      assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isEqualTo(joinBytes);
       var _ = registerBackupHandlers(source);
       requestDropWithoutMajority(source);
     }
 
     waitUntil(() -> source.isServing() && lagging.isServing());
-    assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isPositive();
+    assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isGreaterThan(joinBytes);
     lagging.checkContents();
   }
 
