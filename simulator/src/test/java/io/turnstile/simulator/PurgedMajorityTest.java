@@ -92,6 +92,9 @@ final class PurgedMajorityTest {
     replica.getProcess().hangThread("tail");
     nodes.getFirst().startProcess();
     nodes.get(2).startProcess();
+    // All voters were stopped at once, so no open gate can accept their marks.
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.await(nodes.getFirst().runCommand(core -> core.getConsensus().confirmDisks()));
 
     waitForCommitAfter(cluster.getModel().getCommittedPosition());
 
