@@ -67,6 +67,9 @@ final class ArchiveTest {
         node,
         "CREATE TABLE payments (id bigint PRIMARY KEY, token uuid UNIQUE DEFAULT gen_random_uuid())");
     startArchiver();
+    waitUntil(
+        "the archiver has its slot",
+        () -> testCluster.runClientCommand("log", "slots").output().contains("archive-"));
     List<Thread> writers = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
       LocalNode origin = cluster.getNode(index % 3);
