@@ -33,39 +33,84 @@ final class DeadConnectionDetector {
       List.of(Path.of("/proc/self/net/tcp"), Path.of("/proc/self/net/tcp6"));
   private static final int LOCAL_ADDRESS_COLUMN = 1;
   private static final int REMOTE_ADDRESS_COLUMN = 2;
+  private static final int QUEUE_SIZES_COLUMN = 4;
   private static final int RETRANSMISSION_COUNT_COLUMN = 6;
   private static final int PROBE_COUNT_COLUMN = 8;
 
-  private final String portSuffix;
+  /** A client's address, and how many reads and writes have transferred bytes. */
+  record Traffic(InetSocketAddress address, long readCount, long writeCount) {}
 
-  /** For how many consecutive samples each client has had unacknowledged segments. */
-  private Map<InetSocketAddress, Integer> silentSampleCounts = Map.of();
+  /**
+   * @param acknowledgedWriteCount the writes before the last sample with an empty send queue
+   * @param silentSampleCount for how many consecutive samples it has had unacknowledged segments
+   */
+  private record History(long readCount, long acknowledgedWriteCount, int silentSampleCount) {}
+
+  private static final History NO_HISTORY = new History(-1, 0, 0);
+
+  private final String portSuffix;
+  private final List<Path> socketTables;
+  private Map<InetSocketAddress, History> histories = Map.of();
 
   DeadConnectionDetector(int listenPort) {
-    portSuffix = ":%04X".formatted(listenPort);
+    this(listenPort, SOCKET_TABLES);
   }
 
-  /** Called once in each {@link #SAMPLE_INTERVAL}. Finds nothing on another system. */
-  void sampleSockets() {
-    Map<InetSocketAddress, Integer> counts = new HashMap<>();
-    for (Path table : SOCKET_TABLES) {
+  DeadConnectionDetector(int listenPort, List<Path> socketTables) {
+    portSuffix = ":%04X".formatted(listenPort);
+    this.socketTables = socketTables;
+  }
+
+  /**
+   * Called once in each {@link #SAMPLE_INTERVAL}. Reading the tables takes tens of milliseconds, so
+   * it requires a client that has sent nothing for an interval and may have pending output.
+   */
+  void sampleSockets(List<Traffic> clients) {
+    Map<InetSocketAddress, String[]> rows =
+        clients.stream().anyMatch(this::isSuspect) ? readPendingSockets() : Map.of();
+    Map<InetSocketAddress, History> updated = new HashMap<>();
+    for (Traffic client : clients) {
+      History history = histories.getOrDefault(client.address(), NO_HISTORY);
+      String[] columns = rows.get(client.address());
+      boolean isAcknowledged = columns == null && isSuspect(client);
+      updated.put(
+          client.address(),
+          new History(
+              client.readCount(),
+              isAcknowledged ? client.writeCount() : history.acknowledgedWriteCount(),
+              columns != null && isUnacknowledged(columns) ? history.silentSampleCount() + 1 : 0));
+    }
+    histories = updated;
+  }
+
+  /** The first interval of a silence can pass without a sample. */
+  boolean isDead(InetSocketAddress client) {
+    return histories.getOrDefault(client, NO_HISTORY).silentSampleCount() + 1
+        >= SILENCE_TIMEOUT.dividedBy(SAMPLE_INTERVAL);
+  }
+
+  private boolean isSuspect(Traffic client) {
+    History history = histories.getOrDefault(client.address(), NO_HISTORY);
+    return client.readCount() == history.readCount()
+        && client.writeCount() != history.acknowledgedWriteCount();
+  }
+
+  /** Returns the rows of the clients whose send queue is not empty; none on another system. */
+  private Map<InetSocketAddress, String[]> readPendingSockets() {
+    Map<InetSocketAddress, String[]> rows = new HashMap<>();
+    for (Path table : socketTables) {
       try (Stream<String> lines = Files.lines(table)) {
         lines
             .filter(line -> line.contains(portSuffix))
             .map(line -> line.strip().split(" +", PROBE_COUNT_COLUMN + 2))
             .filter(columns -> columns[LOCAL_ADDRESS_COLUMN].endsWith(portSuffix))
-            .filter(DeadConnectionDetector::isUnacknowledged)
-            .map(columns -> parseAddress(columns[REMOTE_ADDRESS_COLUMN]))
-            .forEach(client -> counts.put(client, silentSampleCounts.getOrDefault(client, 0) + 1));
+            .filter(columns -> !columns[QUEUE_SIZES_COLUMN].startsWith("00000000:"))
+            .forEach(columns -> rows.put(parseAddress(columns[REMOTE_ADDRESS_COLUMN]), columns));
       } catch (IOException | UncheckedIOException e) {
         LOGGER.debug("Cannot read path={}", table, e);
       }
     }
-    silentSampleCounts = counts;
-  }
-
-  boolean isDead(InetSocketAddress client) {
-    return silentSampleCounts.getOrDefault(client, 0) >= SILENCE_TIMEOUT.dividedBy(SAMPLE_INTERVAL);
+    return rows;
   }
 
   /** Probes of a full receive window are up to two minutes apart, and one can be in transit. */
