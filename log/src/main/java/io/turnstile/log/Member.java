@@ -101,6 +101,10 @@ public record Member(
     return descriptor.peerAddress();
   }
 
+  public String getZone() {
+    return descriptor.zone();
+  }
+
   public Member withDescriptor(NodeDescriptor value) {
     return new Member(
         nodeId,

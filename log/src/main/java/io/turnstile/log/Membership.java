@@ -37,6 +37,11 @@ public record Membership(
   private static final Comparator<Membership> AGE_ORDER =
       Comparator.comparingLong(Membership::term).thenComparing(Membership::position);
 
+  /** Sorts {@code members}, on which {@link #findMember} relies. */
+  public Membership {
+    members = members.stream().sorted(Comparator.comparingInt(Member::nodeId)).toList();
+  }
+
   /** Creates the view of a log without earlier terms, at the first cluster version. */
   public Membership(
       UUID clusterId,
@@ -88,7 +93,20 @@ public record Membership(
   }
 
   public Optional<Member> findMember(int nodeId) {
-    return members.stream().filter(member -> member.nodeId() == nodeId).findFirst();
+    int lowIndex = 0;
+    int highIndex = members.size() - 1;
+    while (lowIndex <= highIndex) {
+      int index = (lowIndex + highIndex) >>> 1;
+      Member member = members.get(index);
+      if (member.nodeId() == nodeId) {
+        return Optional.of(member);
+      } else if (member.nodeId() < nodeId) {
+        lowIndex = index + 1;
+      } else {
+        highIndex = index - 1;
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns whether {@code nodeId} was assigned and is no longer a member. */

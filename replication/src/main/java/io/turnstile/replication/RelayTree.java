@@ -4,6 +4,7 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Chooses a node's upstream candidates from the membership view alone. See journal/relay-tree.md.
@@ -21,6 +24,9 @@ import java.util.function.Predicate;
  * nodes. Each level is three times as wide as the one above. A node takes the next parent on a hash
  * ring that has fewer than four children, so one change of membership moves few subscriptions.
  * Nodes that are down or leaving are left out.
+ *
+ * <p>Each zone has its own subtree, below its own roots. In a zone without one, only the oldest
+ * node, the zone's <em>head</em>, subscribes to another zone.
  */
 final class RelayTree {
   static final int MAX_CHILD_COUNT = 4;
@@ -40,11 +46,13 @@ final class RelayTree {
 
   private final Membership membership;
   private final int nodeId;
+  private final String zone;
   private final Set<Member> preferred = new LinkedHashSet<>();
 
   private RelayTree(Membership membership, int nodeId) {
     this.membership = membership;
     this.nodeId = nodeId;
+    zone = membership.findMember(nodeId).map(Member::getZone).orElse("");
   }
 
   /** A node that is not in the view counts as the newest joiner. */
@@ -58,7 +66,9 @@ final class RelayTree {
     List<Member> voters =
         selectMembers(
             member -> member.isVoter() && !member.isDisplaced(),
-            Comparator.comparingInt(this::getVoterRank).thenComparingLong(this::hashPair));
+            Comparator.comparingInt(this::getVoterRank)
+                .thenComparing(voter -> !isLocal(voter))
+                .thenComparingLong(this::hashPair));
     List<Member> roots =
         voters.stream()
             .filter(voter -> getVoterRank(voter) == getVoterRank(voters.getFirst()))
@@ -72,16 +82,9 @@ final class RelayTree {
           selectMembers(
               member -> isInTree(member) && !hasData(member),
               Comparator.comparing(Member::incarnation));
-      // The newest serving nodes are leaves, so they have upload capacity to spare.
-      List<Member> feeders =
-          serving.isEmpty()
-              ? roots
-              : serving.subList(
-                  Math.max(0, serving.size() - FIRST_JOINER_LEVEL_WIDTH), serving.size());
-      addAncestors(feeders, FIRST_JOINER_LEVEL_WIDTH, 1, joiners);
-      addAlternatives(serving);
+      addJoinerAncestors(roots, serving, joiners);
     } else if (!self.orElseThrow().isVoter()) {
-      addAncestors(roots, LEVEL_GROWTH * Math.max(1, roots.size()), MAX_CHILD_COUNT, serving);
+      addServingAncestors(roots, serving);
     }
     voters.stream().filter(voter -> voter.nodeId() != nodeId).forEach(preferred::add);
     List<Member> others =
@@ -92,6 +95,57 @@ final class RelayTree {
                 member -> preferred.stream().noneMatch(other -> other.nodeId() == member.nodeId()))
             .toList();
     return new Candidates(List.copyOf(preferred), others);
+  }
+
+  private void addServingAncestors(List<Member> roots, List<Member> serving) {
+    List<Member> localRoots = selectLocal(roots);
+    if (localRoots.isEmpty()) {
+      addAncestorsThroughHead(roots, listHeads(serving, roots), selectLocal(serving));
+    } else {
+      addAncestors(localRoots, selectLocal(serving));
+    }
+  }
+
+  private void addJoinerAncestors(List<Member> roots, List<Member> serving, List<Member> joiners) {
+    List<Member> localFeeders = selectFeeders(selectLocal(roots), selectLocal(serving));
+    if (localFeeders.isEmpty()) {
+      addAncestorsThroughHead(
+          selectFeeders(roots, serving),
+          listHeads(joiners, Stream.concat(roots.stream(), serving.stream()).toList()),
+          selectLocal(joiners));
+      addAlternatives(serving);
+    } else {
+      addAncestors(localFeeders, FIRST_JOINER_LEVEL_WIDTH, 1, selectLocal(joiners));
+      addAlternatives(selectLocal(serving));
+    }
+  }
+
+  /** The newest serving nodes are leaves, so they have upload capacity to spare. */
+  private static List<Member> selectFeeders(List<Member> roots, List<Member> serving) {
+    return serving.isEmpty()
+        ? roots
+        : serving.subList(Math.max(0, serving.size() - FIRST_JOINER_LEVEL_WIDTH), serving.size());
+  }
+
+  /** Returns the first of {@code nodes} in each zone that has none of {@code feeders}. */
+  private static List<Member> listHeads(List<Member> nodes, List<Member> feeders) {
+    Set<String> fedZones =
+        feeders.stream().map(Member::getZone).collect(Collectors.toCollection(HashSet::new));
+    return nodes.stream().filter(member -> fedZones.add(member.getZone())).toList();
+  }
+
+  /** The heads form a tree too, so that many small zones do not overload {@code top}. */
+  private void addAncestorsThroughHead(
+      List<Member> top, List<Member> heads, List<Member> localNodes) {
+    if (localNodes.isEmpty() || localNodes.getFirst().nodeId() == nodeId) {
+      addAncestors(top, heads);
+    } else {
+      addAncestors(localNodes.subList(0, 1), localNodes.subList(1, localNodes.size()));
+    }
+  }
+
+  private void addAncestors(List<Member> top, List<Member> nodes) {
+    addAncestors(top, LEVEL_GROWTH * Math.max(1, top.size()), MAX_CHILD_COUNT, nodes);
   }
 
   /**
@@ -157,6 +211,14 @@ final class RelayTree {
   private boolean isInTree(Member member) {
     return !member.isVoter()
         && (member.nodeId() == nodeId || (member.isLive() && !member.isLeaving()));
+  }
+
+  private boolean isLocal(Member member) {
+    return member.getZone().equals(zone);
+  }
+
+  private List<Member> selectLocal(List<Member> members) {
+    return members.stream().filter(this::isLocal).toList();
   }
 
   private static boolean hasData(Member member) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,7 +103,8 @@ class RelayTreeTest {
   void prefersOnlyEarlierNodesAndNeverFeedsServingNodeFromJoiner() {
     var random = new SplittableRandom(1);
     for (int round = 0; round < 100; round++) {
-      List<Member> members =
+      int zoneCount = 1 + round % 4;
+      List<Member> unzonedMembers =
           IntStream.rangeClosed(1, 2 + random.nextInt(60))
               .mapToObj(
                   id ->
@@ -112,6 +114,7 @@ class RelayTreeTest {
                           random.nextBoolean(),
                           id == 1 || random.nextInt(15) == 0))
               .toList();
+      List<Member> members = assignZones(unzonedMembers, _ -> "zone" + random.nextInt(zoneCount));
       for (Member member : members.stream().filter(member -> !member.isVoter()).toList()) {
         assertThat(findPreferred(members, member.nodeId()))
             .isNotEmpty()
@@ -123,6 +126,63 @@ class RelayTreeTest {
                             : parent.isServing()));
       }
     }
+  }
+
+  @Test
+  void subscriptionsStayInAZoneThatHasAFollower() {
+    List<Member> members = assignZones(createMembers(60, 200), nodeId -> "zone" + nodeId % 3);
+    assertThat(countCrossingsByZone(members)).isEmpty();
+  }
+
+  @Test
+  void oneSubscriptionEntersAZoneWithoutAFollower() {
+    // The sequencer is the only voter of zone "a", "c" has replicas and joiners, "d" only joiners.
+    List<Member> members =
+        assignZones(
+            createMembers(60, 200),
+            nodeId ->
+                nodeId <= 5
+                    ? (nodeId == 1 ? "a" : "b")
+                    : List.of("a", "b", "c", "d").get(nodeId % (nodeId <= 60 ? 3 : 4)));
+    assertThat(countCrossingsByZone(members)).isEqualTo(Map.of("a", 1L, "c", 1L, "d", 1L));
+    assertThat(findParents(members)).doesNotContainValue(1);
+  }
+
+  @Test
+  void boundsFanOutWhenEveryNodeHasItsOwnZone() {
+    Map<Integer, Integer> parents =
+        findParents(assignZones(createMembers(100, 100), nodeId -> "zone" + nodeId));
+    assertThat(
+            parents.values().stream()
+                .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
+                .values())
+        .allMatch(childCount -> childCount <= RelayTree.MAX_CHILD_COUNT);
+    assertThat(parents).allSatisfy((child, parent) -> assertThat(parent).isLessThan(child));
+  }
+
+  private static List<Member> assignZones(List<Member> members, IntFunction<String> getZone) {
+    return members.stream()
+        .map(
+            member -> {
+              Address address = member.getPeerAddress();
+              return member.withDescriptor(
+                  new NodeDescriptor(
+                      member.descriptor().diskId(),
+                      address,
+                      address,
+                      address,
+                      getZone.apply(member.nodeId())));
+            })
+        .toList();
+  }
+
+  /** Counts the subscriptions to another zone, by the subscriber's zone. */
+  private static Map<String, Long> countCrossingsByZone(List<Member> members) {
+    IntFunction<String> getZone = nodeId -> members.get(nodeId - 1).getZone();
+    return findParents(members).entrySet().stream()
+        .filter(edge -> !getZone.apply(edge.getKey()).equals(getZone.apply(edge.getValue())))
+        .collect(
+            Collectors.groupingBy(edge -> getZone.apply(edge.getKey()), Collectors.counting()));
   }
 
   @Test
