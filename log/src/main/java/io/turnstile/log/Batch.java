@@ -35,13 +35,18 @@ public final class Batch {
         int valueStart,
         int valueLength);
 
+    /** Follows the mutations of a commit that has {@link RowChanges}. */
+    default void visitRowChanges(byte[] bytes, int start, int length) {}
+
     /** Receives each record that is not a {@link LogRecord.Commit}. */
     void visitControlRecord(LogRecord record);
   }
 
   record Version1Commit(LogKey logKey, List<Mutation> mutations) {}
 
-  public static final int FORMAT_VERSION = 2;
+  record Version2Commit(LogKey logKey, String userName, List<Mutation> mutations) {}
+
+  public static final int FORMAT_VERSION = 3;
   public static final int MAX_UNCOMPRESSED_BYTES = 128 << 20;
 
   /** Exceeds the header and the worst-case LZ4 expansion of {@link #MAX_UNCOMPRESSED_BYTES}. */
@@ -58,6 +63,8 @@ public final class Batch {
   static final Codec<LogRecord> RECORD_CODEC = Codec.derive(LogRecord.class);
   private static final Codec<Version1Commit> VERSION_1_COMMIT_CODEC =
       Codec.derive(Version1Commit.class);
+  private static final Codec<Version2Commit> VERSION_2_COMMIT_CODEC =
+      Codec.derive(Version2Commit.class);
   static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
   private final byte[] bytes;
@@ -125,6 +132,9 @@ public final class Batch {
       if (isVersion1() && skipCommitTag(reader, body)) {
         Version1Commit commit = VERSION_1_COMMIT_CODEC.read(reader);
         records.add(new LogRecord.Commit(commit.logKey(), commit.mutations()));
+      } else if (!canHaveRowChanges() && skipCommitTag(reader, body)) {
+        Version2Commit commit = VERSION_2_COMMIT_CODEC.read(reader);
+        records.add(new LogRecord.Commit(commit.logKey(), commit.userName(), commit.mutations()));
       } else {
         records.add(RECORD_CODEC.read(reader));
       }
@@ -153,6 +163,11 @@ public final class Batch {
         int valueStart = body.length - reader.getRemainingBytes();
         reader.skipBytes(valueLength);
         visitor.visitMutation(kind, body, keyStart, keyLength, valueStart, valueLength);
+      }
+      int changesLength = canHaveRowChanges() ? reader.readLength() : 0;
+      if (changesLength > 0) {
+        visitor.visitRowChanges(body, body.length - reader.getRemainingBytes(), changesLength);
+        reader.skipBytes(changesLength);
       }
     }
   }
@@ -203,6 +218,10 @@ public final class Batch {
    */
   public long getEpochMicros() {
     return epochMicros;
+  }
+
+  private boolean canHaveRowChanges() {
+    return bytes[0] >= 3;
   }
 
   private boolean isVersion1() {

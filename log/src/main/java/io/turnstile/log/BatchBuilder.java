@@ -32,12 +32,17 @@ public final class BatchBuilder {
 
   /** Adds a {@link LogRecord.Commit} whose mutations {@link Mutation#CODEC} has encoded. */
   public void addCommit(
-      LogKey logKey, String userName, int mutationCount, byte[] encodedMutations) {
+      LogKey logKey,
+      String userName,
+      int mutationCount,
+      byte[] encodedMutations,
+      byte[] rowChanges) {
     body.writeByte(COMMIT_TAG);
     LogKey.CODEC.write(logKey, body);
     body.writeString(userName);
     body.writeVarLong(mutationCount);
     body.writeRaw(encodedMutations, 0, encodedMutations.length);
+    body.writeBytes(rowChanges);
     recordCount++;
   }
 

@@ -8,8 +8,14 @@ public sealed interface LogRecord {
    * A transaction that passed the conflict check, as final row images and index entries.
    *
    * @param userName empty for an internal transaction, and in a batch of version 1
+   * @param rowChanges a block of {@link RowChanges}; empty unless it changes a published table
    */
-  record Commit(LogKey logKey, String userName, List<Mutation> mutations) implements LogRecord {
+  record Commit(LogKey logKey, String userName, List<Mutation> mutations, byte[] rowChanges)
+      implements LogRecord {
+    public Commit(LogKey logKey, String userName, List<Mutation> mutations) {
+      this(logKey, userName, mutations, RowChanges.NONE);
+    }
+
     public Commit(LogKey logKey, List<Mutation> mutations) {
       this(logKey, "", mutations);
     }

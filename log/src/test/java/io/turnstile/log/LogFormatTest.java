@@ -54,6 +54,8 @@ class LogFormatTest {
           + "0468747470f041047a6f6e65820101c801010328000430001f03300005506582010000b7119ee030eb3433";
   static final String BATCH_V2 =
       "0200000000000000000700000000000000010000000000000002000000000000012cfffffffffffffffc000000010000002100000000000004d2f012000006651728988000028201047a6fc3ab03000101020203010104000201050106009ccf636fd31e11";
+  static final String BATCH_V3 =
+      "0300000000000000000700000000000000010000000000000002000000000000012cfffffffffffffffc000000010000004100000000000004d2f215000006651728988000028201047a6fc3ab030001010202030101040002010501061f02ff0100a2fc010001090100010703100070fffa0201000108e1bf851438d0d00d";
   static final String MANIFEST_V1 =
       "000000010100000000000000010000000000000002000000000000012cfffffffffffffffc00000000000000"
           + "01000000000000000200000000000001310000000000000006e807d00f010000000000000001000000000000"
@@ -103,13 +105,31 @@ class LogFormatTest {
   }
 
   @Test
-  void writesAndReadsBatchOfVersion2() {
+  void writesAndReadsBatchOfVersion3() {
     var original = (LogRecord.Commit) RECORDS.getFirst();
-    var commit = new LogRecord.Commit(original.logKey(), "zoë", original.mutations());
+    var table = new RowChanges.Table(new byte[] {9});
+    var changes = new RowChanges.Builder(new RowChanges.ChunkHeader(-4, 1));
+    changes.addChange(new RowChanges.Change(table, new byte[] {7}));
+    changes.addStage(-6, 2);
+    changes.addChange(new RowChanges.Change(table, new byte[] {8}));
+    assertThat(HEX.formatHex(changes.toByteArray()))
+        .isEqualTo(
+            "02fffffffffffffffc01" + "000109" + "01000107" + "03fffffffffffffffa02" + "01000108");
+    var commit =
+        new LogRecord.Commit(original.logKey(), "zoë", original.mutations(), changes.toByteArray());
     var builder = new BatchBuilder();
     builder.addRecord(commit);
     assertThat(HEX.formatHex(builder.buildAndClear(7, CURSOR, 1234).getBytes()))
-        .isEqualTo(BATCH_V2);
+        .isEqualTo(BATCH_V3);
+    assertThat(Batch.parse(HEX.parseHex(BATCH_V3)).decodeRecords())
+        .usingRecursiveComparison()
+        .isEqualTo(List.of(commit));
+  }
+
+  @Test
+  void readsBatchOfVersion2() {
+    var original = (LogRecord.Commit) RECORDS.getFirst();
+    var commit = new LogRecord.Commit(original.logKey(), "zoë", original.mutations());
 
     Batch batch = Batch.parse(HEX.parseHex(BATCH_V2));
     assertThat(batch.getEpochMicros()).isEqualTo(1234);

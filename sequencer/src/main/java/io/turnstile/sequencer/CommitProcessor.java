@@ -317,7 +317,9 @@ final class CommitProcessor {
             submission.commit().transactionId(),
             session.getId().nodeId(),
             new LogPosition(session.getId().incarnation()));
-    long position = groupCommit.appendCommit(logKey, submission.commit().userName(), writes);
+    long position =
+        groupCommit.appendCommit(
+            logKey, submission.commit().userName(), writes, submission.commit().rowChanges());
     checker.addWrites(position, writes);
     TransactionState state = submission.findState();
     for (int i = 0; state != null && i < writes.size(); i++) {

@@ -97,9 +97,9 @@ final class GroupCommit {
   }
 
   /** Like {@link #append} for a commit, whose writes are copied and not encoded again. */
-  long appendCommit(LogKey logKey, String userName, EncodedWrites writes) {
-    openBatch.addCommit(logKey, userName, writes.size(), writes.getLogBytes());
-    return finishAppend(writes.getSizeBytes());
+  long appendCommit(LogKey logKey, String userName, EncodedWrites writes, byte[] rowChanges) {
+    openBatch.addCommit(logKey, userName, writes.size(), writes.getLogBytes(), rowChanges);
+    return finishAppend(writes.getSizeBytes() + rowChanges.length);
   }
 
   /** Makes {@code beforeProposal} run as soon as another batch may be proposed. */

@@ -20,7 +20,7 @@ record Submission(
   }
 
   long sizeBytes() {
-    return writes.getSizeBytes();
+    return writes.getSizeBytes() + commit.rowChanges().length;
   }
 
   /** Returns the size of its writes, reads and postponed locks, which a lock wait retains. */

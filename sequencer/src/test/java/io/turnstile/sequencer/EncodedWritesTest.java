@@ -11,6 +11,7 @@ import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sequencer.protocol.CommitProtocol.Request;
 import io.turnstile.sequencer.protocol.EncodedWrites;
@@ -41,7 +42,7 @@ final class EncodedWritesTest {
         List<Mutation> mutations = createMutations();
         records.add(new LogRecord.Commit(LOG_KEY, "zoë", mutations));
         EncodedWrites writes = decodeWrites(encodeRequest(mutations));
-        builder.addCommit(LOG_KEY, "zoë", writes.size(), writes.getLogBytes());
+        builder.addCommit(LOG_KEY, "zoë", writes.size(), writes.getLogBytes(), RowChanges.NONE);
         assertThat(writes).usingRecursiveFieldByFieldElementComparator().isEqualTo(mutations);
         for (int i = 0; i < mutations.size(); i++) {
           byte[] key = mutations.get(i).key();
@@ -72,7 +73,7 @@ final class EncodedWritesTest {
       if (operation instanceof Operation.Commit commit) {
         var writes = EncodedWrites.of(commit.mutations());
         var builder = new BatchBuilder();
-        builder.addCommit(LOG_KEY, "zoë", writes.size(), writes.getLogBytes());
+        builder.addCommit(LOG_KEY, "zoë", writes.size(), writes.getLogBytes(), RowChanges.NONE);
         builder.addRecord(new LogRecord.TermStart(2, 1));
         assertThat(builder.buildAndClear(2, CURSOR, 0).decodeRecords().getLast())
             .isEqualTo(new LogRecord.TermStart(2, 1));
@@ -115,7 +116,8 @@ final class EncodedWritesTest {
                 KeyHashes.NONE,
                 true,
                 Optional.of(new LockEpoch(3, 2, 1)),
-                StagedWrites.NONE)));
+                StagedWrites.NONE,
+                RowChanges.NONE)));
   }
 
   private static EncodedWrites decodeWrites(byte[] request) {

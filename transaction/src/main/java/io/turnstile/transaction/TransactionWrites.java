@@ -1,6 +1,7 @@
 package io.turnstile.transaction;
 
 import io.turnstile.log.KeyRange;
+import io.turnstile.log.RowChanges;
 import java.util.concurrent.CompletableFuture;
 
 /** A transaction's writes, which are buffered until its commit, and its savepoints. */
@@ -11,6 +12,12 @@ public interface TransactionWrites {
   void delete(byte[] key);
 
   void deleteRange(KeyRange range);
+
+  /**
+   * Logs {@code change} with the commit, after the earlier ones. A rollback discards it like a
+   * write.
+   */
+  void addRowChange(RowChanges.Change change);
 
   /**
    * Bounds memory during a large statement, and should follow every row written. If the writes

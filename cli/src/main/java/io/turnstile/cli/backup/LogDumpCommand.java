@@ -155,7 +155,7 @@ public final class LogDumpCommand implements Callable<Integer> {
     String type = record.getClass().getSimpleName();
     String time = batch.getEpochMicros() == 0 ? "" : TIME_FORMAT.format(LogArchive.getTime(batch));
     String logKey =
-        record instanceof LogRecord.Commit(LogKey key, var _, var _)
+        record instanceof LogRecord.Commit(LogKey key, var _, var _, _)
             ? key.hybridMicros() + "/" + key.nodeId() + "/" + key.incarnation()
             : "";
     if (format == OutputFormat.TABLE) {

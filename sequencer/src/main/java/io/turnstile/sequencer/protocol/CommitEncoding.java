@@ -41,6 +41,7 @@ final class CommitEncoding {
     if (!commit.stagedWrites().isEmpty()) {
       STAGED_WRITES_CODEC.write(commit.stagedWrites(), writer);
     }
+    writer.writeBytes(commit.rowChanges());
     return writer.asByteBuffer();
   }
 
@@ -58,7 +59,8 @@ final class CommitEncoding {
         reader.readUnsignedByte() != 0
             ? Optional.of(LOCK_EPOCH_CODEC.read(reader))
             : Optional.empty(),
-        reader.readUnsignedByte() != 0 ? STAGED_WRITES_CODEC.read(reader) : StagedWrites.NONE);
+        reader.readUnsignedByte() != 0 ? STAGED_WRITES_CODEC.read(reader) : StagedWrites.NONE,
+        reader.readBytes());
   }
 
   private static void writeReads(ReadFootprint reads, BinaryWriter writer) {

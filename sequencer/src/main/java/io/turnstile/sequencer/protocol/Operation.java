@@ -44,6 +44,7 @@ public sealed interface Operation {
    *     transaction after a deadlock
    * @param requiredLockEpoch the epoch of its explicit locks. In any other, the outcome is {@link
    *     Outcome.LocksLost}
+   * @param rowChanges logged with the mutations, and never without one
    */
   record Commit(
       long transactionId,
@@ -56,7 +57,8 @@ public sealed interface Operation {
       KeyHashes postponedLocks,
       boolean hasSentResults,
       Optional<LockEpoch> requiredLockEpoch,
-      StagedWrites stagedWrites)
+      StagedWrites stagedWrites,
+      byte[] rowChanges)
       implements Operation {
     public static final OpaqueEncoding<Commit> OPAQUE_ENCODING =
         new OpaqueEncoding<>(CommitEncoding::encodeCommit, CommitEncoding::readCommit);

@@ -49,7 +49,10 @@ public final class Catalog {
   /** The heap of a decoded entry, and of the codecs that a plan derives from it. */
   private static final long DECODED_BYTES_PER_STORED_BYTE = 8;
 
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
+
+  /** {@link TableReplication#DEFAULT}, which ends a table since version 6, is this many zeros. */
+  private static final int DEFAULT_REPLICATION_BYTES = 3;
 
   /** Takes the place of a counter ID in the keys of {@link #listPossibleReferrers}. */
   private static final long REFERENCES_COMPONENT = -1;
@@ -395,10 +398,13 @@ public final class Catalog {
       return upgradeChecks(markChangedExpressions(decodePadded(value, 2)));
     }
     if (version == 4) {
-      CatalogEntry entry = ENTRY_CODEC.read(input);
+      CatalogEntry entry = decodePadded(value, 0);
       return entry instanceof TableDefinition table
           ? markDifferences(table, ChangedExpressions::dependedOnJdk)
           : entry;
+    }
+    if (version == 5) {
+      return decodePadded(value, 0);
     }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
@@ -487,11 +493,12 @@ public final class Catalog {
   }
 
   /**
-   * A table of an earlier version lacks its last {@code listCount} lists. An empty one is a zero
-   * byte.
+   * A table of an earlier version lacks its replication, and the {@code listCount} lists before it.
+   * An empty list is a zero byte.
    */
   private static CatalogEntry decodePadded(byte[] value, int listCount) {
-    return ENTRY_CODEC.decode(Arrays.copyOfRange(value, 1, value.length + listCount));
+    return ENTRY_CODEC.decode(
+        Arrays.copyOfRange(value, 1, value.length + listCount + DEFAULT_REPLICATION_BYTES));
   }
 
   /** Before version 3 only ASCII had a case. Index entries and checked rows depend on that. */

@@ -49,7 +49,8 @@ public record TableBuilder(
                 .toList(),
             List.of(),
             builder.keyUses.stream().filter(builder::hasKey).toList(),
-            List.copyOf(builder.staleIndexIds));
+            List.copyOf(builder.staleIndexIds),
+            table.replication());
     return result.withComments(
         builder.comments.stream().filter(comment -> hasTarget(result, comment)).toList());
   }

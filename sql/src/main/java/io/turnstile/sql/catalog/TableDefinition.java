@@ -37,7 +37,8 @@ public record TableDefinition(
     List<UnvalidatedConstraint> unvalidatedConstraints,
     List<IndexDefinition> pendingIndexes,
     List<KeyUse> keyUses,
-    List<Long> staleIndexIds)
+    List<Long> staleIndexIds,
+    TableReplication replication)
     implements CatalogEntry, SchemaObject {
   /** A {@code CHECK} constraint; {@code expression} is SQL text. */
   public record Check(String name, String expression) {
@@ -115,8 +116,19 @@ public record TableDefinition(
 
   public static TableDefinition createEmpty(String name, long id) {
     return new TableDefinition(
-        name, id, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-        List.of(), List.of(), List.of());
+        name,
+        id,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        TableReplication.DEFAULT);
   }
 
   public TableDefinition withName(String newName) {
@@ -132,7 +144,8 @@ public record TableDefinition(
         unvalidatedConstraints,
         pendingIndexes,
         keyUses,
-        staleIndexIds);
+        staleIndexIds,
+        replication);
   }
 
   @Override
@@ -149,7 +162,8 @@ public record TableDefinition(
         unvalidatedConstraints,
         pendingIndexes,
         keyUses,
-        staleIndexIds);
+        staleIndexIds,
+        replication);
   }
 
   public TableDefinition withPendingIndexes(List<IndexDefinition> newIndexes) {
@@ -165,7 +179,25 @@ public record TableDefinition(
         unvalidatedConstraints,
         newIndexes,
         keyUses,
-        staleIndexIds);
+        staleIndexIds,
+        replication);
+  }
+
+  public TableDefinition withReplication(TableReplication newReplication) {
+    return new TableDefinition(
+        name,
+        id,
+        columns,
+        indexes,
+        checks,
+        foreignKeys,
+        referencingTableNames,
+        comments,
+        unvalidatedConstraints,
+        pendingIndexes,
+        keyUses,
+        staleIndexIds,
+        newReplication);
   }
 
   /** Returns the table as it will be with its {@link #pendingIndexes}, which must not be empty. */

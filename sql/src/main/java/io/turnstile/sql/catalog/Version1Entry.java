@@ -35,7 +35,8 @@ public sealed interface Version1Entry
           List.of(),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          TableReplication.DEFAULT);
     }
   }
 

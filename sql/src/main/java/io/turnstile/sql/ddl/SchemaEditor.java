@@ -87,8 +87,11 @@ public final class SchemaEditor {
   }
 
   Frame createFrame(TablePlanner planner) {
-    return planner.createFrame(
-        transaction, context, services, DeferredActions.createForSchemaChange());
+    Frame frame =
+        planner.createFrame(
+            transaction, context, services, DeferredActions.createForSchemaChange());
+    frame.getWrites().omitRowChanges();
+    return frame;
   }
 
   LiteralContext getLiteralContext() {

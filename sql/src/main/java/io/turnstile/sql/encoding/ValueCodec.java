@@ -28,7 +28,7 @@ public final class ValueCodec {
     return output.toByteArray();
   }
 
-  static void writeValue(BinaryWriter output, Object value) {
+  public static void writeValue(BinaryWriter output, Object value) {
     Limits.reserveForCopy(output.getSizeBytes(), value);
     switch (value) {
       case Long integer -> writeSigned(output, integer);
@@ -54,7 +54,7 @@ public final class ValueCodec {
     }
   }
 
-  static Object readValue(BinaryReader input, SqlType type) {
+  public static Object readValue(BinaryReader input, SqlType type) {
     return switch (type.getKind()) {
       case INT2, INT4, INT8, OID, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> readSigned(input);
       case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, JSON, JSONB ->

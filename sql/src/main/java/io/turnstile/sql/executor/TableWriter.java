@@ -8,6 +8,7 @@ import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.replication.RowChangeEncoder;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
 import java.util.Arrays;
@@ -53,6 +54,7 @@ public final class TableWriter {
   private final List<BoundIndex> secondaryIndexes;
   private final ForeignKeyEnforcer foreignKeys;
   private final @Nullable TableWriter pendingWriter;
+  private final @Nullable RowChangeEncoder changeEncoder;
 
   /**
    * Creates a writer.
@@ -81,6 +83,7 @@ public final class TableWriter {
     this.indexes = indexes;
     this.secondaryIndexes = List.copyOf(indexes.subList(1, indexes.size()));
     this.foreignKeys = foreignKeys;
+    this.changeEncoder = RowChangeEncoder.createIfPublished(table);
   }
 
   public TableDefinition getTable() {
@@ -123,6 +126,7 @@ public final class TableWriter {
       requireUniqueUnicodeKey(frame, index, key, null, row);
     }
     updatePendingTable(frame, null, row);
+    logRowChange(frame, null, row);
     foreignKeys.checkReferences(frame, key, row);
   }
 
@@ -145,6 +149,7 @@ public final class TableWriter {
       requireUniqueUnicodeKey(frame, index, newKey, oldRow, newRow);
     }
     updatePendingTable(frame, oldRow, newRow);
+    logRowChange(frame, oldRow, newRow);
     foreignKeys.handleRemovedKeys(frame, oldRow, newRow);
     foreignKeys.checkUpdatedReferences(frame, oldKey, newKey, oldRow, newRow);
   }
@@ -152,7 +157,16 @@ public final class TableWriter {
   void deleteRow(Frame frame, byte[] key, @Nullable Object[] row) {
     deleteEntries(frame, key, row);
     updatePendingTable(frame, row, null);
+    logRowChange(frame, row, null);
     foreignKeys.handleRemovedKeys(frame, row, null);
+  }
+
+  /** Precedes the referential actions, whose changes a consumer then receives after their cause. */
+  private void logRowChange(
+      Frame frame, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+    if (changeEncoder != null) {
+      frame.getWrites().addRowChange(changeEncoder, oldRow, newRow);
+    }
   }
 
   private void deleteEntries(Frame frame, byte[] key, @Nullable Object[] row) {

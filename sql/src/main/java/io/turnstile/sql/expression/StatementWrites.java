@@ -1,9 +1,11 @@
 package io.turnstile.sql.expression;
 
 import io.turnstile.log.KeyRange;
+import io.turnstile.log.RowChanges;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.replication.RowChangeEncoder;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ public final class StatementWrites {
   private final Transaction transaction;
   private final ExecutionContext context;
   private long remainingBytes = MAX_WRITTEN_BYTES;
+  private boolean shouldLogRowChanges = true;
 
   StatementWrites(Transaction transaction, ExecutionContext context) {
     this.transaction = transaction;
@@ -33,6 +36,23 @@ public final class StatementWrites {
   /** For {@code COPY} and schema changes, whose writes are bounded by their input. */
   public void removeSizeLimit() {
     remainingBytes = Long.MAX_VALUE;
+  }
+
+  /** For schema changes, which only copy the rows that they write. */
+  public void omitRowChanges() {
+    shouldLogRowChanges = false;
+  }
+
+  /** See {@link RowChangeEncoder#encodeRowChange}. */
+  public void addRowChange(
+      RowChangeEncoder encoder,
+      @Nullable Object @Nullable [] oldRow,
+      @Nullable Object @Nullable [] newRow) {
+    RowChanges.Change change = shouldLogRowChanges ? encoder.encodeRowChange(oldRow, newRow) : null;
+    if (change != null) {
+      transaction.addRowChange(change);
+      context.await(transaction.stageWritesIfNeeded());
+    }
   }
 
   public byte @Nullable [] get(byte[] key) {

@@ -3,6 +3,7 @@ package io.turnstile.transaction.attempt;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.ReadFootprint;
 import io.turnstile.transaction.snapshot.Keys;
@@ -30,6 +31,7 @@ public final class CommitPlan {
   private final Set<Long> relationHashes = new HashSet<>();
   private final Set<Long> writtenRelationIds = new HashSet<>();
   private @Nullable StageDirectory changedDirectory;
+  private byte[] rowChanges = RowChanges.NONE;
 
   public CommitPlan(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -142,6 +144,15 @@ public final class CommitPlan {
               directory.withReplaced(
                   stages.stream().map(stage -> stage.withState(Stage.State.DISCARDED)).toList()));
     }
+  }
+
+  /** Logs a block of {@link RowChanges}. The plan must also have a mutation. */
+  public void setRowChanges(byte[] block) {
+    rowChanges = block;
+  }
+
+  byte[] getRowChanges() {
+    return rowChanges;
   }
 
   public List<Mutation> getMutations() {

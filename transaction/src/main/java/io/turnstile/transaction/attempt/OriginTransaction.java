@@ -4,6 +4,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.CommandView;
@@ -140,6 +141,12 @@ public final class OriginTransaction implements Transaction {
   @Override
   public void deleteRange(KeyRange range) {
     write(Keys.createRangeDeletion(range));
+  }
+
+  @Override
+  public void addRowChange(RowChanges.Change change) {
+    prepareWrite(change.bytes().length);
+    writes.addRowChange(change);
   }
 
   @Override
@@ -431,15 +438,19 @@ public final class OriginTransaction implements Transaction {
   }
 
   private void write(Mutation mutation) {
+    prepareWrite(mutation.value().length);
+    writes.add(mutation);
+  }
+
+  private void prepareWrite(int valueBytes) {
     lifecycle.checkActive();
     lifecycle.limitDuration();
     int previousBytes = largestValueBytes;
-    largestValueBytes = Math.max(previousBytes, mutation.value().length);
+    largestValueBytes = Math.max(previousBytes, valueBytes);
     if (reads.isIncomplete() || !tryReserveMemory()) {
       largestValueBytes = previousBytes;
       throw attempt.createMemoryException();
     }
-    writes.add(mutation);
   }
 
   /** Charges the locks of the earlier requests. */

@@ -377,7 +377,8 @@ public final class RemoteTransaction {
             KeyHashes.ofKeys(postponedKeys),
             hasSentResults,
             requiredLockEpoch,
-            lockedRelationIds.isEmpty() ? stagedWrites : StagedWrites.NONE);
+            lockedRelationIds.isEmpty() ? stagedWrites : StagedWrites.NONE,
+            plan.getRowChanges());
     lastSubmittedReads = reads;
     return submit(commit)
         .thenApply(

@@ -2,12 +2,14 @@ package io.turnstile.transaction.attempt;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.snapshot.ChangeIterator;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.OverlayIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,16 +25,39 @@ public final class VersionedWrites {
   /** The result of {@link #split}; {@code removed} applies after {@code kept}. */
   record Split(VersionedWrites kept, VersionedWrites removed) {}
 
+  /** What has a version. */
+  private sealed interface Entry {}
+
+  /**
+   * A row change, which no read sees.
+   *
+   * @param isFirstOfTable whether it has added its table to {@link #changedTables}
+   */
+  private record LoggedChange(RowChanges.Change change, boolean isFirstOfTable) implements Entry {
+    long getSizeBytes() {
+      return ROW_CHANGE_OVERHEAD_BYTES
+          + change.bytes().length
+          + (isFirstOfTable ? change.table().getBytes().length : 0);
+    }
+  }
+
   /**
    * One write.
    *
    * @param previous the write to the same key that this one replaced
    */
-  private record Write(Mutation mutation, int version, @Nullable Write previous) {}
+  private record Write(Mutation mutation, int version, @Nullable Write previous) implements Entry {}
+
+  /** Keeps the changes of an unstaged commit below {@link RowChanges#MAX_CHANGE_COUNT}. */
+  private static final long ROW_CHANGE_OVERHEAD_BYTES = 40;
 
   private final NavigableMap<byte[], Write> newestWrites = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Write> rangeDeletions = new ArrayList<>(0);
-  private final List<Write> history = new ArrayList<>();
+  private final List<Entry> history = new ArrayList<>();
+
+  /** One instance of each table of the row changes, which can come from many plans. */
+  private final Map<RowChanges.Table, RowChanges.Table> changedTables = new HashMap<>();
+
   private long sizeBytes;
 
   /** Returns the version of the next write. */
@@ -44,7 +69,7 @@ public final class VersionedWrites {
     return rangeDeletions.size();
   }
 
-  /** Returns the bytes of all keys and values. */
+  /** Returns the bytes of all keys, values and row changes. */
   public long getSizeBytes() {
     return sizeBytes;
   }
@@ -52,8 +77,8 @@ public final class VersionedWrites {
   public void add(Mutation mutation) {
     int version = history.size();
     if (mutation.kind() == Mutation.Kind.DELETE_RANGE) {
-      history.add(new Write(mutation, version, null));
-      rangeDeletions.add(history.getLast());
+      rangeDeletions.add(new Write(mutation, version, null));
+      history.add(rangeDeletions.getLast());
     } else {
       history.add(
           newestWrites.compute(
@@ -62,33 +87,77 @@ public final class VersionedWrites {
     sizeBytes += mutation.key().length + mutation.value().length;
   }
 
+  void addRowChange(RowChanges.Change change) {
+    RowChanges.Table known = changedTables.putIfAbsent(change.table(), change.table());
+    var entry =
+        known == null
+            ? new LoggedChange(change, true)
+            : new LoggedChange(new RowChanges.Change(known, change.bytes()), false);
+    history.add(entry);
+    sizeBytes += entry.getSizeBytes();
+  }
+
+  public boolean hasRowChanges() {
+    return !changedTables.isEmpty();
+  }
+
+  /** Returns the row changes in the order of their addition. */
+  public List<RowChanges.Change> listRowChanges() {
+    List<RowChanges.Change> changes = new ArrayList<>();
+    for (Entry entry : history) {
+      if (entry instanceof LoggedChange logged) {
+        changes.add(logged.change());
+      }
+    }
+    return changes;
+  }
+
   public void rollbackTo(int version) {
     while (history.size() > version) {
-      Write write = history.removeLast();
-      Mutation mutation = write.mutation();
-      if (mutation.kind() == Mutation.Kind.DELETE_RANGE) {
-        rangeDeletions.removeLast();
-      } else if (write.previous() == null) {
-        newestWrites.remove(mutation.key());
-      } else {
-        newestWrites.put(mutation.key(), write.previous());
+      switch (history.removeLast()) {
+        case Write write -> undoWrite(write);
+        case LoggedChange logged -> {
+          sizeBytes -= logged.getSizeBytes();
+          if (logged.isFirstOfTable()) {
+            changedTables.remove(logged.change().table());
+          }
+        }
       }
-      sizeBytes -= mutation.key().length + mutation.value().length;
     }
   }
 
-  /** Separates the point writes from {@code version} on, leaving this buffer unchanged. */
+  private void undoWrite(Write write) {
+    Mutation mutation = write.mutation();
+    if (mutation.kind() == Mutation.Kind.DELETE_RANGE) {
+      rangeDeletions.removeLast();
+    } else if (write.previous() == null) {
+      newestWrites.remove(mutation.key());
+    } else {
+      newestWrites.put(mutation.key(), write.previous());
+    }
+    sizeBytes -= mutation.key().length + mutation.value().length;
+  }
+
+  /**
+   * Separates the point writes and row changes from {@code version} on, leaving this buffer
+   * unchanged.
+   */
   Split split(int version) {
     var kept = new VersionedWrites();
     if (version == 0 && rangeDeletions.isEmpty()) {
       return new Split(kept, this);
     }
     var removed = new VersionedWrites();
-    for (Write write : history) {
-      if (write.version() < version || write.mutation().kind() == Mutation.Kind.DELETE_RANGE) {
-        kept.add(write.mutation());
-      } else if (!isRangeDeleted(write.mutation().key(), write.version(), history.size())) {
-        removed.add(write.mutation());
+    for (int i = 0; i < history.size(); i++) {
+      switch (history.get(i)) {
+        case LoggedChange logged -> (i < version ? kept : removed).addRowChange(logged.change());
+        case Write write -> {
+          if (write.version() < version || write.mutation().kind() == Mutation.Kind.DELETE_RANGE) {
+            kept.add(write.mutation());
+          } else if (!isRangeDeleted(write.mutation().key(), write.version(), history.size())) {
+            removed.add(write.mutation());
+          }
+        }
       }
     }
     return new Split(kept, removed);
@@ -100,7 +169,11 @@ public final class VersionedWrites {
   }
 
   List<byte[]> getFirstWrittenKeys(int count) {
-    return history.stream().limit(count).map(write -> write.mutation().key()).toList();
+    return history.stream()
+        .filter(Write.class::isInstance)
+        .limit(count)
+        .map(write -> ((Write) write).mutation().key())
+        .toList();
   }
 
   /** Returns the last mutation that affects {@code key}; a range deletion appears as a deletion. */

@@ -2,6 +2,7 @@ package io.turnstile.transaction.attempt;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
 import io.turnstile.sequencer.protocol.StagedWrites;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.CommandView;
@@ -150,12 +151,7 @@ final class WriteSet implements AutoCloseable {
 
   void add(Mutation mutation) {
     long sizeBytes = (long) mutation.key().length + mutation.value().length;
-    if (bufferedBytes + sizeBytes > limits.maxBufferedBytes()) {
-      throw new TransactionException(
-          Reason.LIMIT_EXCEEDED,
-          "the transaction's writes, which savepoints keep in memory, exceed maxBytes="
-              + limits.maxBufferedBytes());
-    }
+    requireBufferSpace(sizeBytes);
     if (mutation.kind() == Mutation.Kind.DELETE_RANGE
         && layers.stream().mapToInt(layer -> layer.buffer().getRangeDeletionCount()).sum()
             >= MAX_RANGE_DELETION_COUNT) {
@@ -169,6 +165,23 @@ final class WriteSet implements AutoCloseable {
     bufferedBytes += sizeBytes;
     bufferedWriteCount++;
     totalWriteCount++;
+  }
+
+  void addRowChange(RowChanges.Change change) {
+    requireBufferSpace(change.bytes().length);
+    long previousBytes = getTopBuffer().getSizeBytes();
+    getTopBuffer().addRowChange(change);
+    bufferedBytes += getTopBuffer().getSizeBytes() - previousBytes;
+    bufferedWriteCount++;
+  }
+
+  private void requireBufferSpace(long sizeBytes) {
+    if (bufferedBytes + sizeBytes > limits.maxBufferedBytes()) {
+      throw new TransactionException(
+          Reason.LIMIT_EXCEEDED,
+          "the transaction's writes, which savepoints keep in memory, exceed maxBytes="
+              + limits.maxBufferedBytes());
+    }
   }
 
   Mark createMark(int keyLockCount) {
@@ -379,6 +392,9 @@ final class WriteSet implements AutoCloseable {
       }
       layer.buffer().getMutations().forEach(mutation -> plan.addLogicalWrite(mutation, stageIds));
     }
+    if (hasStages() || getTopBuffer().hasRowChanges()) {
+      plan.setRowChanges(encodeRowChanges());
+    }
     if (!stageIds.isEmpty()) {
       plan.discardStages(
           plan.readDirectory().stages().stream()
@@ -386,6 +402,17 @@ final class WriteSet implements AutoCloseable {
                   stage -> stage.state() == Stage.State.OPEN && stageIds.contains(stage.stageId()))
               .toList());
     }
+  }
+
+  private byte[] encodeRowChanges() {
+    var block = new RowChanges.Builder();
+    for (Layer layer : layers) {
+      if (layer.staged() != null) {
+        layer.staged().addRowChangesTo(block);
+      }
+      layer.buffer().listRowChanges().forEach(block::addChange);
+    }
+    return block.toByteArray();
   }
 
   /** Returns what the commit tells the sequencer about the stages that it publishes. */

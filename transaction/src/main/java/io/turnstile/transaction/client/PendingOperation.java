@@ -58,6 +58,7 @@ final class PendingOperation {
     waitingSinceNanos = nowNanos;
     long sizeBytes = 0;
     if (operation instanceof Operation.Commit commit) {
+      sizeBytes = commit.rowChanges().length;
       for (Mutation mutation : commit.mutations()) {
         sizeBytes += mutation.key().length + mutation.value().length;
       }

@@ -36,6 +36,12 @@ public record Stage(long stageId, long relationId, State state, Owner owner, lon
   /** The process that fills, moves or deletes the stage. */
   public record Owner(int nodeId, LogPosition incarnation) {}
 
+  /**
+   * The relation of a stage without entries, which is open while the transaction of its chunks of
+   * {@link RowChanges} can still commit. No key has this relation.
+   */
+  public static final long ROW_CHANGES_RELATION_ID = 14;
+
   private static final byte DELETION_TAG = 0;
   private static final byte PUT_TAG = 1;
 

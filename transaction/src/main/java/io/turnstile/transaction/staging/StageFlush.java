@@ -42,8 +42,12 @@ final class StageFlush {
     this.lockedRelationIds = lockedRelationIds;
   }
 
-  /** Returns the validated snapshot. The stages were opened at or before {@code openPosition}. */
-  CompletableFuture<Snapshot> commitAndValidate(long openPosition) {
+  /**
+   * Returns the validated snapshot. The stages were opened at or before {@code openPosition}. The
+   * validation also waits for {@code rowChangeCommits}.
+   */
+  CompletableFuture<Snapshot> commitAndValidate(
+      long openPosition, CompletableFuture<Long> rowChangeCommits) {
     List<CompletableFuture<Long>> sequences =
         new ArrayList<>(
             Collections.nCopies(SEQUENCE_COUNT, CompletableFuture.completedFuture(openPosition)));
@@ -53,6 +57,7 @@ final class StageFlush {
       int index = i % SEQUENCE_COUNT;
       sequences.set(index, sequences.get(index).thenCompose(_ -> commitChunk(chunk, openPosition)));
     }
+    sequences.add(rowChangeCommits);
     return sequences.stream()
         .reduce((first, second) -> first.thenCombine(second, Math::max))
         .orElseThrow()

@@ -161,7 +161,7 @@ public final class StageService {
   }
 
   /** The read of the directory keeps the key from being written after its stage's deletion. */
-  private static void writeHeartbeat(CommitPlan plan, Stage stage) {
+  static void writeHeartbeat(CommitPlan plan, Stage stage) {
     plan.addPointRead(StageDirectory.KEY);
     byte[] value =
         ByteBuffer.allocate(Long.BYTES).putLong(plan.getSnapshot().getPosition()).array();

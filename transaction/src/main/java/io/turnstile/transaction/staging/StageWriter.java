@@ -2,6 +2,7 @@ package io.turnstile.transaction.staging;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
 import io.turnstile.runtime.Futures;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.TransactionException;
@@ -47,6 +48,7 @@ public final class StageWriter implements AutoCloseable {
 
   private VersionedWrites flushingWrites = new VersionedWrites();
   private @Nullable Snapshot flushedSnapshot;
+  private @Nullable RowChangeChunks rowChanges;
 
   private boolean isClosed;
 
@@ -82,11 +84,29 @@ public final class StageWriter implements AutoCloseable {
     var flush =
         new StageFlush(
             services, groupByRelation(writes, reads, newStages), ownStageIds, lockedRelationIds);
+    if (writes.hasRowChanges() && rowChanges == null) {
+      rowChanges =
+          new RowChangeChunks(services, ensureStage(Stage.ROW_CHANGES_RELATION_ID, newStages));
+    }
+    RowChangeChunks chunks = rowChanges;
     return services
         .stages()
         .openStages(newStages, minimumPosition)
-        .thenCompose(flush::commitAndValidate)
+        .thenCompose(
+            position ->
+                flush.commitAndValidate(
+                    position,
+                    chunks == null
+                        ? CompletableFuture.completedFuture(position)
+                        : chunks.commitChunks(writes.listRowChanges().iterator(), position)))
         .handleAsync(this::finishFlush, services.context().workers());
+  }
+
+  /** Makes the commit include the flushed row changes. The last flush has finished. */
+  public synchronized void addRowChangesTo(RowChanges.Builder commitBlock) {
+    if (rowChanges != null) {
+      rowChanges.addReferenceTo(commitBlock);
+    }
   }
 
   /** Returns the statement's last write to {@code key}. */

@@ -1,0 +1,94 @@
+package io.turnstile.sql.catalog;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What the log records about a table's rows. It is part of the table's entry, which every writer
+ * reads. A transaction that overlaps a change of a publication therefore conflicts with it, and an
+ * unpublished table costs no further read.
+ *
+ * @param identityIndexName empty unless {@code identity} is {@link Identity#INDEX}. The index can
+ *     have been dropped.
+ * @param publications copies of those that have the table, in name order
+ */
+public record TableReplication(
+    Identity identity, String identityIndexName, List<Publication> publications) {
+  /** {@code REPLICA IDENTITY}. The ordinal is part of the catalog's format and of the log's. */
+  public enum Identity {
+    DEFAULT('d'),
+    FULL('f'),
+    NOTHING('n'),
+    INDEX('i');
+
+    private final char code;
+
+    Identity(char code) {
+      this.code = code;
+    }
+
+    /** Returns {@code pg_class.relreplident}. */
+    public char getCode() {
+      return code;
+    }
+  }
+
+  public static final TableReplication DEFAULT =
+      new TableReplication(Identity.DEFAULT, "", List.of());
+
+  /** Returns the unique index that identifies a row of {@code table} to a consumer. */
+  public static Optional<IndexDefinition> findIdentityIndex(TableDefinition table) {
+    return switch (table.replication().identity) {
+      case DEFAULT ->
+          Optional.of(table.getPrimaryIndex())
+              .filter(index -> index.kind() == IndexDefinition.Kind.PRIMARY_KEY);
+      case INDEX ->
+          table
+              .findIndex(table.replication().identityIndexName)
+              .filter(index -> canIdentifyRows(table, index));
+      case FULL, NOTHING -> Optional.empty();
+    };
+  }
+
+  public static boolean canIdentifyRows(TableDefinition table, IndexDefinition index) {
+    return index.isUnique()
+        && index.isPublished()
+        && index.predicate().isEmpty()
+        && index.columnIndexes().stream()
+            .map(table.columns()::get)
+            .allMatch(column -> column.isVisible() && column.isNotNull());
+  }
+
+  public boolean isPublishedBy(long publicationId) {
+    return publications.stream().anyMatch(publication -> publication.id() == publicationId);
+  }
+
+  public boolean publishes(Publication.Operation operation) {
+    return publications.stream()
+        .anyMatch(publication -> publication.operations().contains(operation));
+  }
+
+  public TableReplication withIdentity(Identity newIdentity, String indexName) {
+    return new TableReplication(newIdentity, indexName, publications);
+  }
+
+  /** Adds {@code publication}, or replaces its earlier version. */
+  public TableReplication withPublication(Publication publication) {
+    return new TableReplication(
+        identity,
+        identityIndexName,
+        Stream.concat(
+                withoutPublication(publication.id()).publications.stream(), Stream.of(publication))
+            .sorted(Comparator.comparing(Publication::name))
+            .toList());
+  }
+
+  public TableReplication withoutPublication(long publicationId) {
+    return new TableReplication(
+        identity,
+        identityIndexName,
+        publications.stream().filter(publication -> publication.id() != publicationId).toList());
+  }
+}
