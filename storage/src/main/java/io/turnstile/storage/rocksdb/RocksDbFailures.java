@@ -52,6 +52,11 @@ final class RocksDbFailures {
     return String.valueOf(failure.getMessage()).contains(BLOCK_CACHE_ERROR_TEXT);
   }
 
+  /** Returns whether a read with {@code BLOCK_CACHE_TIER} would have needed a file. */
+  static boolean isCacheMiss(RocksDBException failure) {
+    return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete;
+  }
+
   static ShardException translate(Path directory, RocksDBException failure) {
     String message = String.valueOf(failure.getMessage());
     Status status = Objects.requireNonNullElse(failure.getStatus(), UNKNOWN_STATUS);

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -20,6 +21,14 @@ import org.rocksdb.Snapshot;
  * #readBatch}, which another thread may run.
  */
 final class RocksDbIterator implements KeyValueIterator {
+  /** What happens to a block that is not in the block cache. */
+  enum CacheUse {
+    FILL,
+    BYPASS,
+    /** The scan fails; see {@link RocksDbFailures#isCacheMiss}. */
+    CACHE_ONLY
+  }
+
   private static final byte[] EMPTY = {};
 
   private final RocksDB database;
@@ -49,7 +58,7 @@ final class RocksDbIterator implements KeyValueIterator {
       Snapshot snapshot,
       KeyRange range,
       boolean isReverse,
-      boolean fillsCache) {
+      CacheUse cacheUse) {
     this.database = database;
     this.guard = guard;
     this.openIterators = openIterators;
@@ -61,7 +70,11 @@ final class RocksDbIterator implements KeyValueIterator {
     options =
         new ReadOptions()
             .setSnapshot(snapshot)
-            .setFillCache(fillsCache)
+            .setFillCache(cacheUse == CacheUse.FILL)
+            .setReadTier(
+                cacheUse == CacheUse.CACHE_ONLY
+                    ? ReadTier.BLOCK_CACHE_TIER
+                    : ReadTier.READ_ALL_TIER)
             .setTotalOrderSeek(isReverse || !isWithinOnePrefix)
             .setIterateLowerBound(lowerBound)
             .setIterateUpperBound(upperBound);
