@@ -35,6 +35,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The protocol between origins and the sequencer](commit-protocol.md)
 - [The round trips and waits of a transaction](round-trips.md)
 - [The latency of a strict read](strict-reads.md)
+- [Read indexes through the relay tree](read-index-tree.md)
 - [One contention policy](contention.md)
 - [Hot rows](hot-rows.md)
 - [Writers that wait for a faulty node or a long refresh](blocked-writers.md)

@@ -138,12 +138,18 @@ public final class RelayTail implements Tail {
     return context.appender().getFragmentCount();
   }
 
+  /** Returns the node from which this one takes the tail. */
+  public OptionalInt getUpstreamNodeId() {
+    TailFollower current = follower;
+    return current == null ? OptionalInt.empty() : current.getUpstreamNodeId();
+  }
+
   public TailStatistics getStatistics() {
     TailFollower current = follower;
     return new TailStatistics(
         context.appender().getAppendedBytes(),
         server.getSentBytes(),
-        current == null ? OptionalInt.empty() : current.getUpstreamNodeId(),
+        getUpstreamNodeId(),
         server.getSubscriberCount(),
         current == null ? 0 : current.getSubscriptionCount());
   }

@@ -271,7 +271,7 @@ public final class Node {
     }
   }
 
-  private static NodeCore.Configuration createCoreConfiguration(
+  static NodeCore.Configuration createCoreConfiguration(
       NodeConfiguration configuration, MemoryPlan memory, MemoryBudget transactionMemory) {
     var descriptor =
         new NodeDescriptor(

@@ -41,6 +41,7 @@ import io.turnstile.storage.ShardedStore;
 import io.turnstile.storage.StoreTuning;
 import io.turnstile.transaction.Origin;
 import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transaction.readindex.ReadIndexRouting;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.TrafficClass;
@@ -170,6 +171,9 @@ public final class NodeCore {
     tail.enableDamageDiscard(new NodeShardCopies());
     lifecycle.setUnarchivedLogCheck(retention::checkUnarchivedLog);
     origin.setFragmentCounter(tail::getFragmentCount);
+    origin.setReadIndexRouting(
+        new ReadIndexRouting(
+            tail::getUpstreamNodeId, ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET));
     origin.setCongestionListener(lifecycle::pauseUploads);
     consensus.setAddressCheck(lifecycle::recheckAddress);
     network.register(

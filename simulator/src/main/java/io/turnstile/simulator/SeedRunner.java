@@ -42,6 +42,10 @@ final class SeedRunner {
     if (seed % 2 != 0) {
       runner.cluster.getSale().setTimeoutProbability(simulation.drawElement(List.of(0.1, 0.4)));
     }
+    // With the default budget, so few replicas and reads would never use a parent's read index.
+    if (seed % 4 < 2) {
+      runner.cluster.setDirectRoundBudget(SimulatedCluster.MIN_DIRECT_ROUND_BUDGET);
+    }
     if (focus == Scenario.Focus.MINORITY) {
       runner.runMinorityFaultPhase();
     } else {

@@ -3,6 +3,7 @@ package io.turnstile.simulator;
 import io.turnstile.sequencer.lock.LockUse;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.Simulation;
+import io.turnstile.transaction.readindex.ReadIndexRouting;
 import io.turnstile.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 final class SimulatedCluster {
   /** Faults and scenarios with faults add no node beyond this; every node is then a seed. */
   static final int MAX_NODE_COUNT = 10;
+
+  /** After its first reads, a replica with this budget asks the voters only if its parent fails. */
+  static final double MIN_DIRECT_ROUND_BUDGET = 1e-6;
 
   private static final Duration LOCK_LIST_TIMEOUT = Duration.ofSeconds(5);
 
@@ -34,6 +38,7 @@ final class SimulatedCluster {
   private long probedElectionCount;
   private boolean hasFaultedEstablishedNode;
   private long shardDiskBytes;
+  private double directRoundBudget = ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET;
   private boolean isDeletionCheckEnabled;
 
   SimulatedCluster(Simulation simulation, Scenario scenario) {
@@ -65,6 +70,15 @@ final class SimulatedCluster {
   /** Sets the size that every shard reports, on which the log's retention depends. */
   void setShardDiskBytes(long sizeBytes) {
     shardDiskBytes = sizeBytes;
+  }
+
+  double getDirectRoundBudget() {
+    return directRoundBudget;
+  }
+
+  /** Sets {@link ReadIndexRouting#directRoundBudget} for the processes that start from now on. */
+  void setDirectRoundBudget(double budget) {
+    directRoundBudget = budget;
   }
 
   Scenario getScenario() {

@@ -12,6 +12,7 @@ import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.OriginStatistics;
 import io.turnstile.transaction.TransactionException;
+import io.turnstile.transaction.readindex.ReadIndexRouting;
 import io.turnstile.transport.Address;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -424,6 +425,8 @@ final class SimulatedNode {
             statistics.getForwardedCommitCount(),
             "chainHandoffs",
             statistics.getChainHandoffCount(),
+            "parentCalls",
+            statistics.getParentCallCount(),
             "quorumCommits",
             statistics.getQuorumCommitCount())
         .forEach((name, count) -> simulation.getCounts().merge(name, count, Long::sum));
@@ -483,6 +486,10 @@ final class SimulatedNode {
             new MemoryShardEngine.EngineFactory(simulation, process, cluster::getShardDiskBytes),
             configuration,
             _ -> {});
+    core.getOrigin()
+        .setReadIndexRouting(
+            new ReadIndexRouting(
+                core.getTail()::getUpstreamNodeId, cluster.getDirectRoundBudget()));
     List<SimulatedClient> clients =
         Stream.generate(
                 () ->

@@ -78,6 +78,7 @@ class SimulatorTest {
             "unappliedReadCommits",
             "forwardedCommits",
             "quorumCommits",
+            "parentCalls",
             "acknowledgmentsBeforeCommit",
             "chainHandoffs")) {
       assertThat(report.counts().get(name)).as(name).isPositive();

@@ -18,12 +18,18 @@ final class TimedWrites {
     simulation = cluster.getSimulation();
   }
 
+  static byte[] createKey(int writeIndex) {
+    byte[] prefix = WritePrograms.SEAT_RANGE.start();
+    return ByteBuffer.allocate(prefix.length + Integer.BYTES)
+        .put(prefix)
+        .putInt(writeIndex)
+        .array();
+  }
+
   /** A strict snapshot makes the write wait for the node's tail too. */
   CompletableFuture<Duration> startWrite(SimulatedNode node) {
     long startNanos = simulation.getNowNanos();
-    byte[] prefix = WritePrograms.SEAT_RANGE.start();
-    byte[] key =
-        ByteBuffer.allocate(prefix.length + Integer.BYTES).put(prefix).putInt(writeCount++).array();
+    byte[] key = createKey(writeCount++);
     return node.runCommand(
         core ->
             core.getOrigin()

@@ -19,6 +19,7 @@ import io.turnstile.transaction.attempt.ReadSet;
 import io.turnstile.transaction.attempt.RemoteTransaction;
 import io.turnstile.transaction.client.CommitClient;
 import io.turnstile.transaction.contention.ContendedStatements;
+import io.turnstile.transaction.readindex.ReadIndexRouting;
 import io.turnstile.transaction.snapshot.OwnCommits;
 import io.turnstile.transaction.snapshot.ReadGate;
 import io.turnstile.transaction.snapshot.Snapshot;
@@ -81,6 +82,7 @@ public final class Origin implements TransactionManager {
   private volatile @Nullable OriginServices services;
   private volatile @Nullable ReadIndex lastReadIndex;
   private volatile Runnable congestionListener = () -> {};
+  private volatile ReadIndexRouting readIndexRouting = ReadIndexRouting.DIRECT;
   private volatile LongSupplier fragmentCounter = () -> 0;
 
   // Confined to the event loop.
@@ -121,6 +123,7 @@ public final class Origin implements TransactionManager {
             changeLog,
             membershipView,
             ownTerm,
+            () -> readIndexRouting,
             onQuorumCommit,
             limits,
             memoryBudget,
@@ -167,6 +170,10 @@ public final class Origin implements TransactionManager {
   /** {@code counter} grows while the log's next batch arrives in fragments. */
   public void setFragmentCounter(LongSupplier counter) {
     fragmentCounter = counter;
+  }
+
+  public void setReadIndexRouting(ReadIndexRouting routing) {
+    readIndexRouting = routing;
   }
 
   public OriginStatistics getStatistics() {

@@ -7,6 +7,7 @@ import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.transaction.readindex.ReadIndexRouting;
 import io.turnstile.transport.Network;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ public record OriginContext(
     ChangeLog changeLog,
     MembershipView membershipView,
     Supplier<TermResponse> ownTerm,
+    Supplier<ReadIndexRouting> readIndexRouting,
     Consumer<EntryId> onQuorumCommit,
     TransactionLimits limits,
     MemoryBudget memoryBudget,

@@ -8,6 +8,8 @@ public final class OriginStatistics {
   public final LongAdder conflictCount = new LongAdder();
   public final LongAdder refreshCount = new LongAdder();
   public final LongAdder readIndexCount = new LongAdder();
+  public final LongAdder voterCallCount = new LongAdder();
+  public final LongAdder parentCallCount = new LongAdder();
   public final LongAdder lockRequestCount = new LongAdder();
   public final LongAdder commitRequestCount = new LongAdder();
   public final LongAdder applyWaitCount = new LongAdder();
@@ -36,6 +38,16 @@ public final class OriginStatistics {
   /** Returns how often a transaction waited for a read index, shared or not. */
   public long getReadIndexCount() {
     return readIndexCount.sum();
+  }
+
+  /** Returns how many calls to voters this node has made for read indexes. */
+  public long getVoterCallCount() {
+    return voterCallCount.sum();
+  }
+
+  /** Returns how many read indexes this node has requested from its parent in the relay tree. */
+  public long getParentCallCount() {
+    return parentCallCount.sum();
   }
 
   public long getLockRequestCount() {

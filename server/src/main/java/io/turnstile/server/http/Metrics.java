@@ -247,6 +247,12 @@ final class Metrics {
         "lock_requests", "Lock requests sent to the sequencer.", origin.getLockRequestCount());
     addCounter("read_index_requests", "Waits for a read index.", origin.getReadIndexCount());
     addCounter(
+        "read_index_voter_calls", "Calls to voters for read indexes.", origin.getVoterCallCount());
+    addCounter(
+        "read_index_parent_calls",
+        "Calls to the relay parent for read indexes.",
+        origin.getParentCallCount());
+    addCounter(
         "apply_waits", "Waits until this node had applied a position.", origin.getApplyWaitCount());
     addCounter(
         "commit_unknown_outcomes",

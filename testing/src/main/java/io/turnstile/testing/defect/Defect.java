@@ -27,6 +27,8 @@ public enum Defect {
   REUSE_BY_FILE_NAME,
   /** An origin accepts a read index without a majority's confirmation of the sequencer's term. */
   UNCONFIRMED_READ_INDEX,
+  /** A parent answers a child from a round that was already running. */
+  READ_INDEX_OF_RUNNING_ROUND,
   /** An origin acknowledges a commit that one follower fewer than a majority has. */
   ORIGIN_COUNTS_MINORITY,
 
@@ -182,6 +184,12 @@ public enum Defect {
                       + ".filter(other -> other.name().equals(file.name())).findFirst())"),
               replace("FileInventory", "status.sizeBytes() != file.sizeBytes()", "false"));
       case UNCONFIRMED_READ_INDEX -> List.of(replace("QuorumReads", " && isConfirmed(report)", ""));
+      case READ_INDEX_OF_RUNNING_ROUND ->
+          List.of(
+              replace(
+                  "ReadIndexRounds",
+                  "nextRound.childResponses.add(response)",
+                  "(runningRounds.isEmpty() ? nextRound : runningRounds.element()).childResponses.add(response)"));
       case ORIGIN_COUNTS_MINORITY ->
           List.of(
               replace(

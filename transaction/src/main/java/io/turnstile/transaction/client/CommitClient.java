@@ -17,6 +17,7 @@ import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.contention.LockChains;
+import io.turnstile.transaction.readindex.ReadIndexRounds;
 import io.turnstile.transaction.snapshot.ReadGate;
 import io.turnstile.transaction.snapshot.SnapshotSource;
 import java.time.Duration;
@@ -81,7 +82,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final CloneDetector cloneDetector;
   private final Queue<PendingOperation> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
-  private final QuorumReads quorumReads;
+  private final ReadIndexRounds readIndexRounds;
   private final QuorumCommits quorumCommits;
 
   private final SendQueue sendQueue = new SendQueue();
@@ -111,8 +112,8 @@ public final class CommitClient implements SessionClient.Listener {
     resolver = new CommitResolver(context, this::createLogKey, this::resubmitCommits);
     cloneDetector = new CloneDetector(context, nodeStart);
     sessionTerm = context.membershipView().getMembership().orElseThrow().term();
-    quorumReads =
-        new QuorumReads(context, gate, nodeStart.nodeId(), this::requestSequencerReadIndex);
+    readIndexRounds =
+        new ReadIndexRounds(context, gate, nodeStart.nodeId(), this::requestSequencerReadIndex);
     quorumCommits = new QuorumCommits(context, nodeStart.nodeId());
     nextSendNanos = context.getNowNanos();
     connectedSinceNanos = nextSendNanos;
@@ -141,6 +142,7 @@ public final class CommitClient implements SessionClient.Listener {
                         nodeStart.incarnation(),
                         sessionTerm,
                         quorumCommits.getCommittedPosition())));
+    readIndexRounds.start();
     context.eventLoop().execute(sessionClient::start);
     context.eventLoop().scheduleRepeatedly(Duration.ofSeconds(1), this::expireOperations);
   }
@@ -223,8 +225,7 @@ public final class CommitClient implements SessionClient.Listener {
 
   /** Returns a read index obtained after this call. */
   public CompletableFuture<Long> requestReadIndex() {
-
-    return quorumReads.requestReadIndex();
+    return readIndexRounds.requestReadIndex();
   }
 
   /** Like {@link #requestReadIndex}, but through the session, as a commit goes. */
@@ -274,7 +275,7 @@ public final class CommitClient implements SessionClient.Listener {
     quorumCommits.startSession(term);
     recoveryCountListener.accept(sessionRecoveryCount);
     context.statistics().sessionCount.increment();
-    quorumReads.startSession(term);
+    readIndexRounds.startSession(term);
     resolver.resolveCommits(recoveryCount, epochStartPosition);
     sendUnsent();
   }
@@ -355,7 +356,7 @@ public final class CommitClient implements SessionClient.Listener {
         enqueue(interruption.operation(), ANY_RECOVERY_COUNT);
       }
     }
-    quorumReads.endSession();
+    readIndexRounds.endSession();
   }
 
   @Override
