@@ -98,7 +98,7 @@ final class ShardFetcherTest {
     EventLoop loop = process.createEventLoop("network");
     var grant =
         new SnapshotProtocol.Grant.Chunks(
-            List.of(new SnapshotProtocol.GrantedChunk(0, 1)), 0, 1, CopyLimit.NONE);
+            List.of(new SnapshotProtocol.GrantedRun(0, 1, 1, false)), 0, CopyLimit.NONE);
     Network network =
         createStub(
             Network.class,

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,9 +92,16 @@ final class ChunkDistributionTest {
                     getStatus(node).snapshotBytesSent() - sentBytesBefore.getOrDefault(node, 0L)))
         .ifPresent(cluster::retireNode);
     joiners.subList(0, 2).forEach(cluster::retireNode);
-    operator.waitForAll(SimulatedNode::isServing, "serve");
+    // The operator restarts the joiners whose seed has gone, which resets their counts.
+    var hasRestartedCopy = new AtomicBoolean();
+    operator.waitForAll(
+        node -> {
+          hasRestartedCopy.compareAndSet(false, getStatus(joiners.getLast()).copyRestartCount() > 0);
+          return node.isServing();
+        },
+        "serve");
 
-    assertThat(getStatus(joiners.getLast()).copyRestartCount()).isPositive();
+    assertThat(hasRestartedCopy).isTrue();
     assertThat((simulation.getNowNanos() - startNanos) / 1e9).isLessThan(1.3 * FLOOR_SECONDS);
   }
 

@@ -96,6 +96,10 @@ public final class CopyProgress {
     receivedBytes += byteCount;
   }
 
+  public synchronized long getReceivedBytes() {
+    return receivedBytes;
+  }
+
   /** Records one of the periodic samples of what limits the copy. */
   public synchronized void recordLimit(CopyLimit limit) {
     limitWeights.replaceAll((_, weight) -> weight * LIMIT_DECAY);

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * The messages of a transfer. A source answers all but {@link #FETCH_RELAYED_CHUNK}, which joiners
+ * The messages of a transfer. A source answers all but {@link #FETCH_RELAYED_CHUNK} and {@link #LIST_HELD_CHUNKS}, which joiners
  * answer. A receiver is a joiner or a backup.
  */
 public final class SnapshotProtocol {
@@ -43,7 +43,9 @@ public final class SnapshotProtocol {
    * @param suspect chunks that the source failed to send, or sent with a wrong checksum
    */
   public record Report(
-      ChunkRanges needed, ChunkRanges stored, ChunkRanges cached, ChunkRanges suspect) {}
+      ChunkRanges needed, ChunkRanges stored, ChunkRanges cached, ChunkRanges suspect) {
+    public static final Report EMPTY = new Report(ChunkRanges.EMPTY, ChunkRanges.EMPTY, ChunkRanges.EMPTY, ChunkRanges.EMPTY);
+  }
 
   /** The chunks that a receiver has been granted from the node {@code nodeId} and still awaits. */
   public record LinkLoad(int nodeId, int chunkCount) {}
@@ -51,13 +53,27 @@ public final class SnapshotProtocol {
   /**
    * How many chunks a receiver can take.
    *
+   * @param windowSize how many chunk requests it keeps outstanding, over all its snapshots
    * @param offeredCount the chunks of all its snapshots that it lacks and other joiners hold, which
    *     tells how far it is behind them
    * @param linkLoads over all its snapshots; nodes from which it awaits nothing are omitted
    * @param excludedNodeIds nodes, possibly the source, that are slow or failing for this receiver
    */
   public record Demand(
-      int chunkCount, int offeredCount, List<LinkLoad> linkLoads, List<Integer> excludedNodeIds) {}
+      int chunkCount, int windowSize, int offeredCount, List<LinkLoad> linkLoads, List<Integer> excludedNodeIds) {
+    public static final Demand NONE = new Demand(0, 0, 0, List.of(), List.of());
+  }
+
+  /**
+   * The joiners that exchange chunks with each other. A joiner has the same group for all its
+   * snapshots, which bounds the number of its peers.
+   *
+   * @param index zero for the group of a zone that the source feeds
+   */
+  public record GroupId(String zone, int index) {
+    /** The number of joiners in a full group. */
+    public static final int SIZE = 24;
+  }
 
   /**
    * Asks which chunks to fetch from which nodes, and renews the lease. A receiver has one claim
@@ -69,13 +85,23 @@ public final class SnapshotProtocol {
   public record Claim(
       UUID snapshotId,
       int receiverId,
+      GroupId groupId,
       long sessionId,
       long sequenceNumber,
       Report report,
       Demand demand) {}
 
-  /** A chunk, and the joiner or source from which to fetch it. */
-  public record GrantedChunk(int chunkIndex, int holderNodeId) {}
+  /**
+   * Consecutive chunks, and the joiner or source from which to fetch them.
+   *
+   * @param isSeed whether other joiners wait to fetch them from this receiver
+   */
+  public record GrantedRun(int firstChunkIndex, int chunkCount, int holderNodeId, boolean isSeed) {
+    /** Returns the exclusive end of the run. */
+    public int getEndIndex() {
+      return firstChunkIndex + chunkCount;
+    }
+  }
 
   /** The answer to a {@link Claim}. */
   public sealed interface Grant {
@@ -83,10 +109,9 @@ public final class SnapshotProtocol {
      * The chunks to fetch.
      *
      * @param offeredCount the further chunks that the receiver could get from other joiners
-     * @param receiverCount the joiners that are copying the snapshot
      * @param limit why the source has withheld chunks, if it has
      */
-    record Chunks(List<GrantedChunk> chunks, int offeredCount, int receiverCount, CopyLimit limit)
+    record Chunks(List<GrantedRun> runs, int offeredCount, CopyLimit limit)
         implements Grant {}
 
     /** The claim does not continue the session that the source knows. */
@@ -120,6 +145,10 @@ public final class SnapshotProtocol {
 
   public static final RpcMethod<Claim, Grant> CLAIM_CHUNKS =
       RpcMethod.of("copy.claimChunks", TrafficClass.CONTROL, Claim.class, Grant.class);
+
+  /** Returns the chunks of a snapshot that a joiner can relay. */
+  public static final RpcMethod<UUID, ChunkRanges> LIST_HELD_CHUNKS =
+      RpcMethod.of("copy.listHeldChunks", TrafficClass.CONTROL, UUID.class, ChunkRanges.class);
 
   /** Returns whether the source still has the snapshot. */
   public static final RpcMethod<UUID, Boolean> RENEW_LEASE =

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of the simulated network between hosts. */
 public final class NetworkLinks {
+  /** Learns of each request and each successful response, when it is sent. */
+  public interface TrafficListener {
+    void onMessage(String fromHost, String toHost, String methodName, int sizeBytes);
+  }
+
   private record Direction(String from, String to) {}
 
   private final Simulation simulation;
@@ -24,6 +29,7 @@ public final class NetworkLinks {
   private double minLatencyMillis;
   private double maxLatencyMillis;
   private double resetProbability;
+  private TrafficListener trafficListener = (_, _, _, _) -> {};
 
   /** Draws the range of the one-way latency, up to 20 ms. */
   public NetworkLinks(Simulation simulation) {
@@ -84,6 +90,14 @@ public final class NetworkLinks {
   /** Sets the probability that a request or a response resets its connection. */
   public void setResetProbability(double probability) {
     resetProbability = probability;
+  }
+
+  public void setTrafficListener(TrafficListener listener) {
+    trafficListener = listener;
+  }
+
+  void recordMessage(String fromHost, String toHost, String methodName, int sizeBytes) {
+    trafficListener.onMessage(fromHost, toHost, methodName, sizeBytes);
   }
 
   boolean isDialBlocked(String from, String to) {

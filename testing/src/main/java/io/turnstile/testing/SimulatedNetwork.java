@@ -205,6 +205,7 @@ public final class SimulatedNetwork implements Network {
               connection.pendingCalls.remove(failCall);
             });
     requestBytes += request.length;
+    links.recordMessage(host, route.host(), methodName, request.length);
     requestFreeNanos =
         Math.max(requestFreeNanos, simulation.getNowNanos())
             + (long) (request.length * 1e9 / requestBytesPerSecond);
@@ -298,6 +299,7 @@ public final class SimulatedNetwork implements Network {
                     .whenComplete(
                         (bytes, failure) -> {
                           if (bytes != null) {
+                            links.recordMessage(route.host(), host, methodName, bytes.length);
                             sendResponse(
                                 getTransferTime(target, bytes.length),
                                 () -> response.complete(responseCodec.decode(bytes)));

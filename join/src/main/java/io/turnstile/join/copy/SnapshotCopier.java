@@ -9,6 +9,7 @@ import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.snapshot.SnapshotManifest;
+import io.turnstile.snapshot.SnapshotProtocol.GroupId;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.snapshot.fetch.ChunkRelay;
 import io.turnstile.snapshot.fetch.ChunkScheduler;
@@ -76,6 +77,9 @@ public final class SnapshotCopier {
   private long lastRetentionNanos;
   private int firstShardIndex;
 
+  /** Changes only while no copy runs. */
+  private GroupId groupId = new GroupId("", 0);
+
   /** {@code predecessor} is the live generation, if {@code context} is that of its successor. */
   SnapshotCopier(
       CopyContext context, SharedParts parts, ShardTrust trust, Optional<CopyContext> predecessor) {
@@ -134,6 +138,9 @@ public final class SnapshotCopier {
   /** Copies those of {@code shardIndexes} that are not being copied already. */
   public void copyShards(List<Integer> shardIndexes) {
     sources.extendCohortTo(context.getMembership().position());
+    if (copies.isEmpty()) {
+      groupId = JoinerGroups.chooseGroup(context.getMembership(), context.localNode().getNodeId());
+    }
     shardIndexes.stream()
         .filter(shardIndex -> !copies.containsKey(shardIndex) && !queuedShards.contains(shardIndex))
         .sorted(Comparator.comparing(shardIndex -> shardIndex < firstShardIndex))
@@ -327,6 +334,20 @@ public final class SnapshotCopier {
     @Override
     public int getReceiverId() {
       return context.localNode().getNodeId();
+    }
+
+    @Override
+    public GroupId getGroupId() {
+      return groupId;
+    }
+
+    @Override
+    public List<ChunkScheduler.Peer> listPeers(SnapshotManifest manifest) {
+      return JoinerGroups.samplePeers(
+          context.getMembership(),
+          getReceiverId(),
+          manifest.cursor().position(),
+          transfer.environment().getRandom());
     }
 
     @Override

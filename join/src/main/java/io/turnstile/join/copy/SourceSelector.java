@@ -18,9 +18,7 @@ import io.turnstile.transport.RpcException;
 import io.turnstile.transport.RpcMethod;
 import java.io.Serial;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +31,7 @@ import java.util.stream.Stream;
 
 /**
  * Chooses each shard's source. The choice depends only on the membership view, on which nodes
- * answer and on the joiner's old files. Joiners with the same old files, or none, therefore agree
+ * answer and on the joiner's zone and old files. Joiners of one zone with the same old files, or none, therefore agree
  * on it and share snapshots, without a coordinator.
  */
 final class SourceSelector {
@@ -59,11 +57,11 @@ final class SourceSelector {
   /** Added for a source that sends no chunks, because finding that out takes up to a minute. */
   private static final Duration EXTRA_AVOIDANCE_DURATION = Duration.ofMinutes(10);
 
-  /** With this many nodes that do not vote, no voter is used as a source. */
-  private static final int SUFFICIENT_SOURCE_COUNT = 4;
-
   /** Sources that save nearly as much as the best one count as equal to it. */
   private static final double SAVING_TOLERANCE = 0.05;
+
+  /** A source in another zone must save this share of the old files to replace a local one. */
+  private static final double MIN_REMOTE_SAVING = 0.9;
 
   private static final int LOG_HOLDER_COUNT = 2;
 
@@ -83,22 +81,19 @@ final class SourceSelector {
    */
   private final Set<Integer> logHolderNodeIds = new TreeSet<>();
 
-  /** A source that fails keeps its index, so that the sources of other shards do not change. */
-  private final Set<Integer> rankedNodeIds = new HashSet<>();
-
-  /** Nodes that began to serve after this position were joining together with this one. */
-  private LogPosition cohortPosition = new LogPosition(Long.MAX_VALUE);
+  private final SourceRanking ranking;
 
   SourceSelector(CopyContext context, PeerShards peerShards, FileReuse reuse) {
     this.reuse = reuse;
     this.peerShards = peerShards;
     this.context = context;
     transfer = context.transfer();
+    ranking = new SourceRanking(context);
   }
 
   /** Includes the nodes that began to serve after {@code position}, for a resumed copy. */
   void extendCohortTo(LogPosition position) {
-    cohortPosition = Collections.min(List.of(cohortPosition, position));
+    ranking.extendCohortTo(position);
   }
 
   private void avoidSource(int sourceNodeId) {
@@ -139,7 +134,9 @@ final class SourceSelector {
 
   /** Asks some serving nodes to keep the log after {@code position}, in case this node stops. */
   void requestLogRetention(LogPosition position) {
-    rotateAvailable(rankSources(false), 0)
+    Stream.of(ranking.listRegularSources(), ranking.listRegularSourcesOfAllZones())
+        .flatMap(members -> rotateAvailable(members, 0))
+        .distinct()
         .limit(LOG_HOLDER_COUNT)
         .forEach(member -> logHolderNodeIds.add(member.nodeId()));
     new MemberProgress(
@@ -152,10 +149,9 @@ final class SourceSelector {
 
   /** Finds the snapshots that other joiners are copying, so that this one can share them. */
   CompletableFuture<StartingPoint> findStartingPoint(Cursor barrier) {
-    cohortPosition = barrier.position();
-    rankedNodeIds.clear();
+    ranking.startCohort(barrier.position());
     return Futures.collectAll(
-            rankSources(false).stream()
+            ranking.listRegularSources().stream()
                 .limit(context.getMembership().shardCount())
                 .map(this::probeSource)
                 .toList())
@@ -175,7 +171,7 @@ final class SourceSelector {
                           barrier,
                           (oldest, cursor) ->
                               cursor.position().isBefore(oldest.position()) ? cursor : oldest);
-              cohortPosition = logStart.position();
+              ranking.extendCohortTo(logStart.position());
               return new StartingPoint(
                   logStart, active.stream().mapToInt(SharedSnapshot::shardIndex).min().orElse(0));
             },
@@ -346,12 +342,16 @@ final class SourceSelector {
   private CompletableFuture<List<Member>> findSavingSources(int shardIndex, FileSample sample) {
     List<Member> candidates = sample.totalBytes() == 0 ? List.of() : listCandidates(shardIndex);
     var request = new SnapshotProtocol.ComparisonRequest(shardIndex, sample);
+    boolean hasLocalSource = !candidates.isEmpty() && ranking.isLocal(candidates.getFirst());
     return Futures.collectAll(
             candidates.stream()
                 .map(
-                    member ->
-                        callSource(member, SnapshotProtocol.COMPARE_FILES, request, PROBE_TIMEOUT)
-                            .exceptionally(_ -> 0L))
+                    member -> {
+                      double minBytes = hasLocalSource && !ranking.isLocal(member) ? MIN_REMOTE_SAVING * sample.totalBytes() : 0;
+                      return callSource(member, SnapshotProtocol.COMPARE_FILES, request, PROBE_TIMEOUT)
+                            .thenApply(savedBytes -> savedBytes >= minBytes ? savedBytes : 0L)
+                            .exceptionally(_ -> 0L);
+                    })
                 .toList())
         .thenApply(
             savings -> {
@@ -366,7 +366,7 @@ final class SourceSelector {
   }
 
   /**
-   * Lists the shard's regular source first if it shares a snapshot. If it has none, a node that has
+   * Lists the shard's regular source first if it shares a snapshot. If it has none, a node of this zone that has
    * just joined makes the new one in preference, which spares the nodes that carry the load.
    */
   private CompletableFuture<List<Member>> listRegularSources(SnapshotProtocol.OpenRequest request) {
@@ -375,7 +375,7 @@ final class SourceSelector {
       lastFailureNanos.clear();
       return CompletableFuture.failedFuture(createNoSourceFailure());
     }
-    List<Member> recentJoiners = rotateAvailable(rankSources(true), request.shardIndex()).toList();
+    List<Member> recentJoiners = rotateAvailable(ranking.listRecentLocalJoiners(), request.shardIndex()).toList();
     return listSnapshots(candidates.getFirst())
         .thenApply(
             offer ->
@@ -408,8 +408,7 @@ final class SourceSelector {
 
   /** Returns the serving nodes that have not failed recently, in order of preference. */
   private List<Member> listCandidates(int shardIndex) {
-    return Stream.of(
-            rankSources(false), rankSources(true), context.listOtherServingMembers().toList())
+    return ranking.listTiers().stream()
         .flatMap(members -> rotateAvailable(members, shardIndex))
         .distinct()
         .toList();
@@ -424,26 +423,6 @@ final class SourceSelector {
               Long failureNanos = lastFailureNanos.get(member.nodeId());
               return failureNanos == null || transfer.hasElapsed(AVOIDANCE_DURATION, failureNanos);
             });
-  }
-
-  /** Returns the serving nodes inside or outside the cohort, without voters where possible. */
-  private List<Member> rankSources(boolean isInCohort) {
-    int sequencerNodeId = context.getMembership().sequencerNodeId();
-    context.listOtherServingMembers().forEach(member -> rankedNodeIds.add(member.nodeId()));
-    List<Member> serving =
-        context.getMembership().members().stream()
-            .filter(
-                member ->
-                    rankedNodeIds.contains(member.nodeId()) && member.servingSince().isPresent())
-            .filter(
-                member -> member.servingSince().orElseThrow().isAfter(cohortPosition) == isInCohort)
-            .toList();
-    List<Member> nonVoters = serving.stream().filter(member -> !member.isVoter()).toList();
-    List<Member> followers =
-        serving.stream().filter(member -> member.nodeId() != sequencerNodeId).toList();
-    return nonVoters.size() >= SUFFICIENT_SOURCE_COUNT
-        ? nonVoters
-        : followers.isEmpty() && !isInCohort ? serving : followers;
   }
 
   private CompletableFuture<Optional<Offer>> probeSource(Member source) {

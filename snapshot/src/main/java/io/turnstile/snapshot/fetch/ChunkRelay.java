@@ -1,5 +1,6 @@
 package io.turnstile.snapshot.fetch;
 
+import io.turnstile.snapshot.ChunkRanges;
 import io.turnstile.snapshot.CopyContext;
 import io.turnstile.snapshot.RateLimiter;
 import io.turnstile.snapshot.SnapshotProtocol;
@@ -30,6 +31,7 @@ public final class ChunkRelay {
     transfer
         .network()
         .registerBulk(SnapshotProtocol.FETCH_RELAYED_CHUNK, transfer.loop(), this::relayChunk);
+    transfer.network().register(SnapshotProtocol.LIST_HELD_CHUNKS, transfer.loop(), this::listHeldChunks);
     transfer.loop().scheduleRepeatedly(Duration.ofSeconds(1), this::deleteUnusedSnapshots);
   }
 
@@ -44,6 +46,12 @@ public final class ChunkRelay {
   /** Takes over the directory of an installed download, whose files are links to the shard's. */
   public void retainInstalled(Download download) {
     lastUseNanos.put(download, transfer.getNowNanos());
+  }
+
+  private CompletableFuture<ChunkRanges> listHeldChunks(UUID snapshotId) {
+    Download download = downloads.get(snapshotId);
+    return CompletableFuture.completedFuture(
+        download == null ? ChunkRanges.EMPTY : ChunkRanges.of(download.getContents().storedChunks));
   }
 
   private CompletableFuture<FileSlice> relayChunk(SnapshotProtocol.ChunkRequest request) {

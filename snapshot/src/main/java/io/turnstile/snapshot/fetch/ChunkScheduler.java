@@ -4,7 +4,7 @@ import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.RateLimiter;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
-import io.turnstile.snapshot.SnapshotProtocol.GrantedChunk;
+import io.turnstile.snapshot.SnapshotProtocol.GrantedRun;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.transport.Address;
 import java.time.Duration;
@@ -18,10 +18,22 @@ import java.util.Optional;
  * this package; used on the event loop. See journal/chunk-distribution.md.
  */
 public final class ChunkScheduler {
+  /** Another joiner, which can hold chunks of a snapshot. */
+  public record Peer(int nodeId, Address address, boolean isInSameZone) {}
+
   /** The receiver's identity, and its view of the other joiners. */
   public interface Receiver {
     /** See {@link SnapshotProtocol.Claim#receiverId}. */
     int getReceiverId();
+
+    default SnapshotProtocol.GroupId getGroupId() {
+      return new SnapshotProtocol.GroupId("", 0);
+    }
+
+    /** Returns a bounded number of joiners to ask for chunks while the snapshot's source fails. */
+    default List<Peer> listPeers(SnapshotManifest manifest) {
+      return List.of();
+    }
 
     default Optional<Address> findRelayAddress(int nodeId) {
       return Optional.empty();
@@ -93,8 +105,8 @@ public final class ChunkScheduler {
             download,
             window,
             links,
-            receiver.getReceiverId(),
-            this::fetchChunk,
+            receiver,
+            this::fetchRun,
             this::sendClaims);
     var entry = new Entry(session, onStalled);
     entries.add(entry);
@@ -125,7 +137,7 @@ public final class ChunkScheduler {
     sendClaims();
     context.progress().recordLimit(findLimit());
     for (Entry entry : List.copyOf(entries)) {
-      entry.session().checkDelivery(receiver);
+      entry.session().checkDelivery();
       if (entry.session().isStalled() && !entry.session().getDownload().getCompletion().isDone()) {
         entry.onStalled().run();
       }
@@ -165,22 +177,30 @@ public final class ChunkScheduler {
     }
   }
 
-  private void fetchChunk(SourceSession session, GrantedChunk chunk) {
+  private void fetchRun(SourceSession session, GrantedRun run) {
+    for (int chunkIndex = run.firstChunkIndex(); chunkIndex < run.getEndIndex(); chunkIndex++) {
+      if (session.tryStartGrant(chunkIndex, run.isSeed())) {
+        fetchChunk(session, chunkIndex, run.holderNodeId());
+      }
+    }
+  }
+
+  private void fetchChunk(SourceSession session, int chunkIndex, int holderNodeId) {
     SnapshotManifest manifest = session.getDownload().getManifest();
-    Link link = links.getLink(chunk.holderNodeId());
-    boolean isRelayed = chunk.holderNodeId() != manifest.sourceNodeId();
+    Link link = links.getLink(holderNodeId);
+    boolean isRelayed = holderNodeId != manifest.sourceNodeId();
     Optional<Address> address =
         isRelayed
-            ? receiver.findRelayAddress(chunk.holderNodeId())
+            ? receiver.findRelayAddress(holderNodeId)
             : Optional.of(manifest.sourceAddress());
     if (address.isEmpty()) {
       link.suspendUnknownRelay(context.getNowNanos());
-      session.releaseChunk(chunk.chunkIndex());
+      session.releaseChunk(chunkIndex);
       return;
     }
     limiter.reserveBytes(
-        session.getDownload().getSnapshot().getChunks().getChunk(chunk.chunkIndex()).lengthBytes());
-    new ChunkFetch(context, window, session, link, chunk.chunkIndex(), isRelayed, this::sendClaims)
+        session.getDownload().getSnapshot().getChunks().getChunk(chunkIndex).lengthBytes());
+    new ChunkFetch(context, window, session, link, chunkIndex, isRelayed, this::sendClaims)
         .start(address.get());
   }
 }

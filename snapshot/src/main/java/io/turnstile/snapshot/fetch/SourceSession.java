@@ -2,10 +2,9 @@ package io.turnstile.snapshot.fetch;
 
 import io.turnstile.snapshot.ChunkRanges;
 import io.turnstile.snapshot.CopyLimit;
-import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.SnapshotProtocol.Grant;
-import io.turnstile.snapshot.SnapshotProtocol.GrantedChunk;
+import io.turnstile.snapshot.SnapshotProtocol.GrantedRun;
 import io.turnstile.snapshot.TransferContext;
 import java.time.Duration;
 import java.util.BitSet;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * whether it answers. Each missing chunk is either granted, or needed in the source's session.
  */
 final class SourceSession {
-  private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RENEWAL_PERIOD = Duration.ofSeconds(1);
 
   /**
@@ -29,8 +27,6 @@ final class SourceSession {
   private static final Duration SHORT_GRANT_DELAY = Duration.ofMillis(40);
 
   private static final Duration FAILURE_DELAY = Duration.ofMillis(200);
-  private static final long MIN_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /**
    * How long chunk requests must keep failing, from the first failure on. Requests that time out
@@ -45,15 +41,16 @@ final class SourceSession {
   private final Download download;
   private final RequestWindow window;
   private final Links links;
-  private final BiConsumer<SourceSession, GrantedChunk> onGrant;
-  private final int receiverId;
+  private final BiConsumer<SourceSession, GrantedRun> onGrant;
+  private final ChunkScheduler.Receiver receiver;
+  private final TrackerClient tracker;
   private final Runnable onAnswer;
 
   /** With a request that is not overdue. */
   private final BitSet grantedChunks = new BitSet();
 
-  /** Those of {@link #grantedChunks} that come from the source. */
-  private final BitSet sourceChunks = new BitSet();
+  /** Those of {@link #grantedChunks} that other joiners wait for. */
+  private final BitSet seedChunks = new BitSet();
 
   // The next report.
   private final BitSet neededChunks = new BitSet();
@@ -64,10 +61,7 @@ final class SourceSession {
   private long sequenceNumber;
   private boolean isClaimPending;
   private boolean hasUrgentReport;
-  private boolean isSourceFailing;
-  private boolean hasLeaseEnded;
   private boolean isClosed;
-  private boolean isRelaying;
   private int offeredCount;
   private Duration claimDelay = Duration.ZERO;
   private long lastAnswerNanos;
@@ -78,15 +72,16 @@ final class SourceSession {
       Download download,
       RequestWindow window,
       Links links,
-      int receiverId,
-      BiConsumer<SourceSession, GrantedChunk> onGrant,
+      ChunkScheduler.Receiver receiver,
+      BiConsumer<SourceSession, GrantedRun> onGrant,
       Runnable onAnswer) {
     this.window = window;
     this.onGrant = onGrant;
     this.links = links;
     this.context = context;
     this.download = download;
-    this.receiverId = receiverId;
+    this.receiver = receiver;
+    tracker = new TrackerClient(context, download, receiver);
     this.onAnswer = onAnswer;
     lastAnswerNanos = context.getNowNanos();
   }
@@ -102,18 +97,29 @@ final class SourceSession {
 
   /** Returns whether other joiners wait to fetch a granted chunk from this one. */
   boolean isAwaitedByOthers(int chunkIndex) {
-    return isRelaying && sourceChunks.get(chunkIndex);
+    return seedChunks.get(chunkIndex);
   }
 
   CopyLimit getSourceLimit() {
-    return isSourceFailing ? CopyLimit.SOURCE_UNAVAILABLE : sourceLimit;
+    return tracker.isSourceFailing() ? CopyLimit.SOURCE_UNAVAILABLE : sourceLimit;
+  }
+
+  /** Returns whether to request a chunk of a grant, which then lasts until {@link #releaseChunk}. */
+  boolean tryStartGrant(int chunkIndex, boolean isSeed) {
+    if (isClosed || download.isStored(chunkIndex) || grantedChunks.get(chunkIndex)) {
+      return false;
+    }
+    grantedChunks.set(chunkIndex);
+    neededChunks.clear(chunkIndex);
+    seedChunks.set(chunkIndex, isSeed);
+    return true;
   }
 
   /** Ends the grant of a chunk. The source grants it again unless it is stored. */
   void releaseChunk(int chunkIndex) {
     grantedChunks.clear(chunkIndex);
     hasUrgentReport |= isAwaitedByOthers(chunkIndex) && download.isStored(chunkIndex);
-    sourceChunks.clear(chunkIndex);
+    seedChunks.clear(chunkIndex);
     reportChunk(chunkIndex);
   }
 
@@ -139,6 +145,7 @@ final class SourceSession {
       sendClaim(
           new SnapshotProtocol.Demand(
               chunkCount,
+              window.getSize(),
               totalOfferedCount,
               links.listLoads(),
               links.listExcludedNodeIds(download.getManifest().sourceNodeId())));
@@ -149,33 +156,22 @@ final class SourceSession {
   void close() {
     isClosed = true;
 
-    if (!isClaimPending && !isSourceFailing && !storedChunks.isEmpty()) {
-      sendClaim(new SnapshotProtocol.Demand(0, 0, List.of(), List.of()));
+    if (!isClaimPending && !tracker.isSourceFailing() && !storedChunks.isEmpty()) {
+      sendClaim(SnapshotProtocol.Demand.NONE);
     }
   }
 
-  /**
-   * Returns whether the source has failed and nothing else can be fetched. A source that does not
-   * answer is waited for as long as the download has taken, because it would still have the same
-   * files after a restart, and another source would not.
-   */
+  /** Returns whether the source has failed and nothing else can be fetched. */
   boolean isStalled() {
-    long stallNanos =
-        Math.clamp(
-            hasLeaseEnded ? 0 : download.getLastProgressNanos() - download.getStartNanos(),
-            MIN_STALL_NANOS,
-            MAX_STALL_NANOS);
-    return download.isUndeliverable()
-        || (isSourceFailing
-            && context.getNowNanos() - download.getLastProgressNanos() >= stallNanos);
+    return download.isUndeliverable() || tracker.isStalled();
   }
 
   /**
    * Gives up a source that answers claims, if its chunks of any snapshot keep failing while this
    * download does not advance. Requests without an answer count only while another node can send to
-   * {@code receiver}, whose own link can be the cause.
+   * the receiver, whose own link can be the cause.
    */
-  void checkDelivery(ChunkScheduler.Receiver receiver) {
+  void checkDelivery() {
     long spanNanos =
         Math.clamp(
             download.getLastProgressNanos() - download.getStartNanos(),
@@ -184,14 +180,14 @@ final class SourceSession {
     int sourceNodeId = download.getManifest().sourceNodeId();
     Link link = links.getLink(sourceNodeId);
     LinkProbe probe = links.getProbe(sourceNodeId);
-    if (!isSourceFailing && link.needsProbe(context.getNowNanos()) && probe.isDue()) {
+    if (!tracker.isSourceFailing() && link.needsProbe(context.getNowNanos()) && probe.isDue()) {
       probe.sendProbe(
           receiver.listOtherSourceAddresses(sourceNodeId),
           receiver.findFallbackSourceAddress(sourceNodeId));
     }
     long sinceNanos = download.getLastProgressNanos();
     download.setUndeliverable(
-        !isSourceFailing
+        !tracker.isSourceFailing()
             && download.getMissingBytes() > 0
             && (receiver
                     .findDeliveryTimeout()
@@ -224,17 +220,13 @@ final class SourceSession {
     hasUrgentReport = false;
     isClaimPending = true;
     window.addClaimedChunks(demand.chunkCount());
-    SnapshotManifest manifest = download.getManifest();
     var claim =
         new SnapshotProtocol.Claim(
-            manifest.snapshotId(), receiverId, sessionId, sequenceNumber, report, demand);
+            download.getManifest().snapshotId(), receiver.getReceiverId(), receiver.getGroupId(), sessionId, sequenceNumber, report, demand);
     context
         .loop()
         .onCompletion(
-            context
-                .network()
-                .call(
-                    manifest.sourceAddress(), SnapshotProtocol.CLAIM_CHUNKS, claim, CLAIM_TIMEOUT),
+            tracker.claimChunks(claim),
             grant -> handleAnswer(grant, demand.chunkCount()),
             _ -> handleAnswer(null, demand.chunkCount()));
   }
@@ -243,8 +235,6 @@ final class SourceSession {
     isClaimPending = false;
     window.addClaimedChunks(-claimedCount);
     lastAnswerNanos = context.getNowNanos();
-    hasLeaseEnded = grant instanceof Grant.LeaseEnded;
-    isSourceFailing = grant == null || hasLeaseEnded;
     if (grant == null) {
       // This node can be the one that is cut off, so the failed chunks are no evidence.
       links.getLink(download.getManifest().sourceNodeId()).clearSourceFailures();
@@ -253,19 +243,12 @@ final class SourceSession {
       sequenceNumber++;
       sourceLimit = chunks.limit();
       offeredCount = chunks.offeredCount();
-      isRelaying = chunks.receiverCount() > 1;
-      claimDelay = chunks.chunks().size() == claimedCount ? Duration.ZERO : SHORT_GRANT_DELAY;
-      for (GrantedChunk chunk : chunks.chunks()) {
-        if (!isClosed
-            && !download.isStored(chunk.chunkIndex())
-            && !grantedChunks.get(chunk.chunkIndex())) {
-          grantedChunks.set(chunk.chunkIndex());
-          neededChunks.clear(chunk.chunkIndex());
-          sourceChunks.set(
-              chunk.chunkIndex(), chunk.holderNodeId() == download.getManifest().sourceNodeId());
-          onGrant.accept(this, chunk);
-        }
+      int grantedCount = 0;
+      for (GrantedRun run : chunks.runs()) {
+        grantedCount += run.chunkCount();
+        onGrant.accept(this, run);
       }
+      claimDelay = grantedCount == claimedCount ? Duration.ZERO : SHORT_GRANT_DELAY;
     } else {
       sequenceNumber = 0;
       offeredCount = 0;

@@ -8,6 +8,8 @@ import io.turnstile.snapshot.SnapshotChunks;
 import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.TransferContext;
+import io.turnstile.snapshot.tracker.ChunkTracker;
+import io.turnstile.snapshot.tracker.SeedDurations;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.FileSlice;

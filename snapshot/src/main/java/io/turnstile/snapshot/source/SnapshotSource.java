@@ -14,6 +14,7 @@ import io.turnstile.snapshot.SnapshotProtocol.Offer;
 import io.turnstile.snapshot.SnapshotProtocol.OpenRequest;
 import io.turnstile.snapshot.SnapshotProtocol.OpenResponse;
 import io.turnstile.snapshot.TransferContext;
+import io.turnstile.snapshot.tracker.SeedDurations;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.ReadView;
 import io.turnstile.storage.ShardException;
@@ -237,7 +238,7 @@ public final class SnapshotSource {
     lease.renew(
         claim.receiverId() > 0
             && grant instanceof Grant.Chunks chunks
-            && !chunks.chunks().isEmpty());
+            && !chunks.runs().isEmpty());
     return grant;
   }
 

@@ -1,14 +1,18 @@
-package io.turnstile.snapshot.source;
+package io.turnstile.snapshot.tracker;
 
 import io.turnstile.snapshot.SnapshotProtocol.Claim;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
-/** What a source knows of one receiver of one snapshot. */
+/** What a tracker knows of one receiver of one snapshot. */
 final class ReceiverSession {
+  /** A receiver that is running claims every second. */
+  private static final long MAX_CLAIM_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   final int receiverId;
+  final ReceiverGroup group;
   private final long sessionId;
 
   /** Missing on the receiver, and not granted to it. */
@@ -26,16 +30,17 @@ final class ReceiverSession {
   long lastClaimNanos;
   long nextSequenceNumber;
 
-  ReceiverSession(Claim claim) {
+  ReceiverSession(Claim claim, ReceiverGroup group) {
     receiverId = claim.receiverId();
     sessionId = claim.sessionId();
-  }
-
-  boolean usesRelays() {
-    return receiverId > 0;
+    this.group = group;
   }
 
   boolean isNextClaim(Claim claim) {
     return sessionId == claim.sessionId() && nextSequenceNumber == claim.sequenceNumber();
+  }
+
+  boolean isClaiming(long nowNanos) {
+    return nowNanos - lastClaimNanos < MAX_CLAIM_SILENCE_NANOS;
   }
 }

@@ -1,4 +1,4 @@
-package io.turnstile.snapshot.source;
+package io.turnstile.snapshot.tracker;
 
 import java.util.concurrent.TimeUnit;
 
@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * How long a source's large seeds take, from their grant until their receiver reports them. All its
  * snapshots share this, as they share its link. Not thread-safe.
  */
-final class SeedDurations {
+public final class SeedDurations {
   /** A receiver's request has failed by then. */
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(25);
 
@@ -23,7 +23,7 @@ final class SeedDurations {
     averageNanos = averageNanos < 0 ? sampleNanos : averageNanos + (sampleNanos - averageNanos) / 8;
   }
 
-  void clearDurations() {
+  public void clearDurations() {
     averageNanos = -1;
   }
 

@@ -1,4 +1,4 @@
-package io.turnstile.snapshot.source;
+package io.turnstile.snapshot.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,10 +8,13 @@ import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.SnapshotProtocol.Claim;
 import io.turnstile.snapshot.SnapshotProtocol.Demand;
 import io.turnstile.snapshot.SnapshotProtocol.Grant;
-import io.turnstile.snapshot.SnapshotProtocol.GrantedChunk;
+import io.turnstile.snapshot.SnapshotProtocol.GroupId;
 import io.turnstile.snapshot.SnapshotProtocol.LinkLoad;
 import io.turnstile.snapshot.SnapshotProtocol.Report;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -30,6 +33,8 @@ class ChunkTrackerTest {
   private long nowNanos;
   private boolean hasBudget = true;
 
+  private record GrantedChunk(int chunkIndex, int holderNodeId) {}
+
   private record Answer(
       List<GrantedChunk> relayed, List<Integer> fromSource, int offeredCount, CopyLimit limit) {}
 
@@ -41,6 +46,8 @@ class ChunkTrackerTest {
     final BitSet unreportedChunks = new BitSet();
     List<Integer> excludedNodeIds = List.of();
     List<LinkLoad> linkLoads = List.of();
+    GroupId groupId = new GroupId("", 0);
+    int windowSize = 4;
     int offeredCount;
     long sequenceNumber;
 
@@ -55,18 +62,19 @@ class ChunkTrackerTest {
       var report = new Report(ChunkRanges.of(neededChunks), stored, stored, ChunkRanges.EMPTY);
       neededChunks.clear();
       unreportedChunks.clear();
-      var demand = new Demand(chunkCount, offeredCount, linkLoads, excludedNodeIds);
+      var demand = new Demand(chunkCount, windowSize, offeredCount, linkLoads, excludedNodeIds);
       return tracker.grantChunks(
-          new Claim(new UUID(0, 0), receiverId, sessionId, sequenceNumber++, report, demand),
+          new Claim(new UUID(0, 0), receiverId, groupId, sessionId, sequenceNumber++, report, demand),
           _ -> hasBudget,
           nowNanos);
     }
 
     Answer claimChunks(int chunkCount) {
       var grant = (Grant.Chunks) sendClaim(chunkCount);
+      List<GrantedChunk> chunks = grant.runs().stream().flatMap(run -> IntStream.range(run.firstChunkIndex(), run.getEndIndex()).mapToObj(index -> new GrantedChunk(index, run.holderNodeId()))).toList();
       return new Answer(
-          grant.chunks().stream().filter(chunk -> chunk.holderNodeId() != SOURCE_NODE_ID).toList(),
-          grant.chunks().stream()
+          chunks.stream().filter(chunk -> chunk.holderNodeId() != SOURCE_NODE_ID).toList(),
+          chunks.stream()
               .filter(chunk -> chunk.holderNodeId() == SOURCE_NODE_ID)
               .map(GrantedChunk::chunkIndex)
               .toList(),
@@ -100,6 +108,76 @@ class ChunkTrackerTest {
     }
     assertThat(receivers).allMatch(receiver -> receiver.storedChunks.cardinality() == CHUNK_COUNT);
     assertThat(tracker.getUploadCount()).isEqualTo(CHUNK_COUNT);
+  }
+
+  @Test
+  void eachChunkEntersAZoneOnceAndEachOtherGroupOnceFromItsParent() {
+    List<Receiver> receivers = new ArrayList<>();
+    for (int index = 0; index < 10 * GroupId.SIZE; index++) {
+      var receiver = new Receiver(index + 2, CHUNK_COUNT);
+      receiver.groupId = new GroupId("zone" + index % 2, index / 2 / GroupId.SIZE);
+      receiver.claimChunks(0);
+      receivers.add(receiver);
+    }
+    Map<GroupId, Integer> seedCounts = new HashMap<>();
+    for (int i = 0; i < 100_000; i++) {
+      nowNanos += 10_000;
+      Receiver receiver = receivers.get(random.nextInt(receivers.size()));
+      GroupId groupId = receiver.groupId;
+      Answer grant = receiver.claimChunks(random.nextInt(16));
+      for (int chunkIndex : grant.fromSource()) {
+        assertThat(groupId.index()).isZero();
+        seedCounts.merge(groupId, 1, Integer::sum);
+        receiver.storeChunk(chunkIndex);
+      }
+      for (GrantedChunk chunk : grant.relayed()) {
+        Receiver holder = receivers.get(chunk.holderNodeId() - 2);
+        assertThat(holder.storedChunks.get(chunk.chunkIndex())).isTrue();
+        if (!holder.groupId.equals(groupId)) {
+          assertThat(holder.groupId)
+              .isEqualTo(new GroupId(groupId.zone(), (groupId.index() - 1) / 2));
+          seedCounts.merge(groupId, 1, Integer::sum);
+        }
+        receiver.storeChunk(chunk.chunkIndex());
+      }
+    }
+    assertThat(receivers).allMatch(receiver -> receiver.storedChunks.cardinality() == CHUNK_COUNT);
+    assertThat(seedCounts.values()).hasSize(10).containsOnly(CHUNK_COUNT);
+  }
+
+  @Test
+  void groupWhoseParentStopsAdvancingFeedsTheZoneFromTheSource() {
+    List<Receiver> parents =
+        IntStream.range(0, GroupId.SIZE).mapToObj(index -> new Receiver(index + 3, 1)).toList();
+    parents.forEach(parent -> parent.claimChunks(0));
+    var child = new Receiver(2, 1);
+    child.groupId = new GroupId("", 1);
+    assertThat(child.claimChunks(4).fromSource()).isEmpty();
+
+    nowNanos += TimeUnit.SECONDS.toNanos(2);
+    parents.forEach(parent -> parent.claimChunks(0));
+    assertThat(child.claimChunks(4).fromSource()).containsExactly(0);
+    child.storeChunk(0);
+    child.claimChunks(0);
+    assertThat(parents.getFirst().claimChunks(4).relayed()).containsExactly(new GrantedChunk(0, 2));
+  }
+
+  @Test
+  void groupDoesNotWaitForAParentOfFewReceivers() {
+    new Receiver(3, 1).claimChunks(0);
+    var child = new Receiver(2, 1);
+    child.groupId = new GroupId("", 1);
+    assertThat(child.claimChunks(4).fromSource()).containsExactly(0);
+  }
+
+  @Test
+  void grantsRunsWithinWindowsThatGrowWithTheRequestWindow() {
+    createHolder(2, IntStream.range(0, CHUNK_COUNT).toArray());
+    var receiver = new Receiver(3, CHUNK_COUNT);
+    receiver.windowSize = 384;
+    var runs = ((Grant.Chunks) receiver.sendClaim(CHUNK_COUNT)).runs();
+    assertThat(runs.stream().mapToInt(run -> run.chunkCount()).sum()).isEqualTo(64);
+    assertThat(runs).hasSizeLessThan(16).allMatch(run -> run.chunkCount() <= 8);
   }
 
   @Test

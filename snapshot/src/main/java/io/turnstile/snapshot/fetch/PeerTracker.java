@@ -1,0 +1,125 @@
+package io.turnstile.snapshot.fetch;
+
+import io.turnstile.snapshot.ChunkRanges;
+import io.turnstile.snapshot.SnapshotProtocol;
+import io.turnstile.snapshot.SnapshotProtocol.Claim;
+import io.turnstile.snapshot.SnapshotProtocol.Grant;
+import io.turnstile.snapshot.SnapshotProtocol.GroupId;
+import io.turnstile.snapshot.TransferContext;
+import io.turnstile.snapshot.tracker.ChunkTracker;
+import io.turnstile.snapshot.tracker.SeedDurations;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A receiver's own tracker, for a download whose source fails. It polls other joiners for the
+ * chunks that they hold, so they need not agree on a successor of the source. Used on the event
+ * loop. See journal/lost-source.md.
+ */
+final class PeerTracker {
+  private static final Duration POLL_PERIOD = Duration.ofMillis(400);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+  private static final GroupId LOCAL_GROUP_ID = new GroupId("", 0);
+
+  /** The tracker names a holder of this group only for chunks that the local group lacks. */
+  private static final GroupId REMOTE_GROUP_ID = new GroupId("", 1);
+
+  private final TransferContext context;
+  private final Download download;
+  private final List<ChunkScheduler.Peer> peers;
+  private final ChunkTracker tracker;
+  private final Set<Integer> pendingNodeIds = new HashSet<>();
+
+  /** By node ID, as of the last poll. A peer that did not answer holds nothing. */
+  private final Map<Integer, BitSet> heldChunks = new HashMap<>();
+
+  private long lastPollNanos;
+
+  PeerTracker(TransferContext context, Download download, List<ChunkScheduler.Peer> peers) {
+    this.context = context;
+    this.download = download;
+    this.peers = peers;
+    tracker =
+        new ChunkTracker(
+            download.getChunkCount(),
+            download.getManifest().sourceNodeId(),
+            context.environment().getRandom(),
+            new SeedDurations(),
+            _ -> false);
+    lastPollNanos = context.getNowNanos() - POLL_PERIOD.toNanos();
+  }
+
+  /** Returns whether each peer has answered or failed a poll. */
+  boolean hasPolledAllPeers() {
+    return heldChunks.size() == peers.size();
+  }
+
+  /** Returns whether a peer holds a chunk that the download lacks. */
+  boolean hasMissingChunks() {
+    var chunks = new BitSet();
+    heldChunks.values().forEach(chunks::or);
+    chunks.andNot(download.getContents().storedChunks);
+    return !chunks.isEmpty();
+  }
+
+  Grant grantChunks(Claim claim) {
+    if (context.hasElapsed(POLL_PERIOD, lastPollNanos)) {
+      lastPollNanos = context.getNowNanos();
+      peers.forEach(this::pollPeer);
+    }
+    return applyClaim(
+        new Claim(
+            claim.snapshotId(),
+            claim.receiverId(),
+            LOCAL_GROUP_ID,
+            claim.sessionId(),
+            claim.sequenceNumber(),
+            claim.report(),
+            claim.demand()));
+  }
+
+  private void pollPeer(ChunkScheduler.Peer peer) {
+    if (pendingNodeIds.add(peer.nodeId())) {
+      context
+          .loop()
+          .onCompletion(
+              context
+                  .network()
+                  .call(
+                      peer.address(),
+                      SnapshotProtocol.LIST_HELD_CHUNKS,
+                      download.getManifest().snapshotId(),
+                      POLL_TIMEOUT),
+              ranges -> recordHeldChunks(peer, ranges),
+              _ -> recordHeldChunks(peer, ChunkRanges.EMPTY));
+    }
+  }
+
+  private void recordHeldChunks(ChunkScheduler.Peer peer, ChunkRanges ranges) {
+    pendingNodeIds.remove(peer.nodeId());
+    var chunks = new BitSet();
+    ranges.forEachIndex(download.getChunkCount(), chunks::set);
+    if (!chunks.equals(heldChunks.put(peer.nodeId(), chunks))) {
+      var _ =
+          applyClaim(
+              new Claim(
+                  download.getManifest().snapshotId(),
+                  peer.nodeId(),
+                  peer.isInSameZone() ? LOCAL_GROUP_ID : REMOTE_GROUP_ID,
+                  /* sessionId= */ 0,
+                  /* sequenceNumber= */ 0,
+                  new SnapshotProtocol.Report(
+                      ChunkRanges.EMPTY, ranges, ChunkRanges.EMPTY, ChunkRanges.EMPTY),
+                  SnapshotProtocol.Demand.NONE));
+    }
+  }
+
+  private Grant applyClaim(Claim claim) {
+    return tracker.grantChunks(claim, /* tryReserveUpload= */ _ -> false, context.getNowNanos());
+  }
+}
