@@ -17,11 +17,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,10 @@ import org.slf4j.LoggerFactory;
  * member that was stopped learns of the later ones, even if all that it knows are lost. A ping also
  * tells a process with an empty directory that a cluster has a member at its address. One event
  * loop owns the state.
+ *
+ * <p>In a large cluster, a member that does not vote leaves the pings to all members to a
+ * <em>delegate</em>: a voter or a member with a lower node ID, which answers and whose view is no
+ * older. Delegation forms no cycle, so one member of each connected set still pings all.
  */
 public final class LivenessMonitor {
   /** A cluster that can reach an address of one of its members calls it within this time. */
@@ -43,16 +49,21 @@ public final class LivenessMonitor {
       long viewTerm,
       LogPosition viewPosition,
       Optional<Address> senderAddress,
-      int senderNodeId) {}
+      int senderNodeId) {
+    boolean hasNewerView(Membership view) {
+      return viewTerm == view.term() ? viewPosition.isAfter(view.position()) : viewTerm > view.term();
+    }
+  }
 
   /**
    * The response to a {@link Ping}.
    *
    * @param nodeId zero until the process holds one
    * @param senderIncarnation of the ping's sender in the responder's view, or zero
+   * @param hasSenderView whether the responder's view is at least as new as the sender's
    */
   private record Pong(
-      int nodeId, boolean isSequencer, boolean isCommitOverdue, LogPosition senderIncarnation) {}
+      int nodeId, boolean isSequencer, boolean isCommitOverdue, LogPosition senderIncarnation, boolean hasSenderView) {}
 
   private record ReceivedPing(UUID clusterId, long receivedNanos) {}
 
@@ -70,6 +81,14 @@ public final class LivenessMonitor {
 
   /** Exceeds a failover, in which the members must not all connect to each other. */
   private static final int SEARCH_TICK_COUNT = 4;
+
+  /** Up to this size, all members ping each other, which tolerates any failure of single links. */
+  private static final int MAX_FULL_MESH_MEMBER_COUNT = 16;
+
+  /** The members before this one that are tried as delegates, while no voter answers. */
+  private static final int PREDECESSOR_COUNT = 4;
+
+  private static final int DELEGATE_SILENCE_TICK_COUNT = 2;
 
   private final Network network;
   private final MembershipView membershipView;
@@ -106,16 +125,15 @@ public final class LivenessMonitor {
           lastReceivedPing = received;
           lastPingsByNodeId.put(ping.senderNodeId(), received);
           fetchNewerView(ping);
+          Optional<Membership> view = membershipView.getMembership();
           return CompletableFuture.completedFuture(
               new Pong(
                   nodeId,
                   isSequencer.getAsBoolean(),
                   isCommitOverdue.getAsBoolean(),
-                  membershipView
-                      .getMembership()
-                      .flatMap(view -> view.findMember(ping.senderNodeId()))
+                  view.flatMap(known -> known.findMember(ping.senderNodeId()))
                       .map(Member::incarnation)
-                      .orElse(LogPosition.ZERO)));
+                      .orElse(LogPosition.ZERO), view.filter(known -> !ping.hasNewerView(known)).isPresent()));
         });
   }
 
@@ -167,9 +185,7 @@ public final class LivenessMonitor {
     }
     Membership view = membershipView.getMembership().orElseThrow();
     if (ping.clusterId().equals(view.clusterId())
-        && (ping.viewTerm() == view.term()
-            ? ping.viewPosition().isAfter(view.position())
-            : ping.viewTerm() > view.term())) {
+ && ping.hasNewerView(view)) {
       ping.senderAddress().ifPresent(address -> viewFetch = membershipView.refreshFrom(address));
     }
   }
@@ -179,13 +195,13 @@ public final class LivenessMonitor {
     int silentTickCount = sequencerSilentTickCount;
     sequencerSilentTickCount = silentTickCount + 1;
     Map<Integer, Target> previousTargets = Map.copyOf(targets);
+    Predicate<Member> isSearchTarget = createSearchFilter(view, silentTickCount);
     targets.clear();
     for (Member member : view.members()) {
       boolean isTarget =
           view.sequencerNodeId() == nodeId
               || view.sequencerNodeId() == member.nodeId()
-              || (silentTickCount > 0 && member.isVoter())
-              || (silentTickCount >= SEARCH_TICK_COUNT && silentTickCount % 2 == 0);
+              || (silentTickCount > 0 && (member.isVoter() || isSearchTarget.test(member)));
       if (isTarget && !member.isDisplaced()) {
         Target target = previousTargets.get(member.nodeId());
         if (target == null || !target.member.incarnation().equals(member.incarnation())) {
@@ -197,15 +213,51 @@ public final class LivenessMonitor {
     }
   }
 
+  /** Selects the members to ping beside the voters, while the sequencer is silent. */
+  private Predicate<Member> createSearchFilter(Membership view, int silentTickCount) {
+    boolean isSearchTick = silentTickCount >= SEARCH_TICK_COUNT && silentTickCount % 2 == 0;
+    List<Member> members = view.members();
+    if (silentTickCount <= 1
+        || members.size() <= MAX_FULL_MESH_MEMBER_COUNT
+        || view.findMember(nodeId).map(Member::isVoter).orElse(true)) {
+      return _ -> isSearchTick;
+    }
+    OptionalInt delegateNodeId =
+        targets.values().stream()
+            .filter(Target::isDelegate)
+            .mapToInt(target -> target.member.nodeId())
+            .min();
+    if (delegateNodeId.isPresent()) {
+      // The rotation eventually reaches a member that only this one can reach.
+      int nextNodeId = members.get((nodeId + silentTickCount / 2) % members.size()).nodeId();
+      return member ->
+          member.nodeId() == delegateNodeId.getAsInt()
+              || (isSearchTick && member.nodeId() == nextNodeId);
+    }
+    List<Member> predecessors =
+        members.reversed().stream()
+            .filter(member -> member.nodeId() < nodeId && member.isLive())
+            .limit(PREDECESSOR_COUNT)
+            .toList();
+    return member -> isSearchTick || predecessors.contains(member);
+  }
+
   /** The pings to one incarnation of one member. */
   private final class Target {
     private Member member;
     private int silentTickCount;
     private boolean isPingPending;
     private boolean isReportPending;
+    private boolean hasCurrentView;
 
     Target(Member member) {
       this.member = member;
+    }
+
+    boolean isDelegate() {
+      return hasCurrentView
+          && silentTickCount < DELEGATE_SILENCE_TICK_COUNT
+          && (member.isVoter() || member.nodeId() < nodeId);
     }
 
     void runTick(Membership view, Member current) {
@@ -236,6 +288,7 @@ public final class LivenessMonitor {
       if (pong.nodeId() == member.nodeId()) {
         incarnationListener.accept(pong.senderIncarnation());
         silentTickCount = 0;
+        hasCurrentView = pong.hasSenderView();
         if (pong.isSequencer()) {
           sequencerSilentTickCount = 0;
           isSequencerBlocked = pong.isCommitOverdue();
