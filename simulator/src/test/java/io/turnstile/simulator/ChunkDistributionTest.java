@@ -96,7 +96,8 @@ final class ChunkDistributionTest {
     var hasRestartedCopy = new AtomicBoolean();
     operator.waitForAll(
         node -> {
-          hasRestartedCopy.compareAndSet(false, getStatus(joiners.getLast()).copyRestartCount() > 0);
+          hasRestartedCopy.compareAndSet(
+              false, getStatus(joiners.getLast()).copyRestartCount() > 0);
           return node.isServing();
         },
         "serve");

@@ -78,7 +78,9 @@ final class MassJoin {
       cluster.addZoneNode(zone, 0);
       SimulatedNode joiner = cluster.getNodes().getLast();
       joiners.add(joiner);
-      joiner.getNetwork().setBulkBytesPerSecond((400 + 25 * (joiners.size() * 13 % 20)) * CHUNK_BYTES);
+      joiner
+          .getNetwork()
+          .setBulkBytesPerSecond((400 + 25 * (joiners.size() * 13 % 20)) * CHUNK_BYTES);
       simulation.runFor(duration.dividedBy(zones.size()));
     }
   }

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * The messages of a transfer. A source answers all but {@link #FETCH_RELAYED_CHUNK} and {@link #LIST_HELD_CHUNKS}, which joiners
- * answer. A receiver is a joiner or a backup.
+ * The messages of a transfer. A source answers all but {@link #FETCH_RELAYED_CHUNK} and {@link
+ * #LIST_HELD_CHUNKS}, which joiners answer. A receiver is a joiner or a backup.
  */
 public final class SnapshotProtocol {
   /** A snapshot that a source shares; {@code cursor} is at or before the snapshot's own. */
@@ -44,7 +44,8 @@ public final class SnapshotProtocol {
    */
   public record Report(
       ChunkRanges needed, ChunkRanges stored, ChunkRanges cached, ChunkRanges suspect) {
-    public static final Report EMPTY = new Report(ChunkRanges.EMPTY, ChunkRanges.EMPTY, ChunkRanges.EMPTY, ChunkRanges.EMPTY);
+    public static final Report EMPTY =
+        new Report(ChunkRanges.EMPTY, ChunkRanges.EMPTY, ChunkRanges.EMPTY, ChunkRanges.EMPTY);
   }
 
   /** The chunks that a receiver has been granted from the node {@code nodeId} and still awaits. */
@@ -60,7 +61,11 @@ public final class SnapshotProtocol {
    * @param excludedNodeIds nodes, possibly the source, that are slow or failing for this receiver
    */
   public record Demand(
-      int chunkCount, int windowSize, int offeredCount, List<LinkLoad> linkLoads, List<Integer> excludedNodeIds) {
+      int chunkCount,
+      int windowSize,
+      int offeredCount,
+      List<LinkLoad> linkLoads,
+      List<Integer> excludedNodeIds) {
     public static final Demand NONE = new Demand(0, 0, 0, List.of(), List.of());
   }
 
@@ -111,8 +116,7 @@ public final class SnapshotProtocol {
      * @param offeredCount the further chunks that the receiver could get from other joiners
      * @param limit why the source has withheld chunks, if it has
      */
-    record Chunks(List<GrantedRun> runs, int offeredCount, CopyLimit limit)
-        implements Grant {}
+    record Chunks(List<GrantedRun> runs, int offeredCount, CopyLimit limit) implements Grant {}
 
     /** The claim does not continue the session that the source knows. */
     record UnknownSession() implements Grant {}

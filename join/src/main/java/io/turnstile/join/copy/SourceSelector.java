@@ -31,8 +31,8 @@ import java.util.stream.Stream;
 
 /**
  * Chooses each shard's source. The choice depends only on the membership view, on which nodes
- * answer and on the joiner's zone and old files. Joiners of one zone with the same old files, or none, therefore agree
- * on it and share snapshots, without a coordinator.
+ * answer and on the joiner's zone and old files. Joiners of one zone with the same old files, or
+ * none, therefore agree on it and share snapshots, without a coordinator.
  */
 final class SourceSelector {
   /** Where a joiner's log and its cyclic order of shards begin. */
@@ -347,10 +347,14 @@ final class SourceSelector {
             candidates.stream()
                 .map(
                     member -> {
-                      double minBytes = hasLocalSource && !ranking.isLocal(member) ? MIN_REMOTE_SAVING * sample.totalBytes() : 0;
-                      return callSource(member, SnapshotProtocol.COMPARE_FILES, request, PROBE_TIMEOUT)
-                            .thenApply(savedBytes -> savedBytes >= minBytes ? savedBytes : 0L)
-                            .exceptionally(_ -> 0L);
+                      double minBytes =
+                          hasLocalSource && !ranking.isLocal(member)
+                              ? MIN_REMOTE_SAVING * sample.totalBytes()
+                              : 0;
+                      return callSource(
+                              member, SnapshotProtocol.COMPARE_FILES, request, PROBE_TIMEOUT)
+                          .thenApply(savedBytes -> savedBytes >= minBytes ? savedBytes : 0L)
+                          .exceptionally(_ -> 0L);
                     })
                 .toList())
         .thenApply(
@@ -366,8 +370,9 @@ final class SourceSelector {
   }
 
   /**
-   * Lists the shard's regular source first if it shares a snapshot. If it has none, a node of this zone that has
-   * just joined makes the new one in preference, which spares the nodes that carry the load.
+   * Lists the shard's regular source first if it shares a snapshot. If it has none, a node of this
+   * zone that has just joined makes the new one in preference, which spares the nodes that carry
+   * the load.
    */
   private CompletableFuture<List<Member>> listRegularSources(SnapshotProtocol.OpenRequest request) {
     List<Member> candidates = listCandidates(request.shardIndex());
@@ -375,7 +380,8 @@ final class SourceSelector {
       lastFailureNanos.clear();
       return CompletableFuture.failedFuture(createNoSourceFailure());
     }
-    List<Member> recentJoiners = rotateAvailable(ranking.listRecentLocalJoiners(), request.shardIndex()).toList();
+    List<Member> recentJoiners =
+        rotateAvailable(ranking.listRecentLocalJoiners(), request.shardIndex()).toList();
     return listSnapshots(candidates.getFirst())
         .thenApply(
             offer ->

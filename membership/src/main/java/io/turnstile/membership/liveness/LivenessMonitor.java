@@ -51,7 +51,9 @@ public final class LivenessMonitor {
       Optional<Address> senderAddress,
       int senderNodeId) {
     boolean hasNewerView(Membership view) {
-      return viewTerm == view.term() ? viewPosition.isAfter(view.position()) : viewTerm > view.term();
+      return viewTerm == view.term()
+          ? viewPosition.isAfter(view.position())
+          : viewTerm > view.term();
     }
   }
 
@@ -63,7 +65,11 @@ public final class LivenessMonitor {
    * @param hasSenderView whether the responder's view is at least as new as the sender's
    */
   private record Pong(
-      int nodeId, boolean isSequencer, boolean isCommitOverdue, LogPosition senderIncarnation, boolean hasSenderView) {}
+      int nodeId,
+      boolean isSequencer,
+      boolean isCommitOverdue,
+      LogPosition senderIncarnation,
+      boolean hasSenderView) {}
 
   private record ReceivedPing(UUID clusterId, long receivedNanos) {}
 
@@ -133,7 +139,8 @@ public final class LivenessMonitor {
                   isCommitOverdue.getAsBoolean(),
                   view.flatMap(known -> known.findMember(ping.senderNodeId()))
                       .map(Member::incarnation)
-                      .orElse(LogPosition.ZERO), view.filter(known -> !ping.hasNewerView(known)).isPresent()));
+                      .orElse(LogPosition.ZERO),
+                  view.filter(known -> !ping.hasNewerView(known)).isPresent()));
         });
   }
 
@@ -184,8 +191,7 @@ public final class LivenessMonitor {
       return;
     }
     Membership view = membershipView.getMembership().orElseThrow();
-    if (ping.clusterId().equals(view.clusterId())
- && ping.hasNewerView(view)) {
+    if (ping.clusterId().equals(view.clusterId()) && ping.hasNewerView(view)) {
       ping.senderAddress().ifPresent(address -> viewFetch = membershipView.refreshFrom(address));
     }
   }

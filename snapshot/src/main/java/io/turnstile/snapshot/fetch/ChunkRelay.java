@@ -31,7 +31,9 @@ public final class ChunkRelay {
     transfer
         .network()
         .registerBulk(SnapshotProtocol.FETCH_RELAYED_CHUNK, transfer.loop(), this::relayChunk);
-    transfer.network().register(SnapshotProtocol.LIST_HELD_CHUNKS, transfer.loop(), this::listHeldChunks);
+    transfer
+        .network()
+        .register(SnapshotProtocol.LIST_HELD_CHUNKS, transfer.loop(), this::listHeldChunks);
     transfer.loop().scheduleRepeatedly(Duration.ofSeconds(1), this::deleteUnusedSnapshots);
   }
 

@@ -101,13 +101,7 @@ public final class ChunkScheduler {
     var download = new Download(context, diskPacer, snapshot, contents);
     var session =
         new SourceSession(
-            context,
-            download,
-            window,
-            links,
-            receiver,
-            this::fetchRun,
-            this::sendClaims);
+            context, download, window, links, receiver, this::fetchRun, this::sendClaims);
     var entry = new Entry(session, onStalled);
     entries.add(entry);
     Runnable removeEntry =
@@ -190,9 +184,7 @@ public final class ChunkScheduler {
     Link link = links.getLink(holderNodeId);
     boolean isRelayed = holderNodeId != manifest.sourceNodeId();
     Optional<Address> address =
-        isRelayed
-            ? receiver.findRelayAddress(holderNodeId)
-            : Optional.of(manifest.sourceAddress());
+        isRelayed ? receiver.findRelayAddress(holderNodeId) : Optional.of(manifest.sourceAddress());
     if (address.isEmpty()) {
       link.suspendUnknownRelay(context.getNowNanos());
       session.releaseChunk(chunkIndex);

@@ -8,7 +8,6 @@ import io.turnstile.snapshot.SnapshotProtocol.GrantedRun;
 import io.turnstile.snapshot.TransferContext;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -104,7 +103,9 @@ final class SourceSession {
     return tracker.isSourceFailing() ? CopyLimit.SOURCE_UNAVAILABLE : sourceLimit;
   }
 
-  /** Returns whether to request a chunk of a grant, which then lasts until {@link #releaseChunk}. */
+  /**
+   * Returns whether to request a chunk of a grant, which then lasts until {@link #releaseChunk}.
+   */
   boolean tryStartGrant(int chunkIndex, boolean isSeed) {
     if (isClosed || download.isStored(chunkIndex) || grantedChunks.get(chunkIndex)) {
       return false;
@@ -222,7 +223,13 @@ final class SourceSession {
     window.addClaimedChunks(demand.chunkCount());
     var claim =
         new SnapshotProtocol.Claim(
-            download.getManifest().snapshotId(), receiver.getReceiverId(), receiver.getGroupId(), sessionId, sequenceNumber, report, demand);
+            download.getManifest().snapshotId(),
+            receiver.getReceiverId(),
+            receiver.getGroupId(),
+            sessionId,
+            sequenceNumber,
+            report,
+            demand);
     context
         .loop()
         .onCompletion(

@@ -22,7 +22,9 @@ final class TrackerClient {
   /** Applies while peers hold missing chunks. It exceeds the timeout of a chunk request. */
   private static final long MIN_RELAY_STALL_NANOS = TimeUnit.SECONDS.toNanos(25);
 
-  /** A download that was throttled says little about the cost of its restart, so that is bounded. */
+  /**
+   * A download that was throttled says little about the cost of its restart, so that is bounded.
+   */
   private static final Duration BASE_MAX_RESTART_COST = Duration.ofSeconds(60);
 
   private static final long MIN_RESTART_BYTES_PER_SECOND = 256 << 20;

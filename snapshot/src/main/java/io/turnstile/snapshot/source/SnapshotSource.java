@@ -236,9 +236,7 @@ public final class SnapshotSource {
                     tryReserveUpload(contents.chunks().getChunk(chunkIndex).lengthBytes()),
                 context.transfer().getNowNanos());
     lease.renew(
-        claim.receiverId() > 0
-            && grant instanceof Grant.Chunks chunks
-            && !chunks.runs().isEmpty());
+        claim.receiverId() > 0 && grant instanceof Grant.Chunks chunks && !chunks.runs().isEmpty());
     return grant;
   }
 

@@ -113,7 +113,8 @@ public final class ChunkTracker {
               session.neededChunks.clear(chunkIndex);
               group.addStoredChunk(session, chunkIndex, nowNanos);
               var _ = group.seeds.recordStored(session.receiverId, chunkIndex, nowNanos);
-              var duration = group.zone.seeds.recordStored(session.receiverId, chunkIndex, nowNanos);
+              var duration =
+                  group.zone.seeds.recordStored(session.receiverId, chunkIndex, nowNanos);
               if (duration.isPresent() && session.receiverId > 0 && isLargeChunk.test(chunkIndex)) {
                 seedDurations.recordDuration(duration.getAsLong());
               }
@@ -223,7 +224,8 @@ public final class ChunkTracker {
         int endIndex = startIndex;
         while (endIndex - startIndex < maxLength
             && remainingChunks.get(endIndex)
-            && zone.seeds.needsSeed(session.receiverId, endIndex, this::getQueueTimeoutNanos, nowNanos)) {
+            && zone.seeds.needsSeed(
+                session.receiverId, endIndex, this::getQueueTimeoutNanos, nowNanos)) {
           isAllowed = tryReserveUpload.test(endIndex);
           if (!isAllowed) {
             break;

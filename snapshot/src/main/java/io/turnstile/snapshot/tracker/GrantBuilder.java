@@ -103,7 +103,9 @@ final class GrantBuilder {
                   && isAllowed.test(index);
       int startIndex = chunkIndex;
       int endIndex = chunkIndex + 1;
-      while (endIndex - startIndex < maxLength && startIndex > 0 && canExtend.test(startIndex - 1)) {
+      while (endIndex - startIndex < maxLength
+          && startIndex > 0
+          && canExtend.test(startIndex - 1)) {
         startIndex--;
       }
       while (endIndex - startIndex < maxLength && canExtend.test(endIndex)) {

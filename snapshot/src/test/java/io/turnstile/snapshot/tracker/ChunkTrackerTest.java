@@ -14,8 +14,8 @@ import io.turnstile.snapshot.SnapshotProtocol.Report;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -64,14 +64,21 @@ class ChunkTrackerTest {
       unreportedChunks.clear();
       var demand = new Demand(chunkCount, windowSize, offeredCount, linkLoads, excludedNodeIds);
       return tracker.grantChunks(
-          new Claim(new UUID(0, 0), receiverId, groupId, sessionId, sequenceNumber++, report, demand),
+          new Claim(
+              new UUID(0, 0), receiverId, groupId, sessionId, sequenceNumber++, report, demand),
           _ -> hasBudget,
           nowNanos);
     }
 
     Answer claimChunks(int chunkCount) {
       var grant = (Grant.Chunks) sendClaim(chunkCount);
-      List<GrantedChunk> chunks = grant.runs().stream().flatMap(run -> IntStream.range(run.firstChunkIndex(), run.getEndIndex()).mapToObj(index -> new GrantedChunk(index, run.holderNodeId()))).toList();
+      List<GrantedChunk> chunks =
+          grant.runs().stream()
+              .flatMap(
+                  run ->
+                      IntStream.range(run.firstChunkIndex(), run.getEndIndex())
+                          .mapToObj(index -> new GrantedChunk(index, run.holderNodeId())))
+              .toList();
       return new Answer(
           chunks.stream().filter(chunk -> chunk.holderNodeId() != SOURCE_NODE_ID).toList(),
           chunks.stream()
