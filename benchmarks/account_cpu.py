@@ -1,106 +1,132 @@
 #!/usr/bin/env python3
-"""Runs a local `turnstile bench join`, and accounts for the CPU time between its joins' start and end.
+"""Runs a local `turnstile bench join` under `perf record`, and accounts for its CPU time.
 
 Usage: account_cpu.py LAUNCHER bench join [OPTION...]
 
-The benchmark's output passes through. Lines that start with "cpu" follow on standard error: the
-machine's totals, and the user and system seconds of each thread name in the load generator, the
-existing nodes and the joiners. A second is sampled at its end, so threads that live for less are
-missed; "other" has their time and that of the launcher.
+Samples include threads that exit, such as the JVM's compilers. The output is a table of the joins'
+seconds, the CPU seconds of each thread name in an average node and joiner, and the benchmark's
+main figures. It needs `perf` and the right to sample the kernel.
 """
 
-import os
+import json
 import re
 import subprocess
 import sys
-from collections import defaultdict
+import tempfile
+import time
+from collections import Counter, defaultdict
 from pathlib import Path
 
-TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-MIN_REPORTED_SECONDS = 1
+SAMPLES_PER_SECOND = 49
+MIN_REPORTED_SHARE = 0.015
+MAX_COLUMN_COUNT = 20
+PROGRESS_LINE = re.compile(r" *(-?\d+) s (\w+) .*?p99 ([\d.]+),(?:.*; (\d+)% copied)?")
 
 
-def read_stat(path):
-    """Returns the name, and the user, system and waited-for children's seconds."""
-    text = path.read_text()
-    name, fields = text[text.index("(") + 1 :].rsplit(")", 1)
-    user, system, child_user, child_system = (
-        int(field) / TICKS_PER_SECOND for field in fields.split()[11:15]
+def read_machine_counters():
+    """Returns the idle and stolen core seconds, and the megabytes that the disks have written."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    sectors = sum(int(path.read_text().split()[6]) for path in Path("/sys/block").glob("*/stat"))
+    return (ticks[3] + ticks[4]) / 100, ticks[7] / 100, sectors * 512 / 1e6
+
+
+def read_node_indexes(directory):
+    return {
+        int(path.read_text()): int(path.parent.name.removeprefix("node-"))
+        for path in Path(directory).glob("node-*/pid")
+    }
+
+
+def run_benchmark(command):
+    """Returns the report, the joins' start time, the nodes' indexes by process ID, and the rows."""
+    benchmark = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    rows, node_indexes, counters = [], {}, read_machine_counters()
+    directory = start_time = line = None
+    for line in benchmark.stdout:
+        if match := re.match(r"cluster directory (.*), base port", line):
+            directory = match[1]
+        elif match := PROGRESS_LINE.match(line):
+            previous_counters, counters = counters, read_machine_counters()
+            if match[1] == "-1":
+                start_time = int(time.time()) + 1
+            elif match[2] in ("DURING", "PROBE"):
+                node_indexes = read_node_indexes(directory)
+                deltas = [end - start for end, start in zip(counters, previous_counters)]
+                rows.append([int(match[1]), int(match[4] or 100), float(match[3]), *deltas])
+    benchmark.wait()
+    if not line or not line.startswith("{"):
+        sys.exit(f"the benchmark exited with exit_code={benchmark.returncode} and no report")
+    return json.loads(line), start_time, node_indexes, rows
+
+
+def print_seconds(rows):
+    step = -(-len(rows) // MAX_COLUMN_COUNT)
+    groups = [rows[index : index + step] for index in range(0, len(rows), step)]
+
+    def compute_mean(values):
+        return sum(values) / len(values)
+
+    columns = zip(
+        ("second", "copied %", "p99 ms", "idle cores", "stolen cores", "disk MB/s"),
+        (max, max, max, compute_mean, compute_mean, compute_mean),
     )
-    return name, user, system, child_user + child_system
+    for index, (name, combine) in enumerate(columns):
+        print(name, *(f"{combine([row[index] for row in group]):.0f}" for group in groups))
 
 
-def list_children(pid):
-    children = []
-    for path in Path("/proc").glob("[0-9]*/stat"):
-        try:
-            if int(path.read_text().rsplit(")", 1)[1].split()[1]) == pid:
-                children.append(int(path.parent.name))
-        except OSError:
-            continue  # The process has exited.
-    return children
+def print_account(samples_file, report, start_time, node_indexes):
+    node_count, end_time = report["nodeCount"], start_time + report["timeToServeSeconds"]
+    script = ["perf", "script", "-i", samples_file, "-F", "comm,pid,time"]
+    seconds_by_group = defaultdict(Counter)
+    for line in subprocess.run(script, capture_output=True, text=True).stdout.splitlines():
+        name, pid, timestamp = line.strip(" :").rsplit(None, 2)
+        if start_time <= float(timestamp) < end_time:
+            index = node_indexes.get(int(pid))
+            group = "generator" if index is None else "node" if index < node_count else "joiner"
+            name = re.sub(r" CompilerThre|[-#: ]*[-\d.:]*$", "", name)
+            seconds_by_group[group][name] += 1 / SAMPLES_PER_SECOND
+    for group, count in ("generator", 1), ("node", node_count), ("joiner", report["joinerCount"]):
+        total = seconds_by_group[group].total()
+        parts = [
+            f"{name} {seconds / count:.1f}"
+            for name, seconds in seconds_by_group[group].most_common()
+            if seconds >= MIN_REPORTED_SHARE * total
+        ]
+        print(f"{group} {total / count:.1f} s:", ", ".join(parts))
 
 
-def sample_threads(pids, samples):
-    """Updates `samples`, keyed by process and thread ID. Thread 0 is the whole process."""
-    for pid in pids:
-        for path in [Path(f"/proc/{pid}/stat"), *Path(f"/proc/{pid}/task").glob("*/stat")]:
-            try:
-                thread_id = int(path.parent.name) if path.parent.parent.name == "task" else 0
-                samples[pid, thread_id] = read_stat(path)
-            except (OSError, ValueError):
-                continue  # The thread has exited.
-
-
-def read_machine_seconds():
-    fields = Path("/proc/stat").read_text().split("\n", 1)[0].split()[1:9]
-    names = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-    return {name: int(field) / TICKS_PER_SECOND for name, field in zip(names, fields)}
-
-
-def format_group(pids, start_samples, end_samples):
-    seconds_by_name = defaultdict(lambda: [0, 0])
-    total_seconds = 0
-    for key, (name, user, system, children) in end_samples.items():
-        if key[0] in pids:
-            _, start_user, start_system, start_children = start_samples.get(key, ("", 0, 0, 0))
-            if key[1] == 0:
-                total_seconds += user + system + children - start_user - start_system - start_children
-            else:
-                seconds = seconds_by_name[re.sub(r"[-#: ]*\d*[-\d.:]*$", "", name)]
-                seconds[0] += user - start_user
-                seconds[1] += system - start_system
-    rows = sorted(seconds_by_name.items(), key=lambda row: -sum(row[1]))
-    rows = [row for row in rows if sum(row[1]) >= MIN_REPORTED_SECONDS]
-    other_seconds = total_seconds - sum(sum(seconds) for _, seconds in rows)
-    parts = [f"{name} {user:.0f}+{system:.0f}" for name, (user, system) in rows]
-    return f"{total_seconds:.0f} s: " + ", ".join([*parts, f"other {other_seconds:.0f}"])
+def print_figures(report):
+    replica, capacity = report.get("newReplica"), report.get("capacity")
+    print(
+        f"time to serve {report['timeToServeSeconds']} s, correct {report['correct']},",
+        f"sustained {report['rateSustained']}, write p99 before, during",
+        *(report[window]["writeLatency"]["p99Millis"] for window in ("before", "during")),
+    )
+    if replica:
+        latencies = replica["writeLatency"], replica["existingNodeWriteLatency"]
+        print("write p99 of the new replica, an existing node", *(x["p99Millis"] for x in latencies))
+    if capacity:
+        latencies = capacity["joinerLatency"], capacity["existingNodeLatency"]
+        print(
+            f"time to capacity {capacity['timeToCapacitySeconds']} s, read p99",
+            *(latency["p99Millis"] for latency in latencies),
+        )
 
 
 def main():
     if len(sys.argv) < 2:
         sys.exit(__doc__)
-    benchmark = subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE, text=True)
-    start_samples, end_samples, node_pids = {}, {}, set()
-    start_machine = end_machine = None
-    for line in benchmark.stdout:
-        print(line, end="", flush=True)
-        # The joiners start at the end of second 0, which is reported a little later.
-        if re.match(r" +-1 s BEFORE", line):
-            node_pids = set(list_children(benchmark.pid))
-        elif re.match(r" +0 s BEFORE", line):
-            start_machine = read_machine_seconds()
-            sample_threads([benchmark.pid, *node_pids], start_samples)
-        elif re.match(r" +\d+ s DURING", line):
-            end_machine = read_machine_seconds()
-            sample_threads([benchmark.pid, *list_children(benchmark.pid)], end_samples)
-    if start_machine and end_machine:
-        totals = (f"{name} {end_machine[name] - start_machine[name]:.0f}" for name in end_machine)
-        print("cpu machine", ", ".join(totals), file=sys.stderr)
-        joiner_pids = {pid for pid, _ in end_samples} - node_pids - {benchmark.pid}
-        for label, pids in ("generator", {benchmark.pid}), ("nodes", node_pids), ("joiners", joiner_pids):
-            print("cpu", label, format_group(pids, start_samples, end_samples), file=sys.stderr)
-    sys.exit(benchmark.wait())
+    with tempfile.TemporaryDirectory() as directory:
+        samples_file = f"{directory}/perf.data"
+        perf = ["perf", "record", "-q", "-e", "cpu-clock", "-k", "realtime", "-o", samples_file]
+        report, start_time, node_indexes, rows = run_benchmark(
+            [*perf, "-F", str(SAMPLES_PER_SECOND), "--", *sys.argv[1:]]
+        )
+        print_seconds(rows)
+        if report["timeToServeSeconds"]:
+            print_account(samples_file, report, start_time, node_indexes)
+        print_figures(report)
+    sys.exit(0 if report["passed"] else 1)
 
 
 if __name__ == "__main__":
