@@ -1,6 +1,7 @@
 package io.turnstile.storage.rocksdb;
 
 import io.turnstile.runtime.SystemDisk;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.jar.JarEntry;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.rocksdb.RocksDB;
@@ -30,14 +32,18 @@ final class NativeLibrary {
 
   private NativeLibrary() {}
 
-  /** Loads the library once per process, and extracts it unless {@code directory} has it intact. */
+  /** Loads the library once per process, and extracts it to {@code directory} if necessary. */
   static synchronized void load(Path directory) {
     if (isLoaded) {
       return;
     }
     try {
-      extractLibrary(directory);
-      RocksDB.loadLibrary(List.of(directory.toAbsolutePath().toString()));
+      if (isOnLibraryPath()) {
+        RocksDB.loadLibrary();
+      } else {
+        extractLibrary(directory);
+        RocksDB.loadLibrary(List.of(directory.toAbsolutePath().toString()));
+      }
     } catch (IOException | UncheckedIOException | UnsatisfiedLinkError e) {
       logger.warn(
           "Cannot load RocksDB from directory={}, so it is extracted to java.io.tmpdir: {}",
@@ -46,6 +52,13 @@ final class NativeLibrary {
       RocksDB.loadLibrary();
     }
     isLoaded = true;
+  }
+
+  /** The distribution has the common platforms' libraries unpacked, where RocksDB looks first. */
+  private static boolean isOnLibraryPath() {
+    String fileName = Environment.getJniLibraryFileName("rocksdb");
+    return Stream.of(System.getProperty("java.library.path", "").split(File.pathSeparator))
+        .anyMatch(directory -> new SystemDisk().exists(Path.of(directory, fileName)));
   }
 
   private static void extractLibrary(Path directory) throws IOException {
