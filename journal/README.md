@@ -67,6 +67,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The baseline](baseline.md)
 - [Twenty joins on one machine: the page cache, the disk and the compiler](deferred-sync.md)
 - [Twenty joins on one machine: where the CPU time goes](one-machine-cpu.md)
+- [The cost of compilation](compiler-cost.md)
+- [Thread priorities across processes](thread-priorities.md)
 - [Reusing files in the transfer](file-reuse.md)
 - [Reuse without the original source](range-digests.md)
 - [Rejoining by the log or by the files](rejoin-choice.md)

@@ -1,6 +1,5 @@
 package io.turnstile.server;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Member;
@@ -31,7 +30,6 @@ import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -66,6 +64,7 @@ public final class Node {
   private final int maxSqlConnectionCount;
   private final NettyNetwork network;
   private final NodeCore core;
+  private final ClientActivity clientActivity;
   private final ArchiveMonitor archives;
   private final RemovalGuard removalGuard;
   private volatile @Nullable PgServer sqlServer;
@@ -89,6 +88,8 @@ public final class Node {
             engineFactory,
             createCoreConfiguration(configuration, memory, budgets.transactions()),
             writeStatistics::record);
+    clientActivity =
+        new ClientActivity(System::nanoTime, core.getOrigin().getStatistics()::getTransactionCount);
     ClusterVersionQuery.registerHandler(network, core);
     archives = BackupSource.registerHandlers(environment, network, core);
     removalGuard =
@@ -116,10 +117,7 @@ public final class Node {
         () -> CompletableFuture.runAsync(node::drainClients, Thread::startVirtualThread));
     node.network.setJoinerCheck(node::isJoiner);
     node.core.start();
-    ThreadPriorities.startPolling(
-        node.environment,
-        () -> node.core.getLifecycle().getStatus().phase() == JoinStatus.Phase.COPYING);
-
+    ThreadPriorities.startPolling(node.environment, node::getDuty);
     HeapPrefaulter.start(
         node.environment, () -> node.core.getOrigin().getNotServingReason().isEmpty());
     nodeSecrets.ifPresent(node::startSecrets);
@@ -160,22 +158,32 @@ public final class Node {
 
   /** A voter that copies a shard is no joiner, because a majority can depend on it. */
   private boolean isJoiner() {
-    JoinStatus status = core.getLifecycle().getStatus();
-    return status.state() == JoinStatus.State.JOINING
-        && core.getMembershipView()
-            .getMembership()
-            .flatMap(view -> view.findMember(status.nodeId()))
-            .filter(Member::isVoter)
-            .isEmpty();
+    return core.getLifecycle().getStatus().state() == JoinStatus.State.JOINING && !isVoter();
+  }
+
+  private boolean isVoter() {
+    return core.getMembershipView()
+        .getMembership()
+        .flatMap(view -> view.findMember(core.getLifecycle().getStatus().nodeId()))
+        .filter(Member::isVoter)
+        .isPresent();
+  }
+
+  private ThreadRole.Duty getDuty() {
+    boolean hasHadClients = clientActivity.hasHadClients();
+    if (isVoter()) {
+      return ThreadRole.Duty.ACTIVE;
+    }
+    if (core.getLifecycle().getStatus().state() != JoinStatus.State.SERVING) {
+      return ThreadRole.Duty.JOINING;
+    }
+    return hasHadClients ? ThreadRole.Duty.ACTIVE : ThreadRole.Duty.STANDBY;
   }
 
   private WarmUpGate.Sample sampleWarmUpState() {
-    PgServer server = sqlServer;
     return new WarmUpGate.Sample(
-        core.getLifecycle().getStatus(),
-        core.getStore().getDiskBytes(),
-        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getCpuLoad(),
-        server == null || server.getConnectionCount() > 0);
+        Math.max(core.getStore().getDiskBytes(), core.getLifecycle().getStatus().totalBytes()),
+        isShuttingDown || clientActivity.hasHadClients());
   }
 
   private synchronized void drainClients() {

@@ -3,6 +3,7 @@ package io.turnstile.server;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
@@ -11,13 +12,20 @@ import java.lang.invoke.MethodHandle;
 /** C library functions. Linked on first use, because linking would delay the node's start. */
 final class SystemCalls {
   private static final int PRIO_PROCESS = 0;
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
   private static final int MADV_POPULATE_WRITE = 23;
 
   private static final MethodHandle GET_PRIORITY = linkFunction("getpriority", JAVA_INT, JAVA_INT);
   private static final MethodHandle SET_PRIORITY =
       linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle SET_SCHEDULER =
+      linkFunction("sched_setscheduler", JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MADVISE =
       linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+  /** A {@code struct sched_param} of zeros, as every policy but the real-time ones requires. */
+  private static final long ZERO_PARAMETER_ADDRESS = Arena.global().allocate(64, 8).address();
 
   private SystemCalls() {}
 
@@ -28,6 +36,13 @@ final class SystemCalls {
   /** Has no effect if the value would fall and the process lacks the right to lower it. */
   static void trySetNiceValue(int threadId, int niceValue) {
     var _ = callFunction(SET_PRIORITY, PRIO_PROCESS, threadId, niceValue);
+  }
+
+  /** Leaving the idle policy needs the same right as lowering a nice value. */
+  static void trySetIdlePolicy(int threadId, boolean isIdle) {
+    var _ =
+        callFunction(
+            SET_SCHEDULER, threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, ZERO_PARAMETER_ADDRESS);
   }
 
   /** Faults pages in for writing, and leaves their contents unchanged. Fails before Linux 5.14. */

@@ -2,95 +2,103 @@ package io.turnstile.server;
 
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.SystemDisk;
-import io.turnstile.server.warmup.CodeWarmer;
+import io.turnstile.server.ThreadRole.Duty;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On Linux, lets the threads of the commit path, which the whole cluster waits for, run before the
- * others. It lowers the others' priority, and raises theirs if the process has that right. /proc is
- * polled for new threads, because RocksDB and the JVM start their own, and each inherits the nice
- * value of its creator. See journal/commit-path.md.
+ * On Linux, gives each thread the priority of its {@link ThreadRole}. /proc is polled for new
+ * threads, because RocksDB and the JVM start their own, and each inherits the priority of its
+ * creator. A process that may not raise a priority could not undo a change of duty, so its threads
+ * always have the values of {@link Duty#ACTIVE}. Confined to one event loop.
  */
 final class ThreadPriorities {
   private static final Logger logger = LoggerFactory.getLogger(ThreadPriorities.class);
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
-  private static final Duration POLL_PERIOD = Duration.ofSeconds(2);
+  private static final Duration DUTY_POLL_PERIOD = Duration.ofMillis(100);
+  private static final int POLL_COUNT_PER_LISTING = 10;
+
+  /** The operator's nice value. The launcher sets it only if the process may raise a priority. */
+  private static final @Nullable Integer LAUNCHER_NICE_VALUE =
+      Integer.getInteger("turnstile.baseNiceValue");
+
+  private final Disk disk;
+  private final Supplier<Duty> dutySupplier;
+
+  private final int baseNiceValue =
+      LAUNCHER_NICE_VALUE == null ? SystemCalls.getOwnNiceValue() : LAUNCHER_NICE_VALUE;
 
   private Set<Path> adjustedThreads = Set.of();
-  private boolean wasCopying;
+  private @Nullable Duty appliedDuty;
+  private long pollCount;
 
-  private ThreadPriorities() {}
+  private ThreadPriorities(Disk disk, Supplier<Duty> dutySupplier) {
+    this.disk = disk;
+    this.dutySupplier = dutySupplier;
+  }
 
-  static void startPolling(Environment environment, BooleanSupplier isCopying) {
-    Disk disk = environment.getDisk();
+  static void startPolling(Environment environment, Supplier<Duty> dutySupplier) {
     if (new SystemDisk().isDirectory(THREADS_DIRECTORY)) {
-      var priorities = new ThreadPriorities();
-      environment
-          .createEventLoop("priorities")
-          .scheduleRepeatedly(
-              POLL_PERIOD, () -> priorities.adjustThreads(disk, isCopying.getAsBoolean()));
+      EventLoop loop = environment.createEventLoop("priorities");
+      // On the loop, because linking the system calls would delay the start.
+      loop.execute(
+          () -> {
+            var priorities = new ThreadPriorities(environment.getDisk(), dutySupplier);
+            priorities.pollDuty();
+            loop.scheduleRepeatedly(DUTY_POLL_PERIOD, priorities::pollDuty);
+          });
     }
   }
 
-  /** Linux truncates {@code threadName} to 15 characters. */
-  private static int getNiceIncrement(String threadName, boolean isCopying) {
-    if (hasPrefix(threadName, "peer-log", "peer-commit", "consensus-log-w")) {
-      return -15;
+  private void pollDuty() {
+    Duty duty = LAUNCHER_NICE_VALUE == null ? Duty.ACTIVE : dutySupplier.get();
+    if (duty != appliedDuty) {
+      adjustedThreads = Set.of();
+      appliedDuty = duty;
+      pollCount = 0;
     }
-    // The commit threads stand still during a collection.
-    if (hasPrefix(threadName, "GC Thread", "VM Thread")) {
-      return -10;
+    if (pollCount++ % POLL_COUNT_PER_LISTING == 0) {
+      adjustNewThreads(duty);
     }
-    // A joiner has no clients, and its copy must not wait for compilation or flushes.
-    if (hasPrefix(threadName, "peer-bulk", "copy-")) {
-      return isCopying ? 0 : 5;
-    }
-    if (hasPrefix(threadName, "shard-reclaim", "store-scrub")
-        || hasPrefix(threadName, CodeWarmer.THREAD_NAME, CodeWarmer.SCRATCH_THREAD_NAME)
-        || hasPrefix(threadName, HeapPrefaulter.THREAD_NAME)) {
-      return 12;
-    }
-    // Below the priority of statements, compaction falls behind on a saturated node.
-    boolean isWorker =
-        hasPrefix(threadName, "sql-", "ForkJoinPool-", "C1 Compiler", "C2 Compiler")
-            || hasPrefix(threadName, "store-f", "store-delete", "shard-", "rocksdb:");
-    return isWorker ? 5 : 0;
   }
 
-  private static boolean hasPrefix(String threadName, String... prefixes) {
-    return Stream.of(prefixes).anyMatch(threadName::startsWith);
-  }
-
-  private void adjustThreads(Disk disk, boolean isCopying) {
+  private void adjustNewThreads(Duty duty) {
     try {
       Set<Path> threads = Set.copyOf(disk.listDirectory(THREADS_DIRECTORY));
-      threads.stream()
-          .filter(thread -> isCopying != wasCopying || !adjustedThreads.contains(thread))
-          .forEach(thread -> adjustThread(thread, isCopying));
+      for (Path thread : threads) {
+        if (!adjustedThreads.contains(thread)) {
+          adjustThread(thread, duty);
+        }
+      }
       adjustedThreads = threads;
-      wasCopying = isCopying;
     } catch (UncheckedIOException e) {
       logger.debug("Cannot list directory={}", THREADS_DIRECTORY, e);
     }
   }
 
-  /** The calling thread has the nice value with which the process was started. */
-  private static void adjustThread(Path threadDirectory, boolean isCopying) {
+  private void adjustThread(Path threadDirectory, Duty duty) {
     try {
-      String name = Files.readString(threadDirectory.resolve("comm"));
-      SystemCalls.trySetNiceValue(
-          Integer.parseInt(threadDirectory.getFileName().toString()),
-          SystemCalls.getOwnNiceValue() + getNiceIncrement(name, isCopying));
+      int threadId = Integer.parseInt(threadDirectory.getFileName().toString());
+      ThreadRole role =
+          ThreadRole.findByThreadName(Files.readString(threadDirectory.resolve("comm")));
+      int increment = role.getNiceIncrement(duty);
+      // Only a compiler thread can have the idle policy, because it inherits that from another.
+      if (role == ThreadRole.OPTIMIZING_COMPILER || role == ThreadRole.BASELINE_COMPILER) {
+        SystemCalls.trySetIdlePolicy(threadId, increment == ThreadRole.IDLE);
+      }
+      if (increment != ThreadRole.IDLE) {
+        SystemCalls.trySetNiceValue(threadId, baseNiceValue + increment);
+      }
     } catch (IOException e) {
       logger.debug("thread={} has exited", threadDirectory, e);
     }

@@ -217,6 +217,7 @@ public final class Origin implements TransactionManager {
       return CompletableFuture.failedFuture(
           new TransactionException(Reason.NOT_SERVING, reason.get()));
     }
+    getStatistics().transactionCount.increment();
     OriginServices current = getServices();
     RemoteTransaction remote = createRemoteTransaction(current.snapshots(), history.userName());
     if (!(freshness instanceof Freshness.Validated(LogPosition minimumPosition))) {

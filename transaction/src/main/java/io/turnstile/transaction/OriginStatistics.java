@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counters since the process started. */
 public final class OriginStatistics {
+  public final LongAdder transactionCount = new LongAdder();
   public final LongAdder commitCount = new LongAdder();
   public final LongAdder conflictCount = new LongAdder();
   public final LongAdder refreshCount = new LongAdder();
@@ -20,6 +21,11 @@ public final class OriginStatistics {
   public final LongAdder unappliedReadCommitCount = new LongAdder();
   public final LongAdder chainHandoffCount = new LongAdder();
   public final LongAdder quorumCommitCount = new LongAdder();
+
+  /** Returns how many transactions have begun, without their retries. */
+  public long getTransactionCount() {
+    return transactionCount.sum();
+  }
 
   /** Returns how many transactions with writes were acknowledged. */
   public long getCommitCount() {

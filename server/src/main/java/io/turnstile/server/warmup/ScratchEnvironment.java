@@ -52,7 +52,7 @@ final class ScratchEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Disk getDisk() {
-    return process.getDisk();
+    return new UnsyncedDisk(process.getDisk());
   }
 
   @Override

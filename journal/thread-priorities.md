@@ -1,0 +1,19 @@
+# Thread priorities across processes
+
+## Problem
+
+Nice values were chosen within one node: statements at 5, and a joiner's copy at 0 so that it would not wait for that joiner's compilers. On a shared machine the two meet.
+Each copy thread had three times the weight of a serving node's statement, each joiner's tail 87 times, and twenty C2 threads competed with the statements as equals.
+
+## Design
+
+Each kind of thread has three values, by what depends on the node (`ThreadRole`). The order within a joiner stays, so its own machine behaves as before, except that C2 gets only idle processors.
+
+- **C2 is in `SCHED_IDLE` until the node has clients or votes.** A running JVM has no supported way to pause that compiler: `TieredStopAtLevel` is fixed, and a method that a directive excludes stays excluded.
+  With the AOT cache's profiles, the waiting methods run in C1's code without profiling, which costs 16% more than C2's ([compiler-cost.md](compiler-cost.md)).
+- **Clients are transactions, not connections.** A pool or a health check holds connections to a replica that has no load. The benchmark's own two idle connections had ended the warm-up of every joiner.
+- **The launcher starts the JVM at 6.** The first second of a start runs before any code of the node can lower it.
+- **Without the right to raise a priority nothing follows the node's state,** because no step could be undone.
+- **Threads that write files stay at 8 or 12.** A much lower priority has stalled other processes' syncs ([shared-machine.md](shared-machine.md)).
+
+[join-deletions.md](join-deletions.md) had deleted a similar mechanism, because no write was refused without it. It did not compare the time to serve or the write p99.
