@@ -98,7 +98,7 @@ final class ExtendedQueryHandler {
     portalCleanup = portals::clear;
   }
 
-  void handleParse(Message message) {
+  Step handleParse(Message message) {
     MessageReader reader = message.createReader();
     String name = reader.readString();
     String text = reader.readString();
@@ -114,7 +114,12 @@ final class ExtendedQueryHandler {
       removeStatement(name);
       removeFinishedPortalUnderPressure(existing);
     }
-    PreparedCommand command = session.prepare(text, declaredTypes);
+    Supplier<PreparedCommand> describe = session.startPrepare(text, declaredTypes);
+    return Step.createFinal(() -> finishParse(message, name, declaredOids, describe.get()));
+  }
+
+  private void finishParse(
+      Message message, String name, int[] declaredOids, PreparedCommand command) {
     int[] oids = ParameterTypes.mergeOids(declaredOids, command.getDescription().parameterTypes());
     var statement =
         new Statement(
@@ -229,26 +234,36 @@ final class ExtendedQueryHandler {
     return !portals.getNames().isEmpty();
   }
 
-  void handleExecute(Message message, boolean isSyncNext) {
+  Step handleExecute(Message message, boolean isSyncNext) {
     MessageReader reader = message.createReader();
     BoundStatement bound = portals.get(reader.readString(), SqlState.INVALID_CURSOR_NAME);
     int maxRowCount = reader.readInt();
     reader.expectEnd();
     long rowLimit = maxRowCount > 0 ? maxRowCount : StatementResult.ALL_ROWS;
-    Portal portal = bound.portal;
-    boolean isResumed = portal != null;
-    if (portal == null) {
-      portal =
+    Portal resumed = bound.portal;
+    if (resumed != null) {
+      session.enterTransaction(bound.command);
+      return Step.createFinal(() -> sendResult(bound, resumed, rowLimit, true));
+    }
+    session.prefetchSnapshot(bound.command, isSyncNext);
+    return () -> {
+      Portal portal =
           startPortal(
               bound, () -> session.execute(bound.command, bound.parameters, isSyncNext, rowLimit));
-    } else {
-      session.enterTransaction(bound.command);
-    }
+      return () -> {
+        session.finishCommit();
+        sendResult(bound, portal, rowLimit, false);
+        return null;
+      };
+    };
+  }
+
+  private void sendResult(BoundStatement bound, Portal portal, long rowLimit, boolean isResumed) {
     long rowCount = 0;
     if (!bound.isComplete || !bound.command.returnsRows()) {
       rowCount = rowSender.sendRows(portal, bound.resultFormats, rowLimit);
     }
-    if (maxRowCount > 0 && rowCount == maxRowCount) {
+    if (rowCount == rowLimit) {
       portal.suspend();
       writer.writeEmpty(MessageWriter.Type.PORTAL_SUSPENDED);
       return;

@@ -8,9 +8,12 @@ import io.turnstile.sql.session.SqlErrors;
 import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the steps of a transaction, and repeats all of them after a conflict if none of their output
@@ -27,7 +30,14 @@ final class RetryingExecutor {
   private final Session session;
   private final MessageWriter writer;
   private final MemoryBudget budget;
-  private List<Runnable> steps = new ArrayList<>();
+  private List<Step> steps = new ArrayList<>();
+
+  /** The remainder of the step that is suspended. */
+  private @Nullable Step remainder;
+
+  /** The steps that a retry has yet to repeat. */
+  private Iterator<Step> pendingSteps = Collections.emptyIterator();
+
   private List<Runnable> undoActions = new ArrayList<>();
   private Set<String> restoredNames = new HashSet<>();
 
@@ -48,22 +58,23 @@ final class RetryingExecutor {
   }
 
   /**
-   * Runs {@code action} as a step. After an exception the caller invokes {@link #reportFailure}.
+   * Runs {@code action} as a step, until it ends or {@link #isSuspended}. After an exception the
+   * caller invokes {@link #reportFailure}.
    *
    * @param inputBytes the heap that {@code action} retains
    * @param canWriteFollow whether a later step of the transaction may write before the client reads
    */
-  void runStep(long inputBytes, boolean canWriteFollow, Runnable action) {
-    Runnable step =
+  void runStep(long inputBytes, boolean canWriteFollow, Step action) {
+    Step step =
         () -> {
           this.canWriteFollow = canWriteFollow;
-          action.run();
+          return action.run();
         };
     Runnable chainedBegin = session.pollChainedBegin();
     if (session.getTransactionStatus() == TransactionStatus.IDLE || chainedBegin != null) {
       stopRecording();
       if (chainedBegin != null) {
-        steps.add(chainedBegin);
+        steps.add(Step.createFinal(chainedBegin));
       }
       isRetryable = true;
       initialOutputBytes = writer.getSizeBytes();
@@ -73,21 +84,36 @@ final class RetryingExecutor {
       retainedInputBytes += inputBytes;
     }
     session.startStatement();
-    List<Runnable> attempt = List.of(step);
+    remainder = step;
+    runAttempts();
+  }
+
+  /** Returns whether a step waits for {@link Session#findAwaitedResult}. */
+  boolean isSuspended() {
+    return remainder != null;
+  }
+
+  /** Continues the suspended step, which blocks if its result is still missing. */
+  void resumeStep() {
+    session.resumeStatement();
+    runAttempts();
+  }
+
+  private void runAttempts() {
     for (boolean isRetry = false; ; isRetry = true) {
       try {
         if (isRetry) {
           // The restart can request table locks, and so become the victim of a deadlock.
           session.restartTransaction();
         }
-        runAttempt(attempt);
+        runAttempt();
         return;
       } catch (TransactionException exception) {
         if (!isRetryable || !SqlErrors.isRetryable(exception)) {
           throw exception;
         }
         undoSteps();
-        attempt = List.copyOf(steps);
+        pendingSteps = List.copyOf(steps).iterator();
       }
     }
   }
@@ -160,6 +186,7 @@ final class RetryingExecutor {
 
   /** Fails the transaction, and discards the output that must not reach the client. */
   void failTransaction() {
+    pendingSteps = Collections.emptyIterator();
     if (session.hasUnvalidatedReads()) {
       undoSteps();
     }
@@ -171,12 +198,22 @@ final class RetryingExecutor {
     stopRecording();
   }
 
-  private void runAttempt(List<Runnable> attempt) {
+  private void runPendingSteps() {
+    do {
+      Step step = remainder != null ? remainder : pendingSteps.next();
+      // An exception leaves no remainder.
+      remainder = null;
+      remainder = step.run();
+    } while (remainder != null ? session.findAwaitedResult() == null : pendingSteps.hasNext());
+  }
+
+  private void runAttempt() {
     try {
-      for (Runnable step : attempt) {
-        session.runCancellably(step);
+      session.runCancellably(this::runPendingSteps);
+      if (!isSuspended()) {
+        pendingSteps = Collections.emptyIterator();
+        flushIfFull();
       }
-      flushIfFull();
     } catch (SqlException exception) {
       // An error such as a duplicate key is a result too, and a current snapshot may not have it.
       if (exception.getState() != SqlState.QUERY_CANCELED) {

@@ -6,10 +6,13 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.session.Role;
 import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.SessionFactory;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
@@ -17,14 +20,41 @@ import java.util.stream.Collectors;
 final class ServerContext {
   private final PgServerConfiguration configuration;
   private final SessionFactory sessions;
+  private final SocketPoller poller;
+  private final Scheduler scheduler;
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("client-timer").daemon().factory());
 
   private final LongAdder refusedConnectionCount = new LongAdder();
   private volatile boolean isDraining;
   private volatile long retirementDeadlineNanos;
 
-  ServerContext(PgServerConfiguration configuration, SessionFactory sessions) {
+  ServerContext(PgServerConfiguration configuration, SessionFactory sessions) throws IOException {
     this.configuration = configuration;
     this.sessions = sessions;
+    poller = new SocketPoller();
+    scheduler = new Scheduler(poller, Runtime.getRuntime().availableProcessors());
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  SocketPoller getPoller() {
+    return poller;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Its tasks must not block. */
+  ScheduledExecutorService getTimer() {
+    return timer;
+  }
+
+  /** Requires that all connections are closed. */
+  void stopThreads() {
+    scheduler.close();
+    timer.shutdown();
   }
 
   SessionFactory getSessions() {

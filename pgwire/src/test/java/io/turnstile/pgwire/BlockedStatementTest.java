@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that does not finish delays no other connection, and ends with its own. */
 final class BlockedStatementTest extends ServerTestBase {
-  /** More than there are execution permits. */
+  /** Far more than the scheduler has slots. */
   private static final int BLOCKED_COUNT = 16 * Runtime.getRuntime().availableProcessors() + 1;
 
   @SuppressWarnings("restricted")

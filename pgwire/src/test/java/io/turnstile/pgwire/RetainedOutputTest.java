@@ -101,8 +101,15 @@ final class RetainedOutputTest {
   }
 
   private static void handleMessage(QueryProtocol protocol, MessageType type, String body) {
-    protocol.handleMessage(new Message(type, body.getBytes(StandardCharsets.UTF_8), 0, null));
-    protocol.handleMessage(new Message(MessageType.SYNC, new byte[0], 0, null));
+    finishMessage(protocol, new Message(type, body.getBytes(StandardCharsets.UTF_8), 0, null));
+    finishMessage(protocol, new Message(MessageType.SYNC, new byte[0], 0, null));
+  }
+
+  private static void finishMessage(QueryProtocol protocol, Message message) {
+    protocol.handleMessage(message);
+    while (protocol.hasUnfinishedMessage()) {
+      protocol.continueMessage();
+    }
   }
 
   /** Fails if an earlier connection has leaked a reservation. */
@@ -124,10 +131,12 @@ final class RetainedOutputTest {
             new MessageWriter(channel, budget),
             budget,
             () -> {},
+            () -> {},
             (ClientConnection client) ->
                 sessions.openSession("turnstile", Role.ADMIN, Map.of(), client));
 
-    protocol.handleMessage(
+    finishMessage(
+        protocol,
         decoder.decodeMessage(
             ByteBuffer.wrap(WireClient.encodeFields('Q', text.length() + 5, text))));
     return protocol;

@@ -63,6 +63,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
                 new Object[0],
                 outcomes.size() == commands.size() - 1,
                 StatementResult.ALL_ROWS)) {
+          session.finishCommit();
           outcomes.add(
               Outcome.read(
                   portal.getColumns(),
@@ -71,7 +72,8 @@ final class TestSession implements ClientConnection, AutoCloseable {
                   session.getOutputStyle()));
         }
       }
-      session.commitImplicitTransaction();
+      session.startImplicitCommit();
+      session.finishCommit();
       return outcomes.getFirst();
     } catch (SqlException e) {
       session.failTransaction();
@@ -81,6 +83,9 @@ final class TestSession implements ClientConnection, AutoCloseable {
       session.finishQuery();
     }
   }
+
+  @Override
+  public void wakeUp() {}
 
   @Override
   public void close() {

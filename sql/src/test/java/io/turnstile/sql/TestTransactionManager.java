@@ -51,13 +51,16 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
   final AtomicReference<Thread> disconnectedThread = new AtomicReference<>();
 
   /** Each transaction begins only once this is complete. */
-  volatile CompletableFuture<Boolean> outageEnd = CompletableFuture.completedFuture(true);
+  public volatile CompletableFuture<Boolean> outageEnd = CompletableFuture.completedFuture(true);
 
   /** Makes a snapshot that is not strict show current values, except in scans. */
   public volatile boolean arePointReadsForwarded;
 
   /** Delays the end of each {@code restartFrom}, after its reads were compared, until complete. */
   public volatile CompletableFuture<Void> restartDelay = CompletableFuture.completedFuture(null);
+
+  /** Delays the result of each commit with writes, after it has taken effect, until complete. */
+  public volatile CompletableFuture<Void> commitDelay = CompletableFuture.completedFuture(null);
 
   /** Delays the end of each {@code confirmRelease} until complete. */
   public volatile CompletableFuture<Void> releaseConfirmation =
@@ -311,7 +314,10 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
       }
       if (!isNextCommitBlocked.getAndSet(false)
           && (!areAllReadsProtected || shouldIgnoreReadProtections)) {
-        return transaction.commit();
+        CompletableFuture<Void> delay = commitDelay;
+        return delay.isDone()
+            ? transaction.commit()
+            : transaction.commit().thenCompose(position -> delay.thenApply(_ -> position));
       }
       lockTimeout.ifPresent(
           timeout ->

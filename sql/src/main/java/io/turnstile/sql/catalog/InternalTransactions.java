@@ -1,5 +1,6 @@
 package io.turnstile.sql.catalog;
 
+import io.turnstile.runtime.BlockingHook;
 import io.turnstile.runtime.Futures;
 import io.turnstile.sql.SqlException;
 import io.turnstile.transaction.ClientHistory;
@@ -157,11 +158,14 @@ public final class InternalTransactions {
 
   /** Returns false if {@code future} is incomplete after {@code POLL_INTERVAL_MILLIS}. */
   public static boolean waitForCompletion(CompletableFuture<?> future) {
-    return future.isDone()
-        || future
-            .handle((_, _) -> true)
-            .completeOnTimeout(false, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
-            .join();
+    if (future.isDone()) {
+      return true;
+    }
+    BlockingHook.prepareToBlock();
+    return future
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private static void throwIfPresent(@Nullable SqlException error) {
@@ -172,6 +176,9 @@ public final class InternalTransactions {
 
   /** Waits for {@code future}, and throws its failure without a wrapper. */
   public static <T> T await(CompletableFuture<T> future) {
+    if (!future.isDone()) {
+      BlockingHook.prepareToBlock();
+    }
     try {
       return future.join();
     } catch (CompletionException e) {

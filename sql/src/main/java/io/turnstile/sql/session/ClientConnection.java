@@ -13,6 +13,11 @@ public interface ClientConnection {
   /** Cancels the statement and ends the connection with {@code 57P01}. Any thread may call this. */
   void terminateConnection();
 
+  /**
+   * Follows a cancellation, which ends {@link Session#findAwaitedResult}. Any thread may call this.
+   */
+  void wakeUp();
+
   /** Sends a warning or a notice. */
   void sendNotice(boolean isWarning, SqlException notice);
 

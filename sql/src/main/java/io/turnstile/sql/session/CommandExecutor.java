@@ -82,6 +82,25 @@ final class CommandExecutor {
     return new StatementDescription(parameterTypes, getColumns(command));
   }
 
+  /** Requests the snapshot for which {@link #describe} would wait. */
+  void prefetchDescriptionSnapshot(SqlStatement statement) {
+    if (!statement.isSchemaChange()) {
+      block.getStorage().prefetchSnapshot(steps.chooseValidation(statement, false));
+    }
+  }
+
+  /** Requests the snapshot for which {@link #execute} would wait. */
+  void prefetchSnapshot(SqlStatement statement, boolean isLastStatement) {
+    if (!statement.isSchemaChange() && !beginsWithLocks(statement, isLastStatement)) {
+      block.getStorage().prefetchSnapshot(steps.chooseValidation(statement, !isLastStatement));
+    }
+  }
+
+  private boolean beginsWithLocks(SqlStatement statement, boolean isLastStatement) {
+    return context.isInWritableBlock()
+        && block.getStorage().beginsWithLocks(statement, isLastStatement);
+  }
+
   StatementResult execute(
       PreparedCommand prepared,
       @Nullable Object[] parameters,
@@ -124,7 +143,9 @@ final class CommandExecutor {
       case Command.EndTransaction end -> {
         var result = new FixedResult(block.endExplicit(end));
         // With AND CHAIN, a retry of the next transaction would otherwise repeat this one.
-        client.preventRetry();
+        if (!block.getStorage().isCommitting()) {
+          client.preventRetry();
+        }
         if (end.shouldChain()) {
           client.closePortalsSince(0);
         }
@@ -224,8 +245,7 @@ final class CommandExecutor {
         block.getStorage().recordCommittedWrite();
       }
     }
-    if (context.isInWritableBlock()
-        && block.getStorage().beginsWithLocks(statement, isLastStatement)) {
+    if (beginsWithLocks(statement, isLastStatement)) {
       return block
           .getStorage()
           .beginWithLocks(
@@ -257,7 +277,7 @@ final class CommandExecutor {
   private long copyFromClient(Command.CopyFrom copy) {
     prepareWrite(Role.READ_WRITE);
     context.markDataModified();
-    Transaction transaction = block.getWriteTransaction(false);
+    Transaction transaction = block.getWriteTransaction();
     try (RowInserter inserter =
         StatementRepeater.runStep(
             transaction,

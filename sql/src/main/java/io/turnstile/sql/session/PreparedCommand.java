@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed statement. One from {@link Session#prepare} also has fixed parameter and result types.
+ * A parsed statement. One from {@link Session#startPrepare} also has fixed parameter and result
+ * types.
  */
 public final class PreparedCommand {
   private final String queryText;

@@ -25,16 +25,20 @@ final class StepRunner {
     this.client = client;
   }
 
+  Transaction getTransaction(SqlStatement statement, boolean isPipelined) {
+    return block.getStorage().getTransaction(chooseValidation(statement, isPipelined));
+  }
+
   /**
    * {@code isPipelined}: the client sends more before it reads a result, perhaps its {@code
    * COMMIT}.
    */
-  Transaction getTransaction(SqlStatement statement, boolean isPipelined) {
+  StorageTransaction.Validation chooseValidation(SqlStatement statement, boolean isPipelined) {
     if (statement.isReadOnly()) {
-      return block.getReadTransaction();
+      return block.chooseReadValidation();
     }
     boolean canCommitBeforeOutput = block.getStatus() == TransactionStatus.IMPLICIT || isPipelined;
-    return block.getWriteTransaction(
+    return block.chooseWriteValidation(
         canCommitBeforeOutput && !statement.isSchemaChange() && client.canRetry());
   }
 

@@ -1,0 +1,267 @@
+package io.turnstile.pgwire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.turnstile.runtime.BlockingHook;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs tasks in the order of their submission on as few threads as keep the queue short. A thread
+ * that takes tasks from the queue is a runner, and holds one of a fixed number of slots. A task
+ * that is about to block gives up the slot and keeps the thread; see {@link BlockingHook}. A
+ * watchdog takes the slot from one that blocks without that call.
+ *
+ * <p>Polling the sockets is one element of the queue, which returns to its tail. So one runner at a
+ * time polls, and neither new input nor a resumed task can starve. Thread-safe. See
+ * journal/statement-scheduler.md.
+ */
+final class Scheduler implements Executor, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
+
+  /** Another runner starts if the last queued task would otherwise wait for longer. */
+  private static final long MAX_QUEUE_DELAY_NANOS = 200_000;
+
+  /** A task that holds its slot at two consecutive checks loses it. */
+  private static final long WATCHDOG_INTERVAL_NANOS = 2_000_000;
+
+  /** A task that the kernel has preempted must not dominate the mean. */
+  private static final long MAX_SAMPLE_NANOS = 500_000;
+
+  private static final int SAMPLES_PER_MEAN = 16;
+
+  /**
+   * Several times what the deepest statement that the planner accepts needs. An overflow could
+   * leave a class uninitialized or a lock held. Only the pages that a thread touches take memory.
+   */
+  private static final long STACK_BYTES = 32 << 20;
+
+  private static final class Slot {
+    /** Odd while a task runs. The thread that advances an odd value decides who gets the slot. */
+    final AtomicLong phase = new AtomicLong();
+
+    /** Confined to the watchdog. */
+    long checkedPhase;
+
+    boolean tryEndPhase(long runningPhase) {
+      return phase.compareAndSet(runningPhase, runningPhase + 1);
+    }
+  }
+
+  private final class RunnerThread extends Thread implements BlockingHook.SharedThread {
+    /** The slot with which the current task started, and that slot's phase. */
+    private Slot slot = slots.getFirst();
+
+    private long runningPhase = -1;
+
+    RunnerThread(Runnable body) {
+      super(null, body, "sql-" + threadCount.getAndIncrement(), STACK_BYTES, false);
+      setDaemon(true);
+    }
+
+    @Override
+    public boolean isShared() {
+      return slot.phase.get() == runningPhase;
+    }
+
+    @Override
+    public boolean handOff() {
+      if (isShared() && slot.tryEndPhase(runningPhase)) {
+        releaseSlot(slot);
+      }
+      return ensureRunner();
+    }
+  }
+
+  private final SocketPoller poller;
+  private final Runnable pollTask = this::pollSockets;
+  private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedCount = new AtomicInteger();
+  private final List<Slot> slots;
+  private final Queue<Slot> freeSlots;
+
+  /** At least the number of slots outside {@link #freeSlots}. Zero only during a handoff. */
+  private final AtomicInteger runnerCount = new AtomicInteger();
+
+  private final AtomicInteger threadCount = new AtomicInteger();
+  private final ExecutorService threads = Executors.newCachedThreadPool(RunnerThread::new);
+  private final Thread watchdog =
+      Thread.ofPlatform().name("client-watchdog").daemon().unstarted(this::watchSlots);
+  private final AtomicBoolean isPollerWaiting = new AtomicBoolean();
+  private final AtomicBoolean isThreadRefused = new AtomicBoolean();
+
+  /** Concurrent updates can get lost. */
+  private volatile long meanTaskNanos;
+
+  private volatile boolean isWatchdogParked;
+  private volatile boolean isClosed;
+
+  Scheduler(SocketPoller poller, int slotCount) {
+    this.poller = poller;
+    slots = Stream.generate(Slot::new).limit(slotCount).toList();
+    freeSlots = new ConcurrentLinkedQueue<>(slots);
+    enqueueTask(pollTask);
+  }
+
+  /** Starts the watchdog, which starts the first runner. */
+  void start() {
+    watchdog.start();
+  }
+
+  /** Never blocks or starts a thread, so that a thread of the commit path can call it. */
+  @Override
+  public void execute(Runnable task) {
+    enqueueTask(task);
+    if (isPollerWaiting.get() && isPollerWaiting.getAndSet(false)) {
+      poller.wakeUp();
+    }
+  }
+
+  /** Lets the running tasks finish, and abandons the queued ones. */
+  @Override
+  public void close() {
+    isClosed = true;
+    threads.shutdown();
+    poller.close();
+    LockSupport.unpark(watchdog);
+  }
+
+  private void enqueueTask(Runnable task) {
+    queuedCount.incrementAndGet();
+    queue.add(task);
+  }
+
+  private void pollSockets() {
+    try {
+      isPollerWaiting.set(true);
+      poller.poll(queue.isEmpty(), () -> isPollerWaiting.set(false));
+    } finally {
+      isPollerWaiting.set(false);
+      enqueueTask(pollTask);
+    }
+  }
+
+  /** The queue is empty only while another runner polls, so this one can then leave. */
+  private void runTasks(Slot firstSlot) {
+    var thread = (RunnerThread) Thread.currentThread();
+    Slot slot = firstSlot;
+    while (slot != null && !isClosed) {
+      Runnable task = queue.poll();
+      if (task == null) {
+        releaseSlot(slot);
+        var _ = ensureRunner();
+        return;
+      }
+      int remainingCount = queuedCount.decrementAndGet();
+      if (task.equals(pollTask)) {
+        task.run();
+        continue;
+      }
+      if (remainingCount * meanTaskNanos > MAX_QUEUE_DELAY_NANOS * runnerCount.get()) {
+        startRunner();
+      }
+      slot = runTask(task, thread, slot);
+    }
+  }
+
+  /**
+   * Returns the slot that {@code thread} holds afterwards. The watchdog frees it after an error.
+   */
+  private @Nullable Slot runTask(Runnable task, RunnerThread thread, Slot slot) {
+    thread.slot = slot;
+    thread.runningPhase = slot.phase.incrementAndGet();
+    if (isWatchdogParked) {
+      isWatchdogParked = false;
+      LockSupport.unpark(watchdog);
+    }
+    long startNanos = System.nanoTime();
+    task.run();
+    if (!slot.tryEndPhase(thread.runningPhase)) {
+      return queuedCount.get() > 0 ? tryAcquireSlot() : null;
+    }
+    long sampleNanos = Math.min(System.nanoTime() - startNanos, MAX_SAMPLE_NANOS);
+    long meanNanos = meanTaskNanos;
+    meanTaskNanos = meanNanos + (sampleNanos - meanNanos) / SAMPLES_PER_MEAN;
+    return slot;
+  }
+
+  private @Nullable Slot tryAcquireSlot() {
+    int previousCount = runnerCount.getAndUpdate(count -> Math.min(count + 1, slots.size()));
+    return previousCount < slots.size() ? requireNonNull(freeSlots.poll()) : null;
+  }
+
+  private void releaseSlot(Slot slot) {
+    freeSlots.add(slot);
+    runnerCount.decrementAndGet();
+  }
+
+  /** Returns whether a runner exists. */
+  private boolean ensureRunner() {
+    if (runnerCount.get() > 0) {
+      return true;
+    }
+    startRunner();
+    return !isThreadRefused.get();
+  }
+
+  private void startRunner() {
+    Slot slot = runnerCount.get() < slots.size() ? tryAcquireSlot() : null;
+    if (slot == null) {
+      return;
+    }
+    try {
+      threads.execute(() -> runTasks(slot));
+      isThreadRefused.set(false);
+    } catch (RejectedExecutionException _) {
+      releaseSlot(slot);
+    } catch (OutOfMemoryError e) {
+      releaseSlot(slot);
+      if (!isThreadRefused.getAndSet(true)) {
+        LOGGER.warn("Cannot start a thread for SQL statements: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void watchSlots() {
+    while (!isClosed) {
+      boolean isActive = checkSlots();
+      if (ensureRunner() && !isActive) {
+        isWatchdogParked = true;
+        // A task that has started since the check may have missed the flag.
+        if (slots.stream().allMatch(slot -> slot.phase.get() == slot.checkedPhase)) {
+          LockSupport.park(this);
+        }
+        isWatchdogParked = false;
+        var _ = checkSlots();
+      }
+      LockSupport.parkNanos(this, WATCHDOG_INTERVAL_NANOS);
+    }
+  }
+
+  /** Returns whether a task has run since the previous check. */
+  private boolean checkSlots() {
+    boolean isActive = false;
+    for (Slot slot : slots) {
+      long phase = slot.phase.get();
+      if (phase % 2 == 1 && phase == slot.checkedPhase && slot.tryEndPhase(phase)) {
+        releaseSlot(slot);
+      }
+      isActive |= phase % 2 == 1 || phase != slot.checkedPhase;
+      slot.checkedPhase = phase;
+    }
+    return isActive;
+  }
+}
