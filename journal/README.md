@@ -97,6 +97,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [SQL executor, catalog and sequences](sql-executor.md)
 - [The read path: key gaps, a row cache and read-ahead](sql-read-path.md)
 - [Online index builds](sql-index-build.md)
+- [Parallel, sorted, resumable index builds](sorted-index-build.md)
+- [A layout for each index, and the rebuild of old ones](index-layouts.md)
 - [Matching PostgreSQL's types and functions](types-and-functions.md)
 - [System catalogs](client-introspection.md)
 - [Threads and memory of SQL connections](connection-threads.md)

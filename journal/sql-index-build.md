@@ -1,5 +1,7 @@
 # Online index builds
 
+Indexes now use the [sorted build](sorted-index-build.md). The steps and the other changes remain.
+
 ## Problem
 
 `CREATE INDEX` in one transaction reads the whole table, so any concurrent write aborts it, and it is as large as the index.

@@ -330,13 +330,9 @@ final class TableNames {
     catalogValues.forEach(
         value -> {
           if (Catalog.decodeEntry(value) instanceof TableDefinition table) {
-            table
-                .indexes()
-                .forEach(
-                    index ->
-                        decoded.put(
-                            index.relationId(),
-                            new Entry(index.relationId(), "", catalogPosition, 0, position)));
+            table.indexes().stream()
+                .flatMap(index -> index.listRelationIds().stream())
+                .forEach(id -> decoded.put(id, new Entry(id, "", catalogPosition, 0, position)));
             long relationId = table.indexes().getFirst().relationId();
             decoded.put(
                 relationId,

@@ -72,7 +72,10 @@ final class ReleasedDataTest {
     }
   }
 
-  /** The last commits are in two of the three voters' logs, and in no shard. */
+  /**
+   * The last commits are in two of the three voters' logs, and in no shard. All nodes are killed
+   * again while they rebuild the indexes.
+   */
   @Test
   void opensKilledVoters() throws Exception {
     extractArchive("killed");
@@ -80,10 +83,13 @@ final class ReleasedDataTest {
         LocalCluster cluster = createCluster(recordedBasePort)) {
       startNodes(cluster);
       checkRows(cluster, "killed");
+      waitUntilLogged(cluster, "Upgrading the layout");
       for (LocalNode node : cluster.getNodes()) {
         node.kill();
       }
       startNodes(cluster);
+      checkRows(cluster, "killed");
+      waitUntilLogged(cluster, "No index awaits an upgrade");
       checkRows(cluster, "killed");
       checkWrites(cluster);
     }
@@ -145,6 +151,19 @@ final class ReleasedDataTest {
       cluster.startNode(node, NodeOptions.NONE);
     }
     cluster.waitUntilServing(cluster.getNodes(), TIMEOUT);
+  }
+
+  private static void waitUntilLogged(LocalCluster cluster, String text) throws Exception {
+    TestCluster.waitUntil(
+        "a node logs: " + text,
+        () -> {
+          for (LocalNode node : cluster.getNodes()) {
+            if (Files.readString(node.getLogFile()).contains(text)) {
+              return true;
+            }
+          }
+          return false;
+        });
   }
 
   private void restoreBackup(LocalNode node, String... options) {
@@ -308,7 +327,7 @@ final class ReleasedDataTest {
     assertThat(Queries.queryLong(connection, "SELECT sum(show_id) FROM shows")).isEqualTo(4);
   }
 
-  private static void checkWritesWithLocalTimes(Connection connection) throws SQLException {
+  private static void checkWritesWithLocalTimes(Connection connection) throws Exception {
     String insert = "INSERT INTO bookings (room, starts_at) VALUES ";
     assertRefused(connection, insert + "(1, '2030-12-01 22:30+01')", "23505");
     assertRefused(connection, insert + "(1, '2030-06-02 05:59+00')", "23514");
@@ -319,9 +338,9 @@ final class ReleasedDataTest {
 
     String plan =
         "EXPLAIN SELECT * FROM bookings WHERE room = 1 AND starts_at AT TIME ZONE 'Europe/Berlin' = '2030-12-01 22:30'";
-    assertThat(explainQuery(connection, plan)).doesNotContain("bookings_local_time");
-    Queries.execute(connection, "ALTER SYSTEM REFRESH TIME ZONE RULES");
-    assertThat(explainQuery(connection, plan)).contains("bookings_local_time");
+    TestCluster.waitUntil(
+        "the stale index is rebuilt",
+        () -> explainQuery(connection, plan).contains("bookings_local_time"));
     assertRefused(connection, insert + "(1, '2030-12-01 22:30+01')", "23505");
   }
 

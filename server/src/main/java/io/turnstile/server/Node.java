@@ -24,6 +24,7 @@ import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.session.SessionFactory;
+import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transport.Address;
@@ -220,7 +221,12 @@ public final class Node {
   }
 
   private void startListeners(Optional<NodeSecrets> security) {
-    var sqlEngine = new SqlEngine(core.getOrigin(), budgets.queries());
+    var sqlEngine =
+        new SqlEngine(
+            core.getOrigin(),
+            budgets.queries(),
+            new TemporaryFiles(environment.getDisk(), configuration.dataDirectory()));
+    sqlEngine.getIndexBuilds().start();
     var verifyService =
         new VerifyService(environment, network, core, sqlEngine.createIndexChecker());
     verifyService.start();

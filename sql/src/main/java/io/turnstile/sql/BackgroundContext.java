@@ -34,7 +34,12 @@ public final class BackgroundContext implements ExecutionContext {
 
   /** For work that no session has started. */
   public BackgroundContext(MemoryPool pool) {
-    userName = "";
+    this(pool, "");
+  }
+
+  /** For work that outlasts the session of {@code userName}. */
+  public BackgroundContext(MemoryPool pool, String userName) {
+    this.userName = userName;
     outputStyle = OutputStyle.CANONICAL;
     transactionTimestamp = 0;
     statementTimestamp = 0;

@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.ddl.IndexBuildService;
 import io.turnstile.sql.ddl.OnlineSchemaChange;
 import io.turnstile.sql.ddl.SchemaChanges;
 import io.turnstile.sql.ddl.SchemaEditor;
@@ -17,8 +18,14 @@ final class SchemaChangeStatement implements SqlStatement {
   private final SchemaStatement statement;
   private final int tokenCount;
   private final EngineServices services;
+  private final IndexBuildService indexBuilds;
 
-  SchemaChangeStatement(SchemaStatement statement, int tokenCount, EngineServices services) {
+  SchemaChangeStatement(
+      SchemaStatement statement,
+      int tokenCount,
+      EngineServices services,
+      IndexBuildService indexBuilds) {
+    this.indexBuilds = indexBuilds;
     this.tokenCount = tokenCount;
     this.statement = statement;
     this.services = services;
@@ -100,6 +107,6 @@ final class SchemaChangeStatement implements SqlStatement {
 
   @Override
   public String executeOnline(ExecutionContext context) {
-    return new OnlineSchemaChange(context, services).executeStatement(statement);
+    return new OnlineSchemaChange(context, services, indexBuilds).executeStatement(statement);
   }
 }

@@ -4,6 +4,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
+import io.turnstile.sql.ddl.IndexBuildService;
 import io.turnstile.sql.ddl.IndexChecker;
 import io.turnstile.sql.executor.ForeignKeyEnforcer;
 import io.turnstile.sql.expression.DeferredActions;
@@ -14,6 +15,7 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
@@ -25,10 +27,19 @@ import org.jspecify.annotations.Nullable;
 /** Parses, plans and executes queries, DML and DDL on one node. Thread-safe. */
 public final class SqlEngine {
   private final EngineServices services;
+  private final IndexBuildService indexBuilds;
   private final StatementCache cache = new StatementCache();
 
   /** Creates an engine whose statements plan, sort and buffer within {@code memoryBudget}. */
   public SqlEngine(TransactionManager transactionManager, MemoryBudget memoryBudget) {
+    this(transactionManager, memoryBudget, TemporaryFiles.inSystemDirectory());
+  }
+
+  /** Index builds sort in {@code temporaryFiles} what exceeds their share of the budget. */
+  public SqlEngine(
+      TransactionManager transactionManager,
+      MemoryBudget memoryBudget,
+      TemporaryFiles temporaryFiles) {
     services =
         new EngineServices(
             transactionManager,
@@ -36,6 +47,11 @@ public final class SqlEngine {
             new ClusterTimeZones(transactionManager),
             new MemoryPool(memoryBudget),
             this::runNested);
+    indexBuilds = new IndexBuildService(services, temporaryFiles);
+  }
+
+  public IndexBuildService getIndexBuilds() {
+    return indexBuilds;
   }
 
   public ClusterTimeZones getTimeZones() {
@@ -69,7 +85,8 @@ public final class SqlEngine {
       return new SchemaChangeStatement(
           (SchemaStatement) Parser.parseStatement(text, tokens).statement(),
           tokens.size(),
-          services);
+          services,
+          indexBuilds);
     }
     return new DataStatement(text, tokens, cache.getEntry(text, tokens, parameterTypes), services);
   }

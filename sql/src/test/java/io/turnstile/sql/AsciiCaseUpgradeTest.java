@@ -2,21 +2,13 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.log.KeyLayout;
-import io.turnstile.runtime.BinaryWriter;
-import io.turnstile.sql.catalog.Catalog;
-import io.turnstile.sql.catalog.InternalTransactions;
-import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.transaction.Transaction;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +21,9 @@ final class AsciiCaseUpgradeTest {
 
   @AutoClose private final TestDatabase database = new TestDatabase();
 
-  @Test
-  void indexesKeepTheirEntriesAndRegularExpressionsTheirClasses() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexesFollowUnicodeAndRegularExpressionsOfChecksKeepTheirClasses(boolean isRebuilt) {
     try (var session = new TestSession(database)) {
       session.execute(
           """
@@ -39,6 +32,9 @@ final class AsciiCaseUpgradeTest {
           CREATE INDEX ON fans (id) WHERE name ILIKE 'ZOË.' COLLATE "C";
           INSERT INTO fans VALUES (1, 'Zoë.'), (2, 'ZOË.')""");
       replaceCollations("fans");
+      if (isRebuilt) {
+        database.upgradeIndexes();
+      }
       assertThat(session.execute("INSERT INTO fans VALUES (3, 'é')").sqlState()).isEmpty();
       assertThat(session.execute("INSERT INTO fans VALUES (4, '..')").sqlState())
           .isEqualTo("23514");
@@ -170,8 +166,12 @@ final class AsciiCaseUpgradeTest {
       assertThat(database.tryExecute(statement.replace("%s", "upgraded")))
           .as(statement)
           .isEqualTo(database.tryExecute(statement.replace("%s", "created")));
-      if (id == 200) {
-        // Stores the entry in the current version, as 0.3.0 did.
+      if (id == 100) {
+        // Stores the entry in the current version.
+        database.query("ALTER TABLE upgraded RENAME CONSTRAINT upgraded_pkey TO renamed");
+      } else if (id == 200) {
+        database.upgradeIndexes();
+      } else if (id == 300) {
         database.query("ALTER TABLE upgraded ALTER email TYPE text");
         database.query("ALTER TABLE created ALTER email TYPE text");
       }
@@ -198,10 +198,9 @@ final class AsciiCaseUpgradeTest {
     }
   }
 
-  /** A further row needs a scan for its entry and, if the index is searched, one for its key. */
   @ParameterizedTest
-  @CsvSource({"lower(email), kiss, 2", "lower(email), Éric, 2", "md5(lower(email)), kiss, 1"})
-  void largeStatementStopsSearchingForSpellings(String key, String name, int maxScansPerRow) {
+  @CsvSource({"lower(email), kiss", "lower(email), Éric", "md5(lower(email)), kiss"})
+  void largeStatementStopsScanningTheTable(String key, String name) {
     createUpgradedTable(key);
     AtomicInteger scanCount = database.getTransactionManager().trackedScanCount;
     int[] scanCounts = new int[2];
@@ -215,7 +214,7 @@ final class AsciiCaseUpgradeTest {
         scanCounts[i] = scanCount.get();
       }
     }
-    assertThat(scanCounts[1] - scanCounts[0]).isLessThanOrEqualTo(500 * maxScansPerRow);
+    assertThat(scanCounts[1]).isEqualTo(scanCounts[0]).isLessThan(5);
   }
 
   @ParameterizedTest
@@ -233,7 +232,7 @@ final class AsciiCaseUpgradeTest {
     String insert =
         "INSERT INTO fans SELECT g, CASE g WHEN %d THEN '%s' WHEN 2100 THEN '%s' ELSE g::text END FROM generate_series(1, 2100) g";
     // The first spelling precedes, triggers or follows the load of the filter.
-    for (int id : new int[] {1, 9, 2001, 2050}) {
+    for (int id : new int[] {1, 3, 9, 2050}) {
       assertThat(database.tryExecute(insert.formatted(id, first, second)).sqlState())
           .isEqualTo("23505");
     }
@@ -260,14 +259,15 @@ final class AsciiCaseUpgradeTest {
   }
 
   @Test
-  void dumpedDefinitionOfAnUpgradedIndexKeepsItsMeaning() {
+  void dumpedDefinitionOfAnUpgradedIndexIsTheDeclaredOne() {
     database.query("CREATE TABLE fans (email varchar)");
     database.query("CREATE UNIQUE INDEX by_email ON fans (lower(email || '.'))");
     setFormatVersion("fans", 2);
     String definition =
         database.query("SELECT indexdef FROM pg_indexes WHERE indexname = 'by_email'");
+    assertThat(definition).doesNotContain("COLLATE");
     database.query("DROP INDEX by_email");
-    database.query("INSERT INTO fans VALUES ('É'), ('é'), ('ä')");
+    database.query("INSERT INTO fans VALUES ('É'), ('ä')");
     database.query(definition);
     assertThat(database.tryExecute("INSERT INTO fans VALUES ('Ä')").sqlState()).isEqualTo("23505");
   }
@@ -277,8 +277,7 @@ final class AsciiCaseUpgradeTest {
   void foreignKeyOutlivesEitherOfTwoUpgradedKeys(String keyName) {
     database.query("CREATE TABLE fans (id int PRIMARY KEY)");
     database.query("ALTER TABLE fans ADD UNIQUE (id)");
-    changeTable("fans", builder -> builder.keyUses().clear());
-    setFormatVersion("fans", 3);
+    ReleasedCatalog.storeTable(database, "fans", 3, builder -> builder.keyUses().clear());
     database.query("CREATE TABLE orders (fan_id int REFERENCES fans (id))");
     database.query("ALTER TABLE fans DROP CONSTRAINT " + keyName + " CASCADE");
     assertThat(database.tryExecute("INSERT INTO orders VALUES (1)").sqlState()).isEqualTo("23503");
@@ -295,32 +294,14 @@ final class AsciiCaseUpgradeTest {
 
   /** Leaves the rows and entries of {@code COLLATE "C"} under a definition of version 2 without. */
   private void replaceCollations(String tableName) {
-    changeTable(
+    ReleasedCatalog.storeTable(
+        database,
         tableName,
+        2,
         builder -> builder.replaceExpressions(text -> text.replace(" COLLATE \"C\"", "")));
-    setFormatVersion(tableName, 2);
-  }
-
-  private void changeTable(String tableName, Consumer<TableBuilder> change) {
-    InternalTransactions.run(
-        database.getTransactionManager(),
-        transaction -> {
-          var catalog = new Catalog(transaction);
-          catalog.putEntry(TableBuilder.modify(catalog.getTable(tableName), change));
-          return true;
-        });
   }
 
   private void setFormatVersion(String tableName, int version) {
-    BinaryWriter key = KeyLayout.startKey(Catalog.RELATION_ID);
-    KeyLayout.writeBytes(key, tableName.getBytes(StandardCharsets.UTF_8));
-    InternalTransactions.run(
-        database.getTransactionManager(),
-        transaction -> {
-          byte[] value = Objects.requireNonNull(transaction.get(key.toByteArray())).clone();
-          value[0] = (byte) version;
-          transaction.put(key.toByteArray(), value);
-          return true;
-        });
+    ReleasedCatalog.storeTable(database, tableName, version);
   }
 }

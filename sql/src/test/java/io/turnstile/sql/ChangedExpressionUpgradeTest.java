@@ -7,7 +7,6 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.InternalTransactions;
-import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -66,8 +65,11 @@ final class ChangedExpressionUpgradeTest {
     assertThat(database.query(query + "true")).isEqualTo("1");
     database.query("DELETE FROM seats");
     assertThat(database.query(query + "false")).isEmpty();
-    database.query("TRUNCATE seats");
+    database.query("INSERT INTO seats VALUES (2)");
+    database.upgradeIndexes();
     assertThat(database.query("EXPLAIN " + query + "true")).contains("renamed");
+    assertThat(database.query(query + "true")).isEqualTo("2");
+    assertThat(database.query(query + "false")).isEmpty();
   }
 
   @ParameterizedTest
@@ -214,12 +216,8 @@ final class ChangedExpressionUpgradeTest {
 
   /** Changes the definition and its format version, and leaves the index entries as they are. */
   private void storeExpressions(int version, UnaryOperator<String> change) {
-    storeEntry(
-        version,
-        "seats",
-        catalog ->
-            TableBuilder.modify(
-                catalog.getTable("seats"), builder -> builder.replaceExpressions(change)));
+    ReleasedCatalog.storeTable(
+        database, "seats", version, builder -> builder.replaceExpressions(change));
   }
 
   private void storeEntry(int version, String name, Function<Catalog, CatalogEntry> entryFactory) {

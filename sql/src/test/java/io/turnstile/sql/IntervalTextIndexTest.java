@@ -2,11 +2,9 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.sql.catalog.Catalog;
-import io.turnstile.sql.catalog.InternalTransactions;
-import io.turnstile.sql.catalog.TableBuilder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IntervalTextIndexTest {
@@ -26,8 +24,8 @@ class IntervalTextIndexTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"postgres", "iso_8601"})
-  void indexOfAnEarlierReleaseAdmitsNoDuplicateAndServesNoQuery(String style) {
+  @CsvSource({"postgres, false", "iso_8601, false", "postgres, true", "iso_8601, true"})
+  void indexOfAnEarlierReleaseAdmitsNoDuplicateAndServesNoQuery(String style, boolean isRebuilt) {
     // The column "printed" gives the entries that sessions with different styles wrote.
     database.query("CREATE TABLE passes (id int PRIMARY KEY, name text, d interval, printed text)");
     database.query("CREATE UNIQUE INDEX ON passes ((name || printed))");
@@ -35,16 +33,11 @@ class IntervalTextIndexTest {
         """
         INSERT INTO passes VALUES
           (1, 'a', '1 day', '1 day'), (2, 'b', '1 day', 'P1D'), (3, 'c', '1 day', 'P1D')""");
-    InternalTransactions.run(
-        database.getTransactionManager(),
-        transaction -> {
-          var catalog = new Catalog(transaction);
-          catalog.putEntry(
-              TableBuilder.modify(
-                  catalog.getTable("passes"),
-                  builder -> builder.replaceExpressions(_ -> "name || d")));
-          return true;
-        });
+    ReleasedCatalog.storeTable(
+        database, "passes", 3, builder -> builder.replaceExpressions(_ -> "name || d"));
+    if (isRebuilt) {
+      database.upgradeIndexes();
+    }
     try (var session = new TestSession(database)) {
       session.execute("SET IntervalStyle = " + style);
       assertThat(session.execute("INSERT INTO passes VALUES (4, 'a', '1 day')").sqlState())

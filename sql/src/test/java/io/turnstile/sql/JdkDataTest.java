@@ -5,14 +5,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.turnstile.log.KeyLayout;
 import io.turnstile.runtime.BinaryWriter;
-import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.IndexLayout;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.UnicodeData;
 import io.turnstile.transaction.Transaction;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -170,7 +168,7 @@ final class JdkDataTest {
   }
 
   @Test
-  void indexAndCheckOfAnEarlierReleaseAreNotTrustedUntilARefresh() {
+  void indexAndCheckOfAnEarlierReleaseAreNotTrustedUntilARebuildAndARefresh() {
     String validity = "SELECT convalidated FROM pg_constraint WHERE conname = 'opening'";
     database.query("CREATE UNIQUE INDEX by_time ON shows (" + LOCAL_TIME + ")");
     database.query("ALTER TABLE shows ADD CONSTRAINT opening CHECK (" + LOCAL_TIME + " > 'epoch')");
@@ -184,8 +182,9 @@ final class JdkDataTest {
         .isEqualTo("1");
     assertThat(node.tryExecute(INSERT).sqlState()).isEqualTo("23505");
     assertThat(node.query(validity)).isEqualTo("f");
-    node.query(REFRESH);
+    node.upgradeIndexes();
     assertIndexFindsRow(node, "15:00");
+    node.query(REFRESH);
     assertThat(node.query(validity)).isEqualTo("t");
   }
 
@@ -208,10 +207,8 @@ final class JdkDataTest {
   void upgradeDistrustsOnlyWhatDependedOnTheJdk(boolean isStale, String expression) {
     database.query("CREATE INDEX ON shows ((" + expression + "))");
     storeAsVersion4();
-    try (Transaction transaction = database.begin()) {
-      var table = new Catalog(transaction).getTable("shows");
-      assertThat(table.isStale(table.indexes().getLast())).isEqualTo(isStale);
-    }
+    assertThat(database.getTable("shows").indexes().getLast().layout())
+        .isEqualTo(isStale ? IndexLayout.STALE : IndexLayout.VERSION_1);
   }
 
   /** Returns a new node of the same cluster, whose JDK gives the zone {@code offsetHours}. */
@@ -232,16 +229,12 @@ final class JdkDataTest {
 
   /** Leaves the table and its index entries as release 0.3.1 would, which stored no rules. */
   private void storeAsVersion4() {
-    BinaryWriter key = KeyLayout.startKey(Catalog.RELATION_ID);
-    KeyLayout.writeBytes(key, "shows".getBytes(StandardCharsets.UTF_8));
+    ReleasedCatalog.storeTable(database, "shows", 4);
     BinaryWriter rulesKey = KeyLayout.startKey(4);
     KeyLayout.writeInteger(rulesKey, 0);
     InternalTransactions.run(
         database.getTransactionManager(),
         transaction -> {
-          byte[] value = Objects.requireNonNull(transaction.get(key.toByteArray())).clone();
-          value[0] = 4;
-          transaction.put(key.toByteArray(), value);
           transaction.delete(rulesKey.toByteArray());
           return true;
         });

@@ -67,6 +67,7 @@ class PostgresDifferentialTest {
         "queries",
         "modifications",
         "schema",
+        "indexes",
         "foreign-keys",
         "edge-cases",
         "referential-actions",

@@ -4,7 +4,9 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
+import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.sql.type.OutputStyle;
@@ -43,6 +45,17 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
 
   SqlEngine getEngine() {
     return engine;
+  }
+
+  /** Rebuilds the indexes of earlier releases, as a serving node does in the background. */
+  void upgradeIndexes() {
+    new TestDatabase(transactionManager).engine.getIndexBuilds().maintainIndexes(0);
+  }
+
+  TableDefinition getTable(String name) {
+    try (Transaction transaction = begin()) {
+      return new Catalog(transaction).getTable(name);
+    }
   }
 
   Transaction begin() {

@@ -256,8 +256,7 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
       return switch (methodName) {
         case "openView" -> wrap(CommandView.class, call.get());
         case "pinSnapshot" -> wrap(PinnedView.class, call.get());
-        case "scan", "scanUntracked", "probeRange" ->
-            new CountedIterator((KeyValueIterator) call.get());
+        case "scan", "scanUntracked" -> new CountedIterator((KeyValueIterator) call.get());
         case "get" -> {
           Object value = call.get();
           yield arePointReadsForwarded && !transaction.isSnapshotStrict()
@@ -288,8 +287,7 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
     private void observeCall(Object target, String methodName, Object[] arguments) {
       switch (methodName) {
         case "put", "delete", "deleteRange" -> hasWritten = true;
-        case "scan", "probeRange" ->
-            trackedScanCount.addAndGet(target instanceof PinnedView ? 0 : 1);
+        case "scan" -> trackedScanCount.addAndGet(target instanceof PinnedView ? 0 : 1);
         case "lockAvailable" -> lockListener.run();
         case "recordLockOrder" -> lockOrderCallCount.incrementAndGet();
         case "lockContendedReads" -> readProtectionCount.incrementAndGet();

@@ -1,10 +1,8 @@
 package io.turnstile.transaction;
 
 import io.turnstile.log.KeyLayout;
-import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
-import io.turnstile.storage.KeyValueIterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,16 +41,6 @@ public interface Transaction
    */
   default boolean containsKey(byte[] key) {
     return get(key) != null;
-  }
-
-  /**
-   * Like a forward {@link #scan}, for one of very many small ranges within one relation that cannot
-   * be staged. After 20,000 of them, one read of the whole relation is recorded instead.
-   *
-   * @param cancellationCheck runs periodically during that read, and may throw
-   */
-  default KeyValueIterator probeRange(KeyRange range, Runnable cancellationCheck) {
-    return scan(range, false);
   }
 
   /**

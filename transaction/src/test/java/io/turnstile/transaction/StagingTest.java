@@ -54,31 +54,6 @@ final class StagingTest {
 
   /** The recorded probes fit into the memory of 16 MiB, and all 200,000 would not. */
   @ParameterizedTest
-  @CsvSource({"plain, false", "plain, true", "staged, false", "staged, true", "restarted, true"})
-  void manyProbesTakeBoundedMemoryAndStillConflict(String mode, boolean hasConflict) {
-    var largeCluster = new TestCluster(1, 3, 1024, LIMITS, 16 << 20);
-    Transaction transaction = largeCluster.beginStrict(1);
-    Transaction.Savepoint start = transaction.createSavepoint();
-    for (int i = 0; i < 200_000; i++) {
-      assertProbeIsEmpty(transaction, i);
-    }
-    if (mode.equals("restarted")) {
-      largeCluster.simulation.await(transaction.restartFrom(start));
-    }
-    for (int i = 0; i < (mode.equals("staged") ? 100 : 1); i++) {
-      transaction.put(createKey(2, i), encodeValue(1));
-    }
-    largeCluster.simulation.await(transaction.stageWritesIfNeeded());
-    assertProbeIsEmpty(transaction, -1);
-    largeCluster.commitPut(2, createKey(hasConflict ? 1 : 3, -1), 1);
-    if (hasConflict) {
-      largeCluster.assertFails(transaction.commit(), Reason.CONFLICT);
-    } else {
-      largeCluster.simulation.await(transaction.commit());
-    }
-  }
-
-  @ParameterizedTest
   @CsvSource({"revoked, false", "beforeSavepoint, true", "afterRollback, true", "alsoPlain, true"})
   void rollbackDiscardsOnlyTheLaterRevocableReads(String mode, boolean hasConflict) {
     for (int writeCount : List.of(1, 100)) {
@@ -108,13 +83,6 @@ final class StagingTest {
         simulation.await(transaction.commit());
       }
       transaction.close();
-    }
-  }
-
-  private static void assertProbeIsEmpty(Transaction transaction, int keyIndex) {
-    var range = new KeyRange(createKey(1, keyIndex), createKey(1, keyIndex + 2));
-    try (KeyValueIterator entries = transaction.probeRange(range, () -> {})) {
-      assertThat(entries.advance()).isFalse();
     }
   }
 

@@ -10,16 +10,15 @@ import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.parser.ChangedExpressions;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.StoredText;
-import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.type.EnumType;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionView;
+import io.turnstile.transaction.snapshot.Keys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
@@ -35,7 +34,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,15 +47,11 @@ public final class Catalog {
   /** The heap of a decoded entry, and of the codecs that a plan derives from it. */
   private static final long DECODED_BYTES_PER_STORED_BYTE = 8;
 
-  private static final int FORMAT_VERSION = 6;
-
-  /** {@link TableReplication#DEFAULT}, which ends a table since version 6, is this many zeros. */
-  private static final int DEFAULT_REPLICATION_BYTES = 3;
+  private static final int FORMAT_VERSION = 5;
 
   /** Takes the place of a counter ID in the keys of {@link #listPossibleReferrers}. */
   private static final long REFERENCES_COMPONENT = -1;
 
-  private static final Codec<Version1Entry> VERSION_1_CODEC = Codec.derive(Version1Entry.class);
   private static final Codec<CatalogEntry> ENTRY_CODEC = Codec.derive(CatalogEntry.class);
 
   /** A stored entry, or its absence, on which a plan depends. */
@@ -360,8 +354,35 @@ public final class Catalog {
     getWriter().delete(encodeKey(name));
   }
 
+  /** Deletes the entries of {@code index}, and those of its build. */
   public void deleteIndexEntries(IndexDefinition index) {
+    deleteBuildEntries(index);
     getWriter().deleteRange(index.getKeyRange());
+  }
+
+  /** Deletes the relations that the build of {@code index} has added, if it has one. */
+  public void deleteBuildEntries(IndexDefinition index) {
+    IndexDefinition.Build build = index.build().orElse(null);
+    if (build != null) {
+      getWriter().deleteRange(Keys.getRelationRange(build.deletionLogId()));
+      if (index.isPublished()) {
+        getWriter().deleteRange(Keys.getRelationRange(build.relationId()));
+      }
+    }
+  }
+
+  /** Deletes what the publication of the build of {@code index} makes obsolete. */
+  public void deleteReplacedEntries(IndexDefinition index) {
+    if (index.isPublished()) {
+      getWriter().deleteRange(index.getKeyRange());
+    }
+    // Most logs are empty, and a range deletion has a cost on every shard.
+    KeyRange deletionLog = Keys.getRelationRange(index.build().orElseThrow().deletionLogId());
+    try (KeyValueIterator deletions = view.scan(deletionLog, false)) {
+      if (deletions.advance()) {
+        getWriter().deleteRange(deletionLog);
+      }
+    }
   }
 
   /** Any other change to a table ends the online addition of its primary key. */
@@ -388,146 +409,12 @@ public final class Catalog {
   public static CatalogEntry decodeEntry(byte[] value) {
     var input = new BinaryReader(value);
     int version = input.readUnsignedByte();
-    if (version == 1 || version == 2) {
-      return upgradeChecks(
-          markChangedExpressions(
-              keepAsciiCaseMapping(
-                  version == 1 ? VERSION_1_CODEC.read(input).upgrade() : decodePadded(value, 4))));
-    }
-    if (version == 3) {
-      return upgradeChecks(markChangedExpressions(decodePadded(value, 2)));
-    }
-    if (version == 4) {
-      CatalogEntry entry = decodePadded(value, 0);
-      return entry instanceof TableDefinition table
-          ? markDifferences(table, ChangedExpressions::dependedOnJdk)
-          : entry;
-    }
-    if (version == 5) {
-      return decodePadded(value, 0);
-    }
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);
     }
-    return ENTRY_CODEC.read(input);
-  }
-
-  /** Converts an entry from before version 4. */
-  private static CatalogEntry markChangedExpressions(CatalogEntry entry) {
-    if (entry instanceof ViewDefinition view) {
-      return view.withQueryText(ChangedExpressions.castNestedArraysInQuery(view.queryText()));
-    }
-    if (!(entry instanceof TableDefinition table)) {
-      return entry;
-    }
-    Map<String, SqlType> typesByColumnName = new HashMap<>();
-    table.columns().stream()
-        .filter(ColumnDefinition::isVisible)
-        .forEach(column -> typesByColumnName.put(column.name(), column.getType()));
-    var changes = new ChangedExpressions(typesByColumnName);
-    return TableBuilder.modify(
-            markDifferences(
-                table, text -> changes.canDiffer(text) || ChangedExpressions.dependedOnJdk(text)),
-            builder -> builder.replaceExpressions(changes::castNestedArrays))
-        .withPendingIndexes(
-            table.pendingIndexes().stream()
-                .map(index -> index.withPredicate(index.predicate().map(changes::castNestedArrays)))
-                .toList());
-  }
-
-  /**
-   * Marks an index as stale, and a check as not validated, if an earlier release can have computed
-   * other values for its expressions.
-   */
-  private static TableDefinition markDifferences(
-      TableDefinition table, Predicate<String> canDiffer) {
-    return TableBuilder.modify(
-            table,
-            builder -> {
-              Stream.concat(table.indexes().stream(), table.pendingIndexes().stream())
-                  .filter(index -> table.listExpressions(index).anyMatch(canDiffer))
-                  .forEach(index -> builder.staleIndexIds().add(index.relationId()));
-              for (int i = 0; i < table.checks().size(); i++) {
-                TableDefinition.Check check = table.checks().get(i);
-                if (table.isValidated(check.name()) && canDiffer.test(check.expression())) {
-                  builder
-                      .unvalidatedConstraints()
-                      .add(TableDefinition.UnvalidatedConstraint.createUpgraded(check.name(), i));
-                }
-              }
-            })
-        .withPendingIndexes(table.pendingIndexes());
-  }
-
-  /**
-   * Gives the checks that mapped only the case of ASCII their meaning in a new query. They are not
-   * validated, because stored rows can violate that meaning.
-   */
-  private static CatalogEntry upgradeChecks(CatalogEntry entry) {
-    if (!(entry instanceof TableDefinition table)
-        || table.checks().stream()
-            .noneMatch(check -> UpgradeCollation.restrictsCaseMapping(check.expression()))) {
-      return entry;
-    }
-    return TableBuilder.modify(
-            table,
-            builder -> {
-              for (int i = 0; i < table.checks().size(); i++) {
-                TableDefinition.Check check = table.checks().get(i);
-                if (UpgradeCollation.restrictsCaseMapping(check.expression())) {
-                  builder
-                      .checks()
-                      .set(
-                          i,
-                          check.withExpression(UpgradeCollation.removeClauses(check.expression())));
-                  if (table.isValidated(check.name())) {
-                    builder
-                        .unvalidatedConstraints()
-                        .add(TableDefinition.UnvalidatedConstraint.createUpgraded(check.name(), i));
-                  }
-                }
-              }
-            })
-        .withPendingIndexes(table.pendingIndexes());
-  }
-
-  /**
-   * A table of an earlier version lacks its replication, and the {@code listCount} lists before it.
-   * An empty list is a zero byte.
-   */
-  private static CatalogEntry decodePadded(byte[] value, int listCount) {
-    return ENTRY_CODEC.decode(
-        Arrays.copyOfRange(value, 1, value.length + listCount + DEFAULT_REPLICATION_BYTES));
-  }
-
-  /** Before version 3 only ASCII had a case. Index entries and checked rows depend on that. */
-  private static CatalogEntry keepAsciiCaseMapping(CatalogEntry entry) {
-    if (!(entry instanceof TableDefinition table)) {
-      return entry;
-    }
-    return TableBuilder.modify(
-        table,
-        builder -> {
-          builder
-              .columns()
-              .replaceAll(
-                  column ->
-                      column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
-                          ? column.withExpression(
-                              column.expression().map(UpgradeCollation::addClauses))
-                          : column);
-          builder
-              .indexes()
-              .replaceAll(
-                  index ->
-                      index.withPredicate(index.predicate().map(UpgradeCollation::addClauses)));
-          builder
-              .checks()
-              .replaceAll(
-                  check ->
-                      new TableDefinition.Check(
-                          check.name(), UpgradeCollation.addClauses(check.expression())));
-        });
+    return version == FORMAT_VERSION
+        ? ENTRY_CODEC.read(input)
+        : ReleasedEntries.decodeEntry(version, value);
   }
 }

@@ -4,6 +4,7 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The primary key or a secondary index.
@@ -14,6 +15,8 @@ import java.util.Optional;
  * @param predicate the SQL text of a partial index's condition
  * @param columnOptions one for each column, or none if all have the defaults
  * @param isPublished false while a build runs: writers maintain the index, and readers ignore it
+ * @param includedColumnIndexes the {@code INCLUDE} columns
+ * @param build present while an online build runs
  */
 public record IndexDefinition(
     long relationId,
@@ -22,7 +25,20 @@ public record IndexDefinition(
     List<Integer> columnIndexes,
     Optional<String> predicate,
     boolean isPublished,
-    List<ColumnOptions> columnOptions) {
+    List<ColumnOptions> columnOptions,
+    List<Integer> includedColumnIndexes,
+    IndexLayout layout,
+    Optional<Build> build) {
+
+  /**
+   * The entries that an online build writes, and that writers maintain.
+   *
+   * @param relationId that of the index if it is unpublished; otherwise its entries will be
+   *     replaced
+   * @param deletionLogId the relation in which writers record the entries that they remove or
+   *     change
+   */
+  public record Build(long relationId, IndexLayout layout, long deletionLogId) {}
 
   /** How one column was declared. Only the catalogs show it: all indexes are stored alike. */
   public record ColumnOptions(
@@ -44,7 +60,11 @@ public record IndexDefinition(
     PRIMARY_KEY,
     UNIQUE_CONSTRAINT,
     UNIQUE_INDEX,
-    INDEX
+    INDEX;
+
+    public IndexLayout getDefaultLayout() {
+      return this == INDEX ? IndexLayout.NON_UNIQUE_KEYS : IndexLayout.UNIQUE_KEYS;
+    }
   }
 
   public boolean isUnique() {
@@ -60,23 +80,55 @@ public record IndexDefinition(
     return kind == Kind.PRIMARY_KEY || kind == Kind.UNIQUE_CONSTRAINT;
   }
 
+  /** Returns this index with other entries, and without a build. */
+  public IndexDefinition withStorage(long newRelationId, IndexLayout newLayout) {
+    return copy(newRelationId, name, predicate, isPublished, newLayout, Optional.empty());
+  }
+
+  /** Returns this index with other entries, which will be written in the default layout. */
   public IndexDefinition withRelationId(long newRelationId) {
-    return new IndexDefinition(
-        newRelationId, name, kind, columnIndexes, predicate, isPublished, columnOptions);
+    return withStorage(newRelationId, kind.getDefaultLayout());
+  }
+
+  public IndexDefinition withBuild(Optional<Build> newBuild) {
+    return copy(relationId, name, predicate, isPublished, layout, newBuild);
+  }
+
+  /** Returns this index as it will be once it is published, with the entries of any build. */
+  public IndexDefinition toBuilt() {
+    return copy(
+        build.map(Build::relationId).orElse(relationId),
+        name,
+        predicate,
+        true,
+        build.map(Build::layout).orElse(layout),
+        Optional.empty());
   }
 
   public IndexDefinition withName(String newName) {
-    return new IndexDefinition(
-        relationId, newName, kind, columnIndexes, predicate, isPublished, columnOptions);
+    return copy(relationId, newName, predicate, isPublished, layout, build);
   }
 
   public IndexDefinition withPredicate(Optional<String> newPredicate) {
-    return new IndexDefinition(
-        relationId, name, kind, columnIndexes, newPredicate, isPublished, columnOptions);
+    return copy(relationId, name, newPredicate, isPublished, layout, build);
+  }
+
+  /** Returns the key columns, then the {@code INCLUDE} columns. */
+  public List<Integer> listAllColumnIndexes() {
+    return Stream.concat(columnIndexes.stream(), includedColumnIndexes.stream()).toList();
   }
 
   public ColumnOptions getColumnOptions(int position) {
     return columnOptions.isEmpty() ? ColumnOptions.DEFAULTS : columnOptions.get(position);
+  }
+
+  /** Returns the relations of this index and of its build. */
+  public List<Long> listRelationIds() {
+    return build
+        .map(
+            other ->
+                Stream.of(relationId, other.relationId, other.deletionLogId).distinct().toList())
+        .orElse(List.of(relationId));
   }
 
   public KeyRange getKeyRange() {
@@ -87,13 +139,27 @@ public record IndexDefinition(
     return SchemaObject.toOid(relationId) + 1;
   }
 
-  public IndexDefinition toPublished() {
-    return new IndexDefinition(
-        relationId, name, kind, columnIndexes, predicate, true, columnOptions);
+  public IndexDefinition toUnpublished() {
+    return copy(relationId, name, predicate, false, layout, build);
   }
 
-  public IndexDefinition toUnpublished() {
+  private IndexDefinition copy(
+      long newRelationId,
+      String newName,
+      Optional<String> newPredicate,
+      boolean newIsPublished,
+      IndexLayout newLayout,
+      Optional<Build> newBuild) {
     return new IndexDefinition(
-        relationId, name, kind, columnIndexes, predicate, false, columnOptions);
+        newRelationId,
+        newName,
+        kind,
+        columnIndexes,
+        newPredicate,
+        newIsPublished,
+        columnOptions,
+        includedColumnIndexes,
+        newLayout,
+        newBuild);
   }
 }

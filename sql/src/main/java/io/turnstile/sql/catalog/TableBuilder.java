@@ -14,8 +14,7 @@ public record TableBuilder(
     List<String> referencingTableNames,
     List<Comment> comments,
     List<TableDefinition.UnvalidatedConstraint> unvalidatedConstraints,
-    List<TableDefinition.KeyUse> keyUses,
-    List<Long> staleIndexIds) {
+    List<TableDefinition.KeyUse> keyUses) {
 
   /**
    * Returns {@code table} after {@code change}, without the comments on what that removed, and
@@ -31,8 +30,7 @@ public record TableBuilder(
             new ArrayList<>(table.referencingTableNames()),
             new ArrayList<>(table.comments()),
             new ArrayList<>(table.unvalidatedConstraints()),
-            new ArrayList<>(table.keyUses()),
-            new ArrayList<>(table.staleIndexIds()));
+            new ArrayList<>(table.keyUses()));
     change.accept(builder);
     var result =
         new TableDefinition(
@@ -49,7 +47,6 @@ public record TableBuilder(
                 .toList(),
             List.of(),
             builder.keyUses.stream().filter(builder::hasKey).toList(),
-            List.copyOf(builder.staleIndexIds),
             table.replication());
     return result.withComments(
         builder.comments.stream().filter(comment -> hasTarget(result, comment)).toList());

@@ -22,8 +22,6 @@ import java.util.stream.Stream;
  * @param pendingIndexes while a primary key is added online, what will replace {@code indexes}
  * @param keyUses for foreign keys, and for unique indexes beside a primary key, since catalog
  *     version 4
- * @param staleIndexIds the relation IDs of the indexes in which an earlier release can have stored
- *     other values than their expressions have now. A rebuilt index gets a new ID.
  */
 public record TableDefinition(
     String name,
@@ -37,7 +35,6 @@ public record TableDefinition(
     List<UnvalidatedConstraint> unvalidatedConstraints,
     List<IndexDefinition> pendingIndexes,
     List<KeyUse> keyUses,
-    List<Long> staleIndexIds,
     TableReplication replication)
     implements CatalogEntry, SchemaObject {
   /** A {@code CHECK} constraint; {@code expression} is SQL text. */
@@ -127,7 +124,6 @@ public record TableDefinition(
         List.of(),
         List.of(),
         List.of(),
-        List.of(),
         TableReplication.DEFAULT);
   }
 
@@ -144,7 +140,6 @@ public record TableDefinition(
         unvalidatedConstraints,
         pendingIndexes,
         keyUses,
-        staleIndexIds,
         replication);
   }
 
@@ -162,7 +157,6 @@ public record TableDefinition(
         unvalidatedConstraints,
         pendingIndexes,
         keyUses,
-        staleIndexIds,
         replication);
   }
 
@@ -179,7 +173,6 @@ public record TableDefinition(
         unvalidatedConstraints,
         newIndexes,
         keyUses,
-        staleIndexIds,
         replication);
   }
 
@@ -196,7 +189,6 @@ public record TableDefinition(
         unvalidatedConstraints,
         pendingIndexes,
         keyUses,
-        staleIndexIds,
         newReplication);
   }
 
@@ -209,11 +201,6 @@ public record TableDefinition(
           builder.indexes().clear();
           builder.indexes().addAll(pendingIndexes);
         });
-  }
-
-  /** Returns whether {@code index} can lack the entries of rows, and have entries without a row. */
-  public boolean isStale(IndexDefinition index) {
-    return staleIndexIds.contains(index.relationId());
   }
 
   /** Returns the text of the expressions and the predicate of {@code index}. */

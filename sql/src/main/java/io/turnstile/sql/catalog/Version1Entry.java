@@ -35,7 +35,6 @@ public sealed interface Version1Entry
           List.of(),
           List.of(),
           List.of(),
-          List.of(),
           TableReplication.DEFAULT);
     }
   }
@@ -122,8 +121,9 @@ public sealed interface Version1Entry
       Optional<String> predicate,
       boolean isPublished) {
     IndexDefinition upgrade() {
-      return new IndexDefinition(
-          relationId, name, kind, columnIndexes, predicate, isPublished, List.of());
+      return new Version4Table.Index(
+              relationId, name, kind, columnIndexes, predicate, isPublished, List.of())
+          .upgrade(false);
     }
   }
 

@@ -219,7 +219,7 @@ final class ColumnChanges {
   }
 
   static boolean isColumnUsed(TableDefinition table, IndexDefinition index, int columnIndex) {
-    return index.columnIndexes().contains(columnIndex)
+    return index.listAllColumnIndexes().contains(columnIndex)
         || table.listExpressions(index).anyMatch(text -> isColumnUsed(table, text, columnIndex));
   }
 

@@ -51,7 +51,10 @@ final class ConstraintChanges {
             List.of(table.columns().size()),
             Optional.empty(),
             true,
-            List.of());
+            List.of(),
+            List.of(),
+            Kind.ROW_ID.getDefaultLayout(),
+            Optional.empty());
     return TableBuilder.modify(
         table,
         builder -> {
@@ -72,7 +75,7 @@ final class ConstraintChanges {
         resolveName(
             table,
             add.name(),
-            add.isPrimary() ? List.of() : add.columnNames(),
+            add.isPrimary() ? List.of() : add.listAllColumnNames(),
             add.isPrimary() ? "pkey" : "key");
     return new IndexChanges(editor)
         .defineIndex(
@@ -80,6 +83,7 @@ final class ConstraintChanges {
             name,
             add.isPrimary() ? Kind.PRIMARY_KEY : Kind.UNIQUE_CONSTRAINT,
             columnIndexes,
+            add.includedColumnNames(),
             Optional.empty(),
             List.of());
   }
@@ -91,8 +95,7 @@ final class ConstraintChanges {
           table
               .findIndex(add.name())
               .filter(index -> !index.isPublished() && index.kind() == Kind.UNIQUE_CONSTRAINT)
-              .filter(
-                  index -> table.getColumnNames(index.columnIndexes()).equals(add.columnNames()));
+              .filter(index -> isEqualKey(table, index, add));
       if (unfinished.isPresent()) {
         return unfinished.get();
       }
@@ -101,6 +104,13 @@ final class ConstraintChanges {
     IndexDefinition index = defineKey(catalog.getTable(table.name()), add);
     editor.modifyTable(table.name(), builder -> builder.addSecondaryIndex(index));
     return index;
+  }
+
+  /** Returns whether {@code add} can continue the build of {@code index}. */
+  static boolean isEqualKey(TableDefinition table, IndexDefinition index, AddUnique add) {
+    return index.layout().isCurrent()
+        && table.getColumnNames(index.columnIndexes()).equals(add.columnNames())
+        && table.getColumnNames(index.includedColumnIndexes()).equals(add.includedColumnNames());
   }
 
   void addUnique(TableDefinition table, AddUnique add) {

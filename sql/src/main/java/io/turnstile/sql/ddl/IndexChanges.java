@@ -10,25 +10,19 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexDefinition.Kind;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.KeyCodec;
-import io.turnstile.sql.executor.TableWriter;
 import io.turnstile.sql.expression.Expression;
-import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.StoredText;
-import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.sql.type.SqlType;
-import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.transaction.Transaction;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Declares, builds and drops indexes within one transaction. */
@@ -49,15 +43,18 @@ final class IndexChanges {
       String name,
       Kind kind,
       List<Integer> columnIndexes,
+      List<String> includedColumnNames,
       Optional<String> predicate,
       List<IndexDefinition.ColumnOptions> columnOptions) {
-    if (columnIndexes.size() > MAX_COLUMN_COUNT) {
+    if (columnIndexes.size() + includedColumnNames.size() > MAX_COLUMN_COUNT) {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS,
           "cannot use more than " + MAX_COLUMN_COUNT + " columns in an index");
     }
     columnIndexes.forEach(
         columnIndex -> requireIndexable(table.columns().get(columnIndex).getType()));
+    List<Integer> includedColumnIndexes =
+        includedColumnNames.stream().map(table::getColumnIndex).toList();
     if (name.equals(table.name())) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
@@ -70,7 +67,10 @@ final class IndexChanges {
         columnIndexes,
         predicate,
         kind == Kind.PRIMARY_KEY,
-        columnOptions);
+        columnOptions,
+        includedColumnIndexes,
+        kind.getDefaultLayout(),
+        Optional.empty());
   }
 
   static void requireIndexable(SqlType type) {
@@ -84,10 +84,6 @@ final class IndexChanges {
     String text = editor.getResolver().resolvePredicate(table, writtenText);
     new TablePlanner(catalog).requireImmutablePredicate(table, text);
     return text;
-  }
-
-  private ColumnDefinition defineExpression(TableDefinition table, SchemaStatement.IndexKey key) {
-    return defineExpression(table, UpgradeCollation.escapeAmbiguousClauses(key.text()));
   }
 
   /** Returns the hidden column for an expression of an index. */
@@ -134,7 +130,7 @@ final class IndexChanges {
     if (Parser.parseExpression(key.text()) instanceof ExpressionSyntax.ColumnReference column) {
       return table.getColumnIndex(column.columnName());
     }
-    ColumnDefinition hiddenColumn = defineExpression(table, key);
+    ColumnDefinition hiddenColumn = defineExpression(table, key.text());
     // The position of a dropped expression is free. Its type is how old values there are skipped.
     int freeIndex = table.columns().indexOf(hiddenColumn.toDropped());
     if (freeIndex >= 0) {
@@ -168,16 +164,16 @@ final class IndexChanges {
     TableDefinition table = catalog.getTable(create.tableName());
 
     Optional<String> predicate =
-        Optional.ofNullable(create.predicate())
-            .map(UpgradeCollation::escapeAmbiguousClauses)
-            .map(text -> definePredicate(table, text));
+        Optional.ofNullable(create.predicate()).map(text -> definePredicate(table, text));
     String name =
         create.name() != null
             ? create.name()
             : editor.chooseName(
                 table,
-                create.keys().stream()
-                    .map(key -> StoredText.deriveIndexColumnName(key.text()))
+                Stream.concat(
+                        create.keys().stream()
+                            .map(key -> StoredText.deriveIndexColumnName(key.text())),
+                        create.includedColumnNames().stream())
                     .toList(),
                 "idx");
     Kind kind = create.isUnique() ? Kind.UNIQUE_INDEX : Kind.INDEX;
@@ -193,7 +189,10 @@ final class IndexChanges {
     IndexDefinition existing = table.findIndex(name).orElse(null);
     if (existing != null
         && !existing.isPublished()
-        && !table.isStale(existing)
+        && existing.layout().isCurrent()
+        && table
+            .getColumnNames(existing.includedColumnIndexes())
+            .equals(create.includedColumnNames())
         && existing.kind() == kind
         && existing.predicate().equals(predicate)
         && existing.columnOptions().equals(columnOptions)
@@ -208,7 +207,13 @@ final class IndexChanges {
         create.keys().stream().map(key -> resolveKey(table.name(), key)).toList();
     IndexDefinition index =
         defineIndex(
-            catalog.getTable(table.name()), name, kind, columnIndexes, predicate, columnOptions);
+            catalog.getTable(table.name()),
+            name,
+            kind,
+            columnIndexes,
+            create.includedColumnNames(),
+            predicate,
+            columnOptions);
     editor.modifyTable(table.name(), builder -> builder.addSecondaryIndex(index));
     return index;
   }
@@ -228,7 +233,7 @@ final class IndexChanges {
     }
     ColumnDefinition column = table.columns().get(columnIndex);
     return column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
-        && column.expression().equals(defineExpression(table, key).expression());
+        && column.expression().equals(defineExpression(table, key.text()).expression());
   }
 
   /** Writes all entries of a declared index, and publishes it. */
@@ -237,10 +242,13 @@ final class IndexChanges {
     int position = table.indexes().indexOf(index);
     editor.visitRows(
         table,
-        (writer, frame, _, row) ->
-            writer.putIndexEntry(frame, writer.getIndexes().get(position), row));
-    requireNoDuplicates(table, index);
-    publishIndex(tableName, index);
+        (writer, frame, _, row) -> writer.getIndexes().get(position).backfillRow(frame, row));
+    if (index.build().isPresent()) {
+      catalog.deleteReplacedEntries(index);
+      BuildProgress.delete(editor.getTransaction(), index.relationId());
+    }
+    editor.modifyTable(
+        tableName, builder -> Collections.replaceAll(builder.indexes(), index, index.toBuilt()));
   }
 
   /** Computes the entries of a secondary index again. An unfinished one is dropped instead. */
@@ -254,36 +262,6 @@ final class IndexChanges {
         tableName, builder -> Collections.replaceAll(builder.indexes(), index, rebuilt));
     buildIndex(tableName, rebuilt);
     catalog.deleteIndexEntries(index);
-  }
-
-  /** Scans a complete index, in which the duplicates of a unique key are adjacent. */
-  void requireNoDuplicates(TableDefinition table, IndexDefinition index) {
-    if (!index.isUnique()) {
-      return;
-    }
-    var codec = new IndexCodec(table, index);
-    Transaction transaction = editor.getTransaction();
-    var planner = new TablePlanner(catalog);
-    TableWriter writer = planner.createWriter(table, false);
-    try (Frame frame = editor.createFrame(planner);
-        KeyValueIterator iterator = transaction.scan(codec.getRange(), false)) {
-      for (byte[] previousKey = null; iterator.advance(); previousKey = iterator.getKey()) {
-        frame.countRow();
-        if (previousKey != null && codec.isDuplicate(previousKey, iterator.getKey())) {
-          byte[] rowKey = codec.getRowKey(previousKey);
-          throw writer.createUniqueViolation(
-              frame,
-              writer.getIndexes().get(table.indexes().indexOf(index)),
-              writer.getCodec().decodeRow(rowKey, Objects.requireNonNull(transaction.get(rowKey))));
-        }
-      }
-    }
-  }
-
-  void publishIndex(String tableName, IndexDefinition index) {
-    editor.modifyTable(
-        tableName,
-        builder -> builder.indexes().set(builder.indexes().indexOf(index), index.toPublished()));
   }
 
   void dropStandaloneIndex(CatalogEntry.IndexName entry, boolean isCascade) {

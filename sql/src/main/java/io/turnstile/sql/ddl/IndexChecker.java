@@ -8,8 +8,9 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.encoding.IndexCodec.Entry;
+import io.turnstile.sql.executor.BoundIndex;
 import io.turnstile.sql.executor.TableWriter;
-import io.turnstile.sql.executor.TableWriter.BoundIndex;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
@@ -38,8 +39,8 @@ public final class IndexChecker {
   /**
    * The entries that contradict the table.
    *
-   * @param entryKeys the first {@code missingEntryCount} are missing, and the others have no such
-   *     row
+   * @param entryKeys the first {@code missingEntryCount} are missing or have another value, and the
+   *     others have no such row
    * @param rowKeys the rows that those entries stand for
    * @param isTruncated whether there are further entries
    */
@@ -58,8 +59,7 @@ public final class IndexChecker {
   }
 
   /**
-   * Checks the indexes that queries read, except those whose entries can depend on an earlier
-   * release's {@code IntervalStyle}. Blocks.
+   * Checks the published indexes that are not stale. Blocks.
    *
    * @param cancellationCheck runs periodically, and may throw
    * @return empty if the definition of {@code table} has changed since {@code snapshot}. The caller
@@ -105,14 +105,15 @@ public final class IndexChecker {
           rows -> {
             @Nullable Object[] row = decodeRow(rows.getKey(), rows.getValue());
             for (int i = 0; row != null && i < indexes.size(); i++) {
-              addToBucket(buckets[i], writer.encodeEntry(frame, indexes.get(i), row), 1);
+              addToBucket(buckets[i], indexes.get(i).encodeEntry(frame, row), 1);
             }
           });
       List<Mismatch> mismatches = new ArrayList<>();
       for (int i = 0; i < indexes.size(); i++) {
         long[] sums = buckets[i];
         visitEntries(
-            indexes.get(i).codec().getRange(), entries -> addToBucket(sums, entries.getKey(), -1));
+            indexes.get(i).getCodec().getRange(),
+            entries -> addToBucket(sums, new Entry(entries.getKey(), entries.getValue()), -1));
         if (Arrays.stream(sums).anyMatch(sum -> sum != 0)) {
           mismatches.add(locateEntries(indexes.get(i), sums));
         }
@@ -121,11 +122,8 @@ public final class IndexChecker {
     }
 
     private boolean isCheckable(BoundIndex index) {
-      IndexDefinition definition = index.codec().getDefinition();
-      return !definition.isPrimary()
-          && definition.isPublished()
-          && !writer.getTable().isStale(definition)
-          && !index.dependsOnIntervalStyle();
+      IndexDefinition definition = index.getCodec().getDefinition();
+      return !definition.isPrimary() && definition.isPublished() && !index.isStale();
     }
 
     /** Finds one entry more than it returns, if there is one. */
@@ -135,24 +133,26 @@ public final class IndexChecker {
       visitEntries(
           writer.getCodec().getPrimaryIndex().getRange(),
           rows -> {
-            byte[] entry =
+            Entry entry =
                 entryKeys.size() > MAX_MISMATCH_COUNT
                     ? null
                     : encodeEntry(index, rows.getKey(), rows.getValue());
-            if (entry != null && isSuspect(sums, entry) && snapshot.get(entry) == null) {
-              entryKeys.add(entry);
+            if (entry != null
+                && isSuspect(sums, entry)
+                && !Arrays.equals(snapshot.get(entry.key()), entry.value())) {
+              entryKeys.add(entry.key());
               rowKeys.add(rows.getKey());
             }
           });
       int missingEntryCount = Math.min(entryKeys.size(), MAX_MISMATCH_COUNT);
       visitEntries(
-          index.codec().getRange(),
+          index.getCodec().getRange(),
           entries -> {
-            byte[] entry = entries.getKey();
+            var entry = new Entry(entries.getKey(), entries.getValue());
             if (entryKeys.size() <= MAX_MISMATCH_COUNT && isSuspect(sums, entry)) {
               byte[] rowKey = findRowKey(index, entry);
-              if (!Arrays.equals(entry, encodeEntry(index, rowKey, snapshot.get(rowKey)))) {
-                entryKeys.add(entry);
+              if (!entry.hasSameBytes(encodeEntry(index, rowKey, snapshot.get(rowKey)))) {
+                entryKeys.add(entry.key());
                 rowKeys.add(rowKey);
               }
             }
@@ -161,7 +161,7 @@ public final class IndexChecker {
       // Equal lookups and unequal sums mean that a scan has returned a key twice.
       return new Mismatch(
           writer.getTable().name(),
-          index.codec().getDefinition(),
+          index.getCodec().getDefinition(),
           entryKeys.subList(0, entryCount),
           missingEntryCount,
           rowKeys.subList(0, entryCount),
@@ -169,18 +169,17 @@ public final class IndexChecker {
     }
 
     /** A malformed entry stands for itself, which is no row. */
-    private static byte[] findRowKey(BoundIndex index, byte[] entry) {
+    private static byte[] findRowKey(BoundIndex index, Entry entry) {
       try {
-        return index.codec().getRowKey(entry);
+        return index.getCodec().getRowKey(entry.key(), entry.value());
       } catch (IndexOutOfBoundsException _) {
-        return entry;
+        return entry.key();
       }
     }
 
-    private byte @Nullable [] encodeEntry(
-        BoundIndex index, byte[] rowKey, byte @Nullable [] value) {
+    private @Nullable Entry encodeEntry(BoundIndex index, byte[] rowKey, byte @Nullable [] value) {
       @Nullable Object[] row = value == null ? null : decodeRow(rowKey, value);
-      return row == null ? null : writer.encodeEntry(frame, index, row);
+      return row == null ? null : index.encodeEntry(frame, row);
     }
 
     /** A malformed row has no entries, so its stored ones mismatch. */
@@ -203,15 +202,19 @@ public final class IndexChecker {
       }
     }
 
-    private static void addToBucket(long[] sums, byte @Nullable [] entry, int sign) {
+    private static void addToBucket(long[] sums, @Nullable Entry entry, int sign) {
       if (entry != null) {
-        long hash = Hashes.hashBytes(entry, 0);
+        long hash = hashEntry(entry);
         sums[Math.floorMod(hash, BUCKET_COUNT)] += sign * hash;
       }
     }
 
-    private static boolean isSuspect(long[] sums, byte[] entry) {
-      return sums[Math.floorMod(Hashes.hashBytes(entry, 0), BUCKET_COUNT)] != 0;
+    private static long hashEntry(Entry entry) {
+      return Hashes.hashBytes(entry.value(), Hashes.hashBytes(entry.key(), 0));
+    }
+
+    private static boolean isSuspect(long[] sums, Entry entry) {
+      return sums[Math.floorMod(hashEntry(entry), BUCKET_COUNT)] != 0;
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.turnstile.sql.ddl;
 
-import io.turnstile.log.KeyRange;
 import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
@@ -8,10 +7,8 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.encoding.RowCodec;
-import io.turnstile.sql.executor.TableWriter;
+import io.turnstile.sql.ddl.Declaration.Removal;
 import io.turnstile.sql.expression.EngineServices;
-import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
@@ -21,25 +18,11 @@ import io.turnstile.sql.parser.SchemaStatement.CreateIndex;
 import io.turnstile.sql.parser.SchemaStatement.SetNotNull;
 import io.turnstile.sql.parser.SchemaStatement.TableAction;
 import io.turnstile.sql.parser.SchemaStatement.ValidateConstraint;
-import io.turnstile.sql.planner.TablePlanner;
-import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /**
  * Adds an index or a constraint while the table is in use, in bounded memory; see
@@ -48,64 +31,26 @@ import java.util.function.Function;
  * <ol>
  *   <li>One transaction declares a {@link PendingChange}. Every writer reads the table's
  *       definition, so a transaction that did not maintain the change cannot commit after this one.
- *   <li>Ordinary transactions each process some rows. If one writes, a concurrent change to its
- *       rows makes it conflict, so no entry is ever stale.
- *   <li>For a unique key, one scan at a later snapshot looks for duplicates. A writer that commits
- *       after that snapshot has validated its own check against the complete index.
+ *   <li>An {@link IndexBuild} or a {@link RowBackfill} processes the older rows.
  *   <li>A last transaction publishes the change.
  * </ol>
  *
- * <p>A failure removes the declaration. After a crash it stays, and no query relies on it.
+ * <p>A failure removes the declaration. After a crash it stays, and no query relies on it; an
+ * {@link IndexBuildService} completes that of an index.
  */
 public final class OnlineSchemaChange {
-  private static final int BATCH_ROW_COUNT = 8192;
-  private static final int BATCH_BYTES = 4 << 20;
-  private static final int CONCURRENT_BATCH_COUNT = 3;
-
   /** An interrupted statement still waits this long for the removal of its declaration. */
   private static final Duration MIN_REMOVAL_WAIT = Duration.ofSeconds(3);
 
   private final ExecutionContext context;
-  private final EngineServices services;
-  private final AtomicLong stepCount = new AtomicLong();
+  private final SchemaSteps steps;
+  private final IndexBuildService indexBuilds;
 
-  /** The running steps. The session reports the oldest, which a blocked step soon becomes. */
-  private final ConcurrentNavigableMap<Long, Transaction> transactionsByStep =
-      new ConcurrentSkipListMap<>();
-
-  /**
-   * A change of the table {@code tableId}, whose rows are those of {@code primaryIndex}.
-   *
-   * @param tableName the name at the declaration
-   */
-  private record Declaration(
-      long tableId, String tableName, IndexDefinition primaryIndex, PendingChange change) {
-    Optional<TableDefinition> findTable(SchemaEditor editor) {
-      return editor.getCatalog().findEntry(tableName) instanceof TableDefinition table
-              && table.id() == tableId
-          ? Optional.of(table)
-          : editor.getCatalog().listTables().stream()
-              .filter(other -> other.id() == tableId)
-              .findAny();
-    }
-
-    TableDefinition getTable(SchemaEditor editor) {
-      return findTable(editor)
-          .filter(change::isDeclaredIn)
-          .filter(table -> table.getPrimaryIndex().relationId() == primaryIndex.relationId())
-          .orElseThrow(
-              () ->
-                  new SqlException(
-                      SqlState.SERIALIZATION_FAILURE,
-                      "a concurrent schema change ended the change of table \""
-                          + tableName
-                          + "\""));
-    }
-  }
-
-  public OnlineSchemaChange(ExecutionContext context, EngineServices services) {
+  public OnlineSchemaChange(
+      ExecutionContext context, EngineServices services, IndexBuildService indexBuilds) {
     this.context = context;
-    this.services = services;
+    this.indexBuilds = indexBuilds;
+    steps = new SchemaSteps(context, services);
   }
 
   public static boolean canRun(SchemaStatement statement) {
@@ -122,11 +67,10 @@ public final class OnlineSchemaChange {
   /** Executes a statement that {@link #canRun}, and returns its command tag. */
   public String executeStatement(SchemaStatement statement) {
     Optional<Declaration> declaration;
-    context.setInternalTransactionSource(
-        () -> Optional.ofNullable(transactionsByStep.firstEntry()).map(Map.Entry::getValue));
+    context.setInternalTransactionSource(steps::findOldestTransaction);
     try {
       do {
-        declaration = runStep(editor -> declareChange(editor, statement));
+        declaration = steps.runStep(editor -> declareChange(editor, statement));
       } while (declaration.isPresent() && !completeOrRemove(declaration.get()));
     } finally {
       context.setInternalTransactionSource(Optional::empty);
@@ -144,13 +88,9 @@ public final class OnlineSchemaChange {
     Optional<PendingChange> change =
         statement instanceof CreateIndex create
             ? Optional.ofNullable(new IndexChanges(editor).declareIndex(create))
-                .map(PendingIndex::new)
+                .map(index -> PendingIndex.declareNewIndex(editor, tableName, index))
             : declareAction(editor, (AlterTable) statement);
-    return change.map(
-        pending -> {
-          TableDefinition table = editor.getCatalog().getTable(tableName);
-          return new Declaration(table.id(), tableName, table.getPrimaryIndex(), pending);
-        });
+    return change.map(pending -> new Declaration(editor.getCatalog().getTable(tableName), pending));
   }
 
   private static Optional<PendingChange> declareAction(SchemaEditor editor, AlterTable alter) {
@@ -160,7 +100,8 @@ public final class OnlineSchemaChange {
       change =
           switch (action) {
             case AddUnique add when !add.isPrimary() ->
-                new PendingIndex(new ConstraintChanges(editor).declareUnique(table, add));
+                PendingIndex.declareNewIndex(
+                    editor, table.name(), new ConstraintChanges(editor).declareUnique(table, add));
             case AddUnique add when table.getPrimaryIndex().kind() == IndexDefinition.Kind.ROW_ID ->
                 PendingPrimaryKey.declareKey(editor, table.name(), add);
             case AddCheck _, AddForeignKey _ ->
@@ -190,59 +131,82 @@ public final class OnlineSchemaChange {
    * that one, and must run again to find out whether that is an error.
    */
   private boolean completeOrRemove(Declaration declaration) {
-    PendingChange change = declaration.change;
+    if (declaration.change() instanceof PendingChange.OfRows change) {
+      return completeOrRemove(
+          declaration,
+          () -> {
+            new RowBackfill(steps, declaration, change)
+                .backfillTable(ParallelScan.getThreadCount());
+            steps.runStep(
+                editor -> {
+                  change.verifyRows(editor, declaration.getTable(editor));
+                  return true;
+                });
+          });
+    }
+    IndexBuild build = indexBuilds.beginBuild(steps, declaration);
     try {
-      backfillTable(declaration);
-      runStep(
+      return completeOrRemove(declaration, () -> build.writeEntries(ParallelScan.getThreadCount()));
+    } finally {
+      indexBuilds.endBuild(build);
+    }
+  }
+
+  private boolean completeOrRemove(Declaration declaration, Runnable backfill) {
+    try {
+      backfill.run();
+      return steps.runStep(
           editor -> {
-            change.verifyRows(editor, declaration.getTable(editor));
+            declaration.change().publishChange(editor, declaration.getTable(editor));
+            declaration.deleteProgress(editor);
             return true;
           });
-      runStep(
-          editor -> {
-            change.publishChange(editor, declaration.getTable(editor));
-            return true;
-          });
-      return true;
     } catch (SqlException | TransactionException e) {
-      try {
-        boolean isPublished = awaitRemoval(startRemoval(declaration));
-        if (isPublished
-            && e instanceof SqlException error
-            && error.getState() == SqlState.SERIALIZATION_FAILURE) {
-          return false;
-        }
-      } catch (SqlException | TransactionException removalFailure) {
-        context.sendNotice(
-            "an unfinished index or constraint of table \""
-                + declaration.tableName
-                + "\" remains: "
-                + removalFailure.getMessage());
+      Removal removal = tryRemove(declaration, e);
+      if (removal == Removal.PUBLISHED) {
+        return true;
+      }
+      if (removal == Removal.PUBLISHED_BY_EQUAL_STATEMENT
+          && e instanceof SqlException error
+          && error.getState() == SqlState.SERIALIZATION_FAILURE) {
+        return false;
       }
       throw e;
     }
   }
 
-  /** Runs {@link #removeUnlessPublished} on a thread that no cancel request or timeout affects. */
-  private CompletableFuture<Boolean> startRemoval(Declaration declaration) {
-    var removalContext = new BackgroundContext(context);
-    long stepNumber = stepCount.incrementAndGet();
-    return CompletableFuture.supplyAsync(
-            () ->
-                InternalTransactions.runWithProtectionTimeout(
-                    services.transactionManager(),
-                    removalContext.getUserName(),
-                    () -> null,
-                    transaction -> {
-                      transactionsByStep.put(stepNumber, transaction);
-                      return removeUnlessPublished(
-                          new SchemaEditor(transaction, removalContext, services), declaration);
-                    }),
-            Thread.ofPlatform().name("sql-schema-removal").daemon()::start)
-        .whenComplete((_, _) -> transactionsByStep.remove(stepNumber));
+  private Removal tryRemove(Declaration declaration, RuntimeException failure) {
+    try {
+      return awaitRemoval(startRemoval(declaration));
+    } catch (SqlException | TransactionException removalFailure) {
+      if (declaration.change() instanceof PendingIndex) {
+        throw new SqlException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the index of table \"%s\" will be either completed or removed in the background: %s"
+                    .formatted(declaration.tableName(), failure.getMessage()))
+            .withHint("Look for it in pg_index.");
+      }
+      context.sendNotice(
+          "an unfinished constraint of table \""
+              + declaration.tableName()
+              + "\" remains: "
+              + removalFailure.getMessage());
+      throw failure;
+    }
   }
 
-  private boolean awaitRemoval(CompletableFuture<Boolean> removal) {
+  /**
+   * Runs {@link Declaration#removeUnlessPublished} on a thread that no cancel request or timeout
+   * affects.
+   */
+  private CompletableFuture<Removal> startRemoval(Declaration declaration) {
+    var removalContext = new BackgroundContext(context);
+    return CompletableFuture.supplyAsync(
+        () -> steps.runUninterruptibly(removalContext, declaration::removeUnlessPublished),
+        Thread.ofPlatform().name("sql-schema-removal").daemon()::start);
+  }
+
+  private Removal awaitRemoval(CompletableFuture<Removal> removal) {
     long startNanos = System.nanoTime();
     while (!InternalTransactions.waitForCompletion(removal)) {
       if (System.nanoTime() - startNanos >= MIN_REMOVAL_WAIT.toNanos()
@@ -251,135 +215,5 @@ public final class OnlineSchemaChange {
       }
     }
     return InternalTransactions.await(removal);
-  }
-
-  /** Returns whether the change is published. */
-  private static boolean removeUnlessPublished(SchemaEditor editor, Declaration declaration) {
-    PendingChange change = declaration.change;
-    Optional<TableDefinition> table = declaration.findTable(editor);
-    table.filter(change::isDeclaredIn).ifPresent(found -> change.removeDeclaration(editor, found));
-    return table.filter(change::isPublishedIn).isPresent();
-  }
-
-  /** Splits the table into ranges, and backfills a few at a time to overlap their commits. */
-  private void backfillTable(Declaration declaration) {
-    KeyRange remaining = declaration.primaryIndex.getKeyRange();
-    Queue<CompletableFuture<Void>> batches = new ArrayDeque<>();
-    // Virtual threads would occupy the carriers that sequences and advisory locks need.
-    try (ExecutorService executor =
-        Executors.newFixedThreadPool(
-            CONCURRENT_BATCH_COUNT, Thread.ofPlatform().name("sql-backfill").daemon().factory())) {
-      while (!Arrays.equals(remaining.start(), remaining.end())) {
-        context.checkCancellation();
-        KeyRange searchedRange = remaining;
-        var batch =
-            new KeyRange(
-                remaining.start(),
-                runStep(editor -> findBatchEnd(editor.getTransaction(), searchedRange)));
-        if (batches.size() == CONCURRENT_BATCH_COUNT) {
-          InternalTransactions.await(batches.remove());
-        }
-        batches.add(CompletableFuture.runAsync(() -> backfillRange(declaration, batch), executor));
-        remaining = new KeyRange(batch.end(), remaining.end());
-      }
-      batches.forEach(InternalTransactions::await);
-    }
-  }
-
-  private static byte[] findBatchEnd(Transaction transaction, KeyRange range) {
-    long sizeBytes = 0;
-    try (KeyValueIterator iterator = transaction.scanUntracked(range, false)) {
-      for (int rowCount = 0; iterator.advance(); rowCount++) {
-        if (rowCount == BATCH_ROW_COUNT || sizeBytes > BATCH_BYTES) {
-          return iterator.getKey();
-        }
-        sizeBytes += iterator.getKey().length + iterator.getValue().length;
-      }
-    }
-    return range.end();
-  }
-
-  /** Backfills {@code range} in transactions that shrink with each conflict. */
-  private void backfillRange(Declaration declaration, KeyRange range) {
-    var rowLimit = new AtomicInteger(2 * BATCH_ROW_COUNT);
-    byte[] start = range.start();
-    while (!Arrays.equals(start, range.end())) {
-      var remaining = new KeyRange(start, range.end());
-      var attemptCount = new AtomicInteger();
-      start =
-          runStep(
-              editor -> {
-                boolean isRetry = attemptCount.getAndIncrement() > 0;
-                int rowCount =
-                    rowLimit.updateAndGet(
-                        limit ->
-                            Math.clamp(isRetry ? limit / 4 : limit * 2, 1, 2 * BATCH_ROW_COUNT));
-                return backfillRows(editor, declaration, remaining, rowCount, isRetry);
-              });
-    }
-  }
-
-  /**
-   * Processes up to {@code rowCount} rows, and returns the key at which to continue. A retry
-   * validates the rows one by one, not their range, so that inserts, which maintain the change,
-   * cannot starve it.
-   */
-  private byte[] backfillRows(
-      SchemaEditor editor, Declaration declaration, KeyRange range, int rowCount, boolean isRetry) {
-    Transaction transaction = editor.getTransaction();
-    TableDefinition table = declaration.getTable(editor);
-    var codec = new RowCodec(table);
-    PendingChange change = declaration.change;
-    var planner = new TablePlanner(editor.getCatalog());
-    TableWriter writer = planner.createWriter(change.getWrittenTable(table), false);
-    try (Frame frame = editor.createFrame(planner);
-        KeyValueIterator iterator =
-            isRetry ? transaction.scanUntracked(range, false) : transaction.scan(range, false)) {
-      for (int i = 0; iterator.advance(); i++) {
-        if (i == rowCount) {
-          return iterator.getKey();
-        }
-        if (isRetry) {
-          transaction.get(iterator.getKey());
-        }
-        byte[] key = iterator.getKey();
-        change.processRow(writer, frame, key, codec.decodeRow(key, iterator.getValue()));
-        frame.runDeferredActions();
-      }
-    }
-    return range.end();
-  }
-
-  /**
-   * Runs {@code step} in a transaction that commits only while the session has its advisory locks.
-   */
-  private <T> T runStep(Function<SchemaEditor, T> step) {
-    long stepNumber = stepCount.incrementAndGet();
-    Function<Transaction, T> body =
-        transaction -> {
-          transactionsByStep.put(stepNumber, transaction);
-          if (context.getLockTimeout().isPresent()) {
-            transaction.setLockTimeout(context.getLockTimeout());
-          }
-          context.getAdvisoryLocks().addFence(transaction);
-          return step.apply(createEditor(transaction));
-        };
-    try {
-      // Others can wait for this session only through its advisory locks.
-      return context.getLockTimeout().isEmpty() && context.getAdvisoryLocks().hasStoredLocks()
-          ? InternalTransactions.runWithProtectionTimeout(
-              services.transactionManager(), context.getUserName(), context::findInterruption, body)
-          : InternalTransactions.run(
-              services.transactionManager(),
-              context.getUserName(),
-              context::findInterruption,
-              body);
-    } finally {
-      transactionsByStep.remove(stepNumber);
-    }
-  }
-
-  private SchemaEditor createEditor(Transaction transaction) {
-    return new SchemaEditor(transaction, context, services);
   }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param notNullColumnIndex the column whose {@code NOT NULL} replaces the validated check
  */
 record PendingConstraint(Object definition, long id, boolean isNew, OptionalInt notNullColumnIndex)
-    implements PendingChange {
+    implements PendingChange.OfRows {
   /** Returns the validation of the constraint {@code name}, unless it is validated or absent. */
   static Optional<PendingConstraint> findUnvalidated(
       TableDefinition table, String name, boolean isNew, OptionalInt notNullColumnIndex) {

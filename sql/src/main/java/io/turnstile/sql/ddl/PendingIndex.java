@@ -1,62 +1,94 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.IndexLayout;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.executor.TableWriter;
-import io.turnstile.sql.expression.Frame;
-import java.util.List;
+import java.util.Collections;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
-/** A write-only secondary index. A rename can change its name and text, but not its ID. */
+/**
+ * The {@link IndexDefinition.Build} that fills {@code relationId}: of a new index, or of the
+ * entries that replace those of a published one. A rename can change the index's name and text, but
+ * not this ID.
+ */
 record PendingIndex(long relationId) implements PendingChange {
-  PendingIndex(IndexDefinition index) {
-    this(index.relationId());
+  /** Declares the build of the unpublished {@code index}, unless an equal statement has. */
+  static PendingIndex declareNewIndex(
+      SchemaEditor editor, String tableName, IndexDefinition index) {
+    return index.build().isPresent()
+        ? new PendingIndex(index.relationId())
+        : declareBuild(editor, tableName, index, index.relationId(), index.layout());
   }
 
-  private Optional<IndexDefinition> findIndex(TableDefinition table) {
-    return table.indexes().stream().filter(index -> index.relationId() == relationId).findAny();
+  /** Declares new entries in {@code layout} for the published {@code index}. */
+  static PendingIndex declareRebuild(
+      SchemaEditor editor, String tableName, IndexDefinition index, IndexLayout layout) {
+    return declareBuild(editor, tableName, index, editor.allocateId(), layout);
   }
 
-  private IndexDefinition getIndex(TableDefinition table) {
-    return findIndex(table).orElseThrow();
+  private static PendingIndex declareBuild(
+      SchemaEditor editor,
+      String tableName,
+      IndexDefinition index,
+      long relationId,
+      IndexLayout layout) {
+    TableDefinition table = editor.getCatalog().getTable(tableName);
+    var build = new IndexDefinition.Build(relationId, layout, editor.allocateId());
+    replaceIndex(editor, table, index, index.withBuild(Optional.of(build)));
+    new BuildProgress(relationId, table.id(), tableName, editor.getUserName(), 0, new byte[0])
+        .write(editor.getTransaction());
+    return new PendingIndex(relationId);
+  }
+
+  /** A change of one index's entries does not end the addition of a primary key. */
+  private static void replaceIndex(
+      SchemaEditor editor,
+      TableDefinition table,
+      IndexDefinition oldIndex,
+      IndexDefinition newIndex) {
+    editor
+        .getCatalog()
+        .putEntry(
+            TableBuilder.modify(
+                    table, builder -> Collections.replaceAll(builder.indexes(), oldIndex, newIndex))
+                .withPendingIndexes(table.pendingIndexes()));
+  }
+
+  Optional<IndexDefinition> findIndex(TableDefinition table) {
+    return table.indexes().stream()
+        .filter(
+            index -> index.build().filter(build -> build.relationId() == relationId).isPresent())
+        .findAny();
   }
 
   @Override
   public boolean isDeclaredIn(TableDefinition table) {
-    return findIndex(table).filter(index -> !index.isPublished()).isPresent();
+    return findIndex(table).isPresent();
   }
 
   @Override
   public boolean isPublishedIn(TableDefinition table) {
-    return findIndex(table).filter(IndexDefinition::isPublished).isPresent();
+    return table.indexes().stream()
+        .anyMatch(index -> index.relationId() == relationId && index.isPublished());
   }
 
-  @Override
-  public TableDefinition getWrittenTable(TableDefinition table) {
-    return TableBuilder.modify(
-        table,
-        builder -> builder.indexes().retainAll(List.of(table.getPrimaryIndex(), getIndex(table))));
-  }
-
-  @Override
-  public void processRow(TableWriter writer, Frame frame, byte[] key, @Nullable Object[] row) {
-    writer.putIndexEntry(frame, writer.getIndexes().getLast(), row);
-  }
-
-  @Override
-  public void verifyRows(SchemaEditor editor, TableDefinition table) {
-    new IndexChanges(editor).requireNoDuplicates(table, getIndex(table));
-  }
-
+  /** Leaves the {@link BuildProgress}, which the statement that gets the result deletes. */
   @Override
   public void publishChange(SchemaEditor editor, TableDefinition table) {
-    new IndexChanges(editor).publishIndex(table.name(), getIndex(table));
+    IndexDefinition index = findIndex(table).orElseThrow();
+    editor.getCatalog().deleteReplacedEntries(index);
+    replaceIndex(editor, table, index, index.toBuilt());
   }
 
   @Override
   public void removeDeclaration(SchemaEditor editor, TableDefinition table) {
-    new IndexChanges(editor).dropIndex(table.name(), getIndex(table), false);
+    IndexDefinition index = findIndex(table).orElseThrow();
+    if (index.isPublished()) {
+      editor.getCatalog().deleteBuildEntries(index);
+      replaceIndex(editor, table, index, index.withBuild(Optional.empty()));
+    } else {
+      new IndexChanges(editor).dropIndex(table.name(), index, false);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.turnstile.sql.ddl;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.IndexLayout;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.executor.TableWriter;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A primary key for a table with a hidden key. Rows and index entries contain the key, so all are
  * copied to {@link TableDefinition#pendingIndexes}.
  */
-record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange {
+record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange.OfRows {
   static PendingPrimaryKey declareKey(
       SchemaEditor editor, String tableName, SchemaStatement.AddUnique add) {
     Catalog catalog = editor.getCatalog();
@@ -29,7 +30,7 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
                 add.name() == null
                     ? key.name().equals(editor.chooseName(oldTable, List.of(), "pkey"))
                     : key.name().equals(add.name()))
-        .filter(key -> oldTable.getColumnNames(key.columnIndexes()).equals(add.columnNames()))
+        .filter(key -> ConstraintChanges.isEqualKey(oldTable, key, add))
         .isPresent()) {
       // The equal statement that declared it may still be running.
       return new PendingPrimaryKey(oldTable.pendingIndexes());
@@ -39,12 +40,17 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
     List<IndexDefinition> indexes =
         new ConstraintChanges(editor)
             .setPrimaryKey(table, add).indexes().stream()
-                .map(index -> index.withRelationId(editor.allocateId()))
+                .map(index -> index.withStorage(editor.allocateId(), chooseLayout(index)))
                 .toList();
     // The name is reserved on publication, so that an abandoned key leaves no entry.
     catalog.deleteEntry(indexes.getFirst().name());
     catalog.putEntry(table.withPendingIndexes(indexes));
     return new PendingPrimaryKey(indexes);
+  }
+
+  /** The copies are not checked, so an index that can have duplicates must keep them apart. */
+  private static IndexLayout chooseLayout(IndexDefinition index) {
+    return index.layout().isCurrent() ? index.layout() : IndexLayout.NON_UNIQUE_KEYS;
   }
 
   @Override
@@ -86,7 +92,7 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
           if (!Arrays.equals(
               editor.getTransaction().getUntracked(codec.getPrimaryIndex().encodeKey(row)),
               codec.encodeValue(row))) {
-            throw writer.createUniqueViolation(frame, writer.getIndexes().getFirst(), row);
+            throw writer.getIndexes().getFirst().createUniqueViolation(frame, row);
           }
         });
     throw new IllegalStateException(

@@ -65,6 +65,10 @@ public final class SchemaEditor {
     return transaction;
   }
 
+  String getUserName() {
+    return context.getUserName();
+  }
+
   long allocateId() {
     return services.counters().allocateObjectId(context);
   }

@@ -5,6 +5,7 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
+import io.turnstile.sql.encoding.KeyCodec;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.Strings;
@@ -78,18 +79,19 @@ public final class StoredTables {
     String name =
         relation.index().isPrimary() ? "table " + table.name() : "index " + relation.index().name();
     var codec = new IndexCodec(table, relation.index());
-    List<Integer> columnIndexes =
-        IntStream.range(0, codec.getComponentCount()).mapToObj(codec::getColumnIndex).toList();
-    if (columnIndexes.stream().allMatch(codec::canDecode)) {
-      var row = new Object[table.columns().size()];
-      var isNeeded = new boolean[row.length];
-      Arrays.fill(isNeeded, true);
-      try {
+    var row = new Object[table.columns().size()];
+    var isNeeded = new boolean[row.length];
+    Arrays.fill(isNeeded, true);
+    try {
+      List<Integer> components = IntStream.range(0, codec.countKeyComponents(key)).boxed().toList();
+      if (components.stream().map(codec::getType).allMatch(KeyCodec::isDecodable)) {
         codec.decodeKey(key, isNeeded, row, 0);
-        return name + " " + formatValues(table, columnIndexes, row);
-      } catch (RuntimeException _) {
-        // It is damaged, or the bound of a range.
+        return name
+            + " "
+            + formatValues(table, components.stream().map(codec::getColumnIndex).toList(), row);
       }
+    } catch (RuntimeException _) {
+      // It is damaged, or the bound of a range.
     }
     return name + " key " + formatHex(key);
   }

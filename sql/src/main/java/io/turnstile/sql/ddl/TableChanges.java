@@ -88,13 +88,15 @@ final class TableChanges {
             ? constraints.addRowId(table)
             : constraints.setPrimaryKey(table, primaryKey));
     // As in PostgreSQL, a UNIQUE that repeats a key is omitted, and foreign keys come last.
-    Set<List<String>> keys =
-        new HashSet<>(primaryKey == null ? List.of() : List.of(primaryKey.columnNames()));
+    Set<List<List<String>>> keys = new HashSet<>();
+    if (primaryKey != null) {
+      keys.add(List.of(primaryKey.columnNames(), primaryKey.includedColumnNames()));
+    }
     actions.removeIf(
         action ->
             action instanceof AddUnique key
                 && !key.isPrimary()
-                && !keys.add(key.columnNames())
+                && !keys.add(List.of(key.columnNames(), key.includedColumnNames()))
                 && key.name() == null);
     actions.sort(Comparator.comparing(action -> action instanceof AddForeignKey));
     actions.forEach(action -> applyAction(name, action));

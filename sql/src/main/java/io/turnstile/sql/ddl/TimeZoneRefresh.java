@@ -61,10 +61,7 @@ final class TimeZoneRefresh {
   private static void rebuildIndexes(
       SchemaEditor editor, TableDefinition table, boolean hasChanged) {
     for (IndexDefinition index : table.indexes()) {
-      if (table.isStale(index)
-          ? table.listExpressions(index).anyMatch(ChangedExpressions::dependedOnJdk)
-          : hasChanged
-              && table.listExpressions(index).anyMatch(ChangedExpressions::usesZoneRules)) {
+      if (hasChanged && table.listExpressions(index).anyMatch(ChangedExpressions::usesZoneRules)) {
         new IndexChanges(editor).rebuildIndex(table.name(), index);
       }
     }

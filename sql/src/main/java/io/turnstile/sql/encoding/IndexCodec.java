@@ -2,10 +2,13 @@ package io.turnstile.sql.encoding;
 
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
+import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.IndexLayout;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.transaction.snapshot.Keys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,10 +16,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of one index: its relation ID, its columns, then the primary key's other columns. For
- * the primary index these are the keys of the rows; a secondary entry has an empty value.
+ * The entries of one index. An entry has <em>components</em>, which are the index's columns and
+ * then the primary key's other columns, followed by the {@code INCLUDE} columns. The key is the
+ * relation ID and the first {@link #countKeyComponents} components, and the value is the rest. For
+ * the primary index this class encodes only the keys, and {@link RowCodec} the values.
  */
 public final class IndexCodec {
+  /** An entry of a secondary index. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Entry(byte[] key, byte[] value) {
+    public boolean hasSameBytes(@Nullable Entry other) {
+      return other != null && Arrays.equals(key, other.key) && Arrays.equals(value, other.value);
+    }
+  }
+
+  /** Part of the format, and the length of the prefixes in the store's Bloom filters. */
+  private static final int PADDED_PREFIX_BYTES = 19;
+
+  private static final byte[] EMPTY_VALUE = new byte[0];
+
   private final IndexDefinition definition;
   private final byte[] prefix;
   private final byte[] tablePrefix;
@@ -24,8 +42,17 @@ public final class IndexCodec {
   private final SqlType[] types;
   private final int declaredComponentCount;
 
-  /** For each column of the primary key, its component in this index's keys. */
+  /** For each column of the primary key, its component in this index's entries. */
   private final int[] primaryKeyComponents;
+
+  /** The {@code INCLUDE} columns that no component gives. */
+  private final int[] includedColumnIndexes;
+
+  private final SqlType[] includedTypes;
+  private final boolean hasUniqueKeys;
+
+  /** The least offset of the second component in a key; 0 if keys are not padded. */
+  private final int paddedPrefixBytes;
 
   public IndexCodec(TableDefinition table, IndexDefinition definition) {
     this.definition = definition;
@@ -37,10 +64,29 @@ public final class IndexCodec {
     prefix = KeyLayout.startKey(definition.relationId()).toByteArray();
     tablePrefix = KeyLayout.startKey(primaryIndex.relationId()).toByteArray();
     columnIndexes = keyColumns.stream().mapToInt(Integer::intValue).toArray();
-    types = keyColumns.stream().map(i -> table.columns().get(i).getType()).toArray(SqlType[]::new);
+    types = getTypes(table, columnIndexes);
     primaryKeyComponents =
         primaryIndex.columnIndexes().stream().mapToInt(keyColumns::indexOf).toArray();
     declaredComponentCount = (int) definition.columnIndexes().stream().distinct().count();
+    includedColumnIndexes =
+        definition.includedColumnIndexes().stream()
+            .distinct()
+            .filter(i -> !definition.isPrimary() && !isDecodableComponent(i))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    includedTypes = getTypes(table, includedColumnIndexes);
+    hasUniqueKeys = definition.isPrimary() || definition.layout() == IndexLayout.UNIQUE_KEYS;
+    boolean isPadded =
+        !definition.isPrimary()
+            && definition.layout().isCurrent()
+            && (hasUniqueKeys ? declaredComponentCount : columnIndexes.length) > 1;
+    paddedPrefixBytes = isPadded ? PADDED_PREFIX_BYTES : 0;
+  }
+
+  private static SqlType[] getTypes(TableDefinition table, int[] columnIndexes) {
+    return Arrays.stream(columnIndexes)
+        .mapToObj(i -> table.columns().get(i).getType())
+        .toArray(SqlType[]::new);
   }
 
   public IndexDefinition getDefinition() {
@@ -68,8 +114,24 @@ public final class IndexCodec {
     return types[component];
   }
 
-  /** Returns whether a key alone gives the value of the table's column {@code columnIndex}. */
+  /** Returns whether a result of {@link #encodeUniquePrefix} is a complete key. */
+  public boolean hasUniqueKeys() {
+    return hasUniqueKeys;
+  }
+
+  /** Returns false if every entry of this secondary index has an empty value. */
+  public boolean hasValues() {
+    return includedColumnIndexes.length > 0
+        || (hasUniqueKeys && declaredComponentCount < columnIndexes.length);
+  }
+
+  /** Returns whether an entry alone gives the value of the table's column {@code columnIndex}. */
   public boolean canDecode(int columnIndex) {
+    return isDecodableComponent(columnIndex)
+        || Arrays.stream(includedColumnIndexes).anyMatch(i -> i == columnIndex);
+  }
+
+  private boolean isDecodableComponent(int columnIndex) {
     return IntStream.range(0, types.length)
         .anyMatch(i -> columnIndexes[i] == columnIndex && KeyCodec.isDecodable(types[i]));
   }
@@ -80,66 +142,213 @@ public final class IndexCodec {
     return key;
   }
 
+  /** Appends {@code value} to {@code key}, which has the components before {@code component}. */
+  public void writeComponent(BinaryWriter key, int component, @Nullable Object value) {
+    KeyCodec.writeComponent(key, types[component], value);
+    int paddingBytes = component == 0 ? paddedPrefixBytes - key.getSizeBytes() : 0;
+    // The padding is a component too, so that staging can find the prefixes of a key.
+    if (paddingBytes == 1) {
+      KeyLayout.writeInteger(key, 0);
+    } else if (paddingBytes > 1) {
+      byte[] filler = new byte[paddingBytes - 2];
+      Arrays.fill(filler, (byte) 1);
+      KeyLayout.writeBytes(key, filler);
+    }
+  }
+
+  /** Returns the size of {@code key} without its padding. */
+  public int getUnpaddedBytes(byte[] key) {
+    return key.length
+        - Math.max(0, paddedPrefixBytes - KeyLayout.findComponentEnd(key, prefix.length));
+  }
+
+  /** Returns the offset after {@code component}, which begins at {@code start}, and its padding. */
+  private int skipComponent(byte[] key, int component, int start) {
+    int end = KeyLayout.findComponentEnd(key, start);
+    return component == 0 && end >= 0 ? Math.max(end, paddedPrefixBytes) : end;
+  }
+
+  /** Returns whether one of the declared components that {@code keyPrefix} has is null. */
+  private boolean hasDeclaredNull(byte[] keyPrefix) {
+    int start = prefix.length;
+    for (int i = 0; i < declaredComponentCount && start < keyPrefix.length; i++) {
+      if (KeyCodec.isNull(keyPrefix, start)) {
+        return true;
+      }
+      start = skipComponent(keyPrefix, i, start);
+    }
+    return false;
+  }
+
+  /**
+   * Returns the number of components in the keys that continue {@code keyPrefix} without a null.
+   * Nulls are distinct, so even a unique index needs all components in a key that has one.
+   */
+  public int countKeyComponents(byte[] keyPrefix) {
+    return hasUniqueKeys
+            && declaredComponentCount < columnIndexes.length
+            && !hasDeclaredNull(keyPrefix)
+        ? declaredComponentCount
+        : columnIndexes.length;
+  }
+
   public byte[] encodeKey(@Nullable Object[] row) {
-    return encodePrefix(row, columnIndexes.length);
+    return encodePrefix(row, countKeyComponents(row));
+  }
+
+  private int countKeyComponents(@Nullable Object[] row) {
+    return hasUniqueKeys && !hasDeclaredNull(row) ? declaredComponentCount : columnIndexes.length;
+  }
+
+  private boolean hasDeclaredNull(@Nullable Object[] row) {
+    for (int i = 0; i < declaredComponentCount; i++) {
+      if (row[columnIndexes[i]] == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Encodes an entry of a secondary index. {@code row} has the values of its expressions. */
+  public Entry encodeEntry(@Nullable Object[] row) {
+    int keyComponentCount = countKeyComponents(row);
+    byte[] key = encodePrefix(row, keyComponentCount);
+    if (!hasValues()) {
+      return new Entry(key, EMPTY_VALUE);
+    }
+    var value = new BinaryWriter(32);
+    for (int i = keyComponentCount; i < columnIndexes.length; i++) {
+      KeyCodec.writeComponent(value, types[i], row[columnIndexes[i]]);
+    }
+    for (int columnIndex : includedColumnIndexes) {
+      Object included = row[columnIndex];
+      value.writeByte(included == null ? 0 : 1);
+      if (included != null) {
+        ValueCodec.writeValue(value, included);
+      }
+    }
+    return new Entry(key, value.toByteArray());
   }
 
   /** Returns the prefix that a unique index allows once, or null if it would contain a null. */
   public byte @Nullable [] encodeUniquePrefix(@Nullable Object[] row) {
-    for (int i = 0; i < declaredComponentCount; i++) {
-      if (row[columnIndexes[i]] == null) {
-        return null;
-      }
-    }
-    return encodePrefix(row, declaredComponentCount);
+    return hasDeclaredNull(row) ? null : encodePrefix(row, declaredComponentCount);
   }
 
   private byte[] encodePrefix(@Nullable Object[] row, int componentCount) {
     BinaryWriter key = startKey();
     for (int i = 0; i < componentCount; i++) {
-      KeyCodec.writeComponent(key, types[i], row[columnIndexes[i]]);
+      writeComponent(key, i, row[columnIndexes[i]]);
     }
     return key.toByteArray();
   }
 
-  /** Returns whether two entries of a unique index have the same non-null values. */
+  /** Returns whether two keys have the same declared components, none of which is null. */
   public boolean isDuplicate(byte[] key, byte[] otherKey) {
     int end = prefix.length;
     for (int i = 0; i < declaredComponentCount; i++) {
-      if (KeyCodec.isNull(key, end)) {
-        return false;
-      }
-      end = KeyLayout.findComponentEnd(key, end);
+      end = skipComponent(key, i, end);
     }
-    return KeyRange.ofPrefix(Arrays.copyOf(key, end)).contains(otherKey);
+    return !hasDeclaredNull(key) && KeyRange.ofPrefix(Arrays.copyOf(key, end)).contains(otherKey);
   }
 
-  /** Stores the decodable columns that {@code isNeeded} selects at {@code offset} + their index. */
+  /**
+   * Stores the decodable columns of {@code key} that {@code isNeeded} selects at {@code offset} +
+   * their index.
+   */
   public void decodeKey(byte[] key, boolean[] isNeeded, @Nullable Object[] output, int offset) {
     int start = prefix.length;
-    for (int i = 0; i < columnIndexes.length; i++) {
-      int end = KeyLayout.findComponentEnd(key, start);
-      if (isNeeded[columnIndexes[i]] && KeyCodec.isDecodable(types[i])) {
-        output[offset + columnIndexes[i]] = KeyCodec.readComponent(key, start, end, types[i]);
-      }
-      start = end;
+    int keyComponentCount = countKeyComponents(key);
+    for (int i = 0; i < keyComponentCount; i++) {
+      int end = decodeComponent(key, i, start, isNeeded, output, offset);
+      start = i == 0 ? Math.max(end, paddedPrefixBytes) : end;
     }
   }
 
-  /** Returns the key of the row that the entry {@code key} stands for. */
-  public byte[] getRowKey(byte[] key) {
+  /** Like {@link #decodeKey}, for all columns of an entry that {@link #canDecode}. */
+  public void decodeEntry(
+      byte[] key, byte[] value, boolean[] isNeeded, @Nullable Object[] output, int offset) {
+    decodeKey(key, isNeeded, output, offset);
+    int start = 0;
+    for (int i = countKeyComponents(key); i < columnIndexes.length; i++) {
+      start = decodeComponent(value, i, start, isNeeded, output, offset);
+    }
+    if (includedColumnIndexes.length == 0) {
+      return;
+    }
+    var input = new BinaryReader(value);
+    input.skipBytes(start);
+    for (int i = 0; i < includedColumnIndexes.length; i++) {
+      boolean isNull = input.readUnsignedByte() == 0;
+      if (isNeeded[includedColumnIndexes[i]]) {
+        output[offset + includedColumnIndexes[i]] =
+            isNull ? null : ValueCodec.readValue(input, includedTypes[i]);
+      } else if (!isNull) {
+        ValueCodec.skipValue(input, includedTypes[i]);
+      }
+    }
+  }
+
+  /** Returns the end of {@code component}, which begins at {@code start}. */
+  private int decodeComponent(
+      byte[] bytes,
+      int component,
+      int start,
+      boolean[] isNeeded,
+      @Nullable Object[] output,
+      int offset) {
+    int end = KeyLayout.findComponentEnd(bytes, start);
+    if (isNeeded[columnIndexes[component]] && KeyCodec.isDecodable(types[component])) {
+      output[offset + columnIndexes[component]] =
+          KeyCodec.readComponent(bytes, start, end, types[component]);
+    }
+    return end;
+  }
+
+  /**
+   * Returns whether {@code entry} and the entry with its key and {@code otherValue} have one row.
+   */
+  public boolean isSameRow(Entry entry, byte[] otherValue) {
+    return Arrays.equals(getRowKey(entry.key, entry.value), getRowKey(entry.key, otherValue));
+  }
+
+  /** Returns the key that records the removal or change of {@code entry} in a deletion log. */
+  public byte[] encodeDeletion(Entry entry, long deletionLogId) {
+    BinaryWriter key = KeyLayout.startKey(deletionLogId);
+    key.writeRaw(entry.key, prefix.length, entry.key.length - prefix.length);
+    if (hasUniqueKeys) {
+      KeyLayout.writeBytes(key, getRowKey(entry.key, entry.value));
+    }
+    return key.toByteArray();
+  }
+
+  /** Returns the part of a deletion log that has the entries of {@code range}. */
+  public static KeyRange toDeletionLogRange(KeyRange range, long deletionLogId) {
+    return new KeyRange(
+        Keys.replaceRelationId(range.start(), deletionLogId),
+        Keys.replaceRelationId(range.end(), deletionLogId));
+  }
+
+  /** Returns the key of the row that an entry stands for. */
+  public byte[] getRowKey(byte[] key, byte[] value) {
     if (definition.isPrimary()) {
       return key;
     }
-    int[] offsets = new int[columnIndexes.length + 1];
-    offsets[0] = prefix.length;
-    for (int i = 0; i < columnIndexes.length; i++) {
-      offsets[i + 1] = KeyLayout.findComponentEnd(key, offsets[i]);
+    int keyComponentCount = countKeyComponents(key);
+    int[] starts = new int[columnIndexes.length];
+    starts[0] = prefix.length;
+    for (int i = 1; i < columnIndexes.length; i++) {
+      starts[i] =
+          i == keyComponentCount
+              ? 0
+              : skipComponent(i < keyComponentCount ? key : value, i - 1, starts[i - 1]);
     }
-    var rowKey = new BinaryWriter(key.length + Long.BYTES);
+    var rowKey = new BinaryWriter(32);
     rowKey.writeRaw(tablePrefix, 0, tablePrefix.length);
     for (int component : primaryKeyComponents) {
-      rowKey.writeRaw(key, offsets[component], offsets[component + 1] - offsets[component]);
+      byte[] bytes = component < keyComponentCount ? key : value;
+      int start = starts[component];
+      rowKey.writeRaw(bytes, start, KeyLayout.findComponentEnd(bytes, start) - start);
     }
     return rowKey.toByteArray();
   }

@@ -16,6 +16,16 @@ public final class ConstraintErrors {
 
   private ConstraintErrors() {}
 
+  static void requireSizeWithin(
+      TableDefinition table, int sizeBytes, int maxBytes, String description) {
+    if (sizeBytes > maxBytes) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "%s of table \"%s\" has sizeBytes=%d, above the limit of %d"
+              .formatted(description, table.name(), sizeBytes, maxBytes));
+    }
+  }
+
   static SqlException createNotNullViolation(
       Frame frame, TableDefinition table, int columnIndex, @Nullable Object[] row) {
     String columnName = table.columns().get(columnIndex).name();

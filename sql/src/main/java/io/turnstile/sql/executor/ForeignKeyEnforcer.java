@@ -10,7 +10,6 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableDefinition.ForeignKey;
 import io.turnstile.sql.encoding.IndexCodec;
-import io.turnstile.sql.encoding.KeyCodec;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
@@ -336,14 +335,14 @@ public final class ForeignKeyEnforcer {
       if (value == null) {
         return null;
       }
-      KeyCodec.writeComponent(key, index.getType(i), value);
+      index.writeComponent(key, i, value);
     }
     return key.toByteArray();
   }
 
   private static boolean isPresent(Frame frame, Reference reference, byte[] prefix) {
     StatementWrites writes = frame.getWrites();
-    return reference.index.getDefinition().isPrimary()
+    return reference.index.hasUniqueKeys()
         ? writes.containsKey(prefix)
         : writes.findKey(prefix) != null;
   }

@@ -30,7 +30,7 @@ public record InsertRows(
    * @param newValues one expression for each column; empty for {@code DO NOTHING}
    */
   public record ConflictAction(
-      List<TableWriter.BoundIndex> arbiters,
+      List<BoundIndex> arbiters,
       List<Expression> newValues,
       Expression condition,
       int firstExcludedSlot) {}
@@ -64,8 +64,8 @@ public record InsertRows(
       return row;
     }
     boolean isUpdating = !conflictAction.newValues.isEmpty();
-    for (TableWriter.BoundIndex arbiter : conflictAction.arbiters) {
-      byte[] key = writer.findConflictingRow(frame, arbiter, row);
+    for (BoundIndex arbiter : conflictAction.arbiters) {
+      byte[] key = arbiter.findConflictingRow(frame, row);
       if (key != null) {
         return isUpdating ? updateExistingRow(frame, conflictAction, key, row, affectedKeys) : null;
       }

@@ -3,7 +3,6 @@ package io.turnstile.sql.executor;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.encoding.IndexCodec;
-import io.turnstile.sql.encoding.KeyCodec;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.util.ArrayList;
@@ -93,6 +92,11 @@ public record KeyConditions(
       int componentCount) {
     BinaryWriter key = index.startKey();
     for (int i = 0; i < componentCount; i++) {
+      if (i == index.getDeclaredComponentCount()
+          && i == index.countKeyComponents(key.toByteArray())) {
+        // The key is complete, and the other components are in its value.
+        break;
+      }
       PrefixComponent component = prefixComponents.get(i);
       long quotient = combination;
       for (int earlier = 0; quotient > 0 && earlier < component.equalityIndex; earlier++) {
@@ -103,7 +107,7 @@ public record KeyConditions(
       if (value == null && !equalities.get(component.equalityIndex).isNullTest) {
         return null;
       }
-      KeyCodec.writeComponent(key, index.getType(i), value);
+      index.writeComponent(key, i, value);
     }
     return key.toByteArray();
   }
@@ -115,9 +119,9 @@ public record KeyConditions(
       int componentCount,
       List<Bound> bounds,
       List<ScanRange> ranges) {
-    if (bounds.isEmpty()) {
-      ranges.add(
-          new ScanRange(KeyRange.ofPrefix(prefix), componentCount == index.getComponentCount()));
+    int remainingCount = index.countKeyComponents(prefix) - componentCount;
+    if (bounds.isEmpty() || remainingCount <= 0) {
+      ranges.add(new ScanRange(KeyRange.ofPrefix(prefix), remainingCount <= 0));
       return;
     }
     byte[] start = prefix;
@@ -133,8 +137,12 @@ public record KeyConditions(
       if (valueCount == 0) {
         return;
       }
-      byte[] limit = appendComponents(index, prefix, componentCount, values, valueCount);
-      boolean isInclusive = bound.isInclusive && valueCount == values.length;
+      // A limit on components that are not in the key excludes no entry with equal other ones.
+      boolean isInclusive =
+          valueCount > remainingCount || (bound.isInclusive && valueCount == values.length);
+      byte[] limit =
+          appendComponents(
+              index, prefix, componentCount, values, Math.min(valueCount, remainingCount));
       limit = isInclusive == bound.isLower ? limit : KeyRange.ofPrefix(limit).end();
       if (bound.isLower && Arrays.compareUnsigned(limit, start) > 0) {
         start = limit;
@@ -148,7 +156,7 @@ public record KeyConditions(
       return;
     }
     var range = new KeyRange(start, end);
-    boolean isLastComponent = componentCount + 1 >= index.getComponentCount();
+    boolean isLastComponent = remainingCount == 1;
     if ((!isLastComponent && componentCount > 0)
         || Long.compareUnsigned(maxInteger - minInteger, MAX_ENUMERATED_KEY_COUNT) >= 0) {
       ranges.add(new ScanRange(range, false));
@@ -179,7 +187,7 @@ public record KeyConditions(
     var key = new BinaryWriter(prefix.length + 24);
     key.writeRaw(prefix, 0, prefix.length);
     for (int i = 0; i < valueCount; i++) {
-      KeyCodec.writeComponent(key, index.getType(firstComponent + i), values[i]);
+      index.writeComponent(key, firstComponent + i, values[i]);
     }
     return key.toByteArray();
   }

@@ -97,11 +97,13 @@ public record PhantomCheck(TableScan.Output output, List<Expression> conditions)
         continue;
       }
       view.trackEntries(
-          scan.range, (key, _) -> isValidated.test(index.getRowKey(key)), cancellationCheck);
+          scan.range,
+          (key, value) -> isValidated.test(index.getRowKey(key, value)),
+          cancellationCheck);
       try (KeyValueIterator entries = view.scan(scan.range, false)) {
         while (entries.advance()) {
           frame.countRow();
-          byte[] rowKey = index.getRowKey(entries.getKey());
+          byte[] rowKey = index.getRowKey(entries.getKey(), entries.getValue());
           if (isValidated.test(rowKey)) {
             view.trackEntries(
                 new KeyRange(rowKey, KeyLayout.getSuccessor(rowKey)), rowFilter, cancellationCheck);

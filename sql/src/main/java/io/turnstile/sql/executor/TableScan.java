@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a table through its primary key or a secondary index.
  *
- * @param isCovering whether the keys alone hold every needed column
+ * @param isCovering whether the entries, or the keys of the rows, hold every needed column
  * @param description the line in {@code EXPLAIN}
  */
 public record TableScan(
@@ -75,12 +75,7 @@ public record TableScan(
       while (true) {
         frame.countRow();
         if (iterator != null && iterator.advance()) {
-          boolean hasRowValue = !isCovering && index.getDefinition().isPrimary();
-          if (isCovering && index.getDefinition().isPrimary()) {
-            // The iterator holds the row although no column of it is decoded.
-            frame.reserveForOwner(output, iterator.getValue().length);
-          }
-          loadRow(iterator.getKey(), hasRowValue ? iterator.getValue() : null);
+          loadRow(iterator.getKey(), iterator.getValue());
           return true;
         }
         close();
@@ -91,7 +86,7 @@ public record TableScan(
         if (next.isSingleKey()) {
           byte[] value = reader.get(next.range().start());
           if (value != null) {
-            loadRow(next.range().start(), index.getDefinition().isPrimary() ? value : null);
+            loadRow(next.range().start(), value);
             return true;
           }
         } else {
@@ -100,17 +95,24 @@ public record TableScan(
       }
     }
 
-    private void loadRow(byte[] key, byte @Nullable [] rowValue) {
+    private void loadRow(byte[] key, byte[] entryValue) {
       @Nullable Object[] slots = frame.getSlots();
+      boolean isPrimary = index.getDefinition().isPrimary();
       if (isCovering) {
-        index.decodeKey(key, output.isNeeded, slots, output.firstSlot);
+        if (isPrimary) {
+          // The iterator holds the row although no column of it is decoded.
+          frame.reserveForOwner(output, entryValue.length);
+        } else {
+          frame.reserveForValue(output.firstSlot, entryValue.length);
+        }
+        index.decodeEntry(key, entryValue, output.isNeeded, slots, output.firstSlot);
         if (output.keySlot >= 0) {
-          slots[output.keySlot] = index.getRowKey(key);
+          slots[output.keySlot] = index.getRowKey(key, entryValue);
         }
         return;
       }
-      byte[] rowKey = index.getRowKey(key);
-      byte[] value = rowValue != null ? rowValue : reader.get(rowKey);
+      byte[] rowKey = index.getRowKey(key, entryValue);
+      byte[] value = isPrimary ? entryValue : reader.get(rowKey);
       if (value == null) {
         throw new IllegalStateException(
             "index="

@@ -3,7 +3,7 @@ package io.turnstile.sql.expression;
 import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.executor.SkipLockedQueue;
-import io.turnstile.sql.executor.UnicodeKeyFilter;
+import io.turnstile.sql.executor.UniqueKeySearch;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.type.OutputStyle;
@@ -58,7 +58,7 @@ public final class Frame implements AutoCloseable {
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
   private @Nullable SequencedSet<Runnable> cursorClosers;
   private @Nullable PinnedView pinnedView;
-  private @Nullable Map<Long, UnicodeKeyFilter> unicodeKeyFilters;
+  private @Nullable Map<Long, UniqueKeySearch> uniqueKeySearches;
   private int processedRowCount;
   private int stepNumber;
   private boolean isSuspendable;
@@ -193,13 +193,13 @@ public final class Frame implements AutoCloseable {
     return writes;
   }
 
-  /** Returns the filter that all of this frame's writers of the index {@code relationId} share. */
-  public UnicodeKeyFilter getUnicodeKeyFilter(long relationId) {
-    if (unicodeKeyFilters == null) {
-      unicodeKeyFilters = new HashMap<>();
+  /** Returns the search that all of this frame's writers of the index {@code relationId} share. */
+  public UniqueKeySearch getUniqueKeySearch(long relationId) {
+    if (uniqueKeySearches == null) {
+      uniqueKeySearches = new HashMap<>();
     }
-    return unicodeKeyFilters.computeIfAbsent(
-        relationId, _ -> new UnicodeKeyFilter(this::reserveMemory));
+    return uniqueKeySearches.computeIfAbsent(
+        relationId, _ -> new UniqueKeySearch(transaction, this::reserveMemory, this::countRow));
   }
 
   public DeferredActions getDeferredActions() {
@@ -370,7 +370,7 @@ public final class Frame implements AutoCloseable {
       // A finished portal stays reachable until its transaction ends.
       Arrays.fill(slots, null);
     }
-    unicodeKeyFilters = null;
+    uniqueKeySearches = null;
     memory.close();
   }
 }

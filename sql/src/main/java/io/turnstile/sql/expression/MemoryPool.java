@@ -33,7 +33,7 @@ public final class MemoryPool {
     }
   }
 
-  void reserve(long byteCount) {
+  public void reserve(long byteCount) {
     if (!budget.tryReserve(byteCount)) {
       throw new SqlException(
               SqlState.OUT_OF_MEMORY,
@@ -43,7 +43,7 @@ public final class MemoryPool {
     }
   }
 
-  void release(long byteCount) {
+  public void release(long byteCount) {
     budget.release(byteCount);
   }
 

@@ -8,10 +8,6 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.replication.RowChangeEncoder;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,51 +60,18 @@ public final class StatementWrites {
     return transaction.containsKey(key);
   }
 
-  /** Returns a key that begins with {@code prefix}, which few keys do, or null. */
-  public byte @Nullable [] findKey(byte[] prefix) {
-    List<byte[]> keys = listKeys(prefix);
-    return keys.isEmpty() ? null : keys.getFirst();
-  }
-
-  /** Returns a key that begins with {@code prefix} and passes {@code filter}, or null. */
-  public byte @Nullable [] findKey(byte[] prefix, Predicate<byte[]> filter) {
-    KeyRange range = KeyRange.ofPrefix(prefix);
-    try (KeyValueIterator iterator = transaction.scan(range, false)) {
-      while (iterator.advance()) {
-        if (filter.test(iterator.getKey())) {
-          return iterator.getKey();
-        }
-      }
-    }
-    return null;
-  }
-
   /**
-   * Returns the keys that begin with {@code prefix}. The scan reaches the end of its range, because
-   * a large statement must keep the read of any other scan in memory.
+   * Returns a key that begins with {@code prefix}, which few keys do, or null. The scan reaches the
+   * end of its range, because a large statement must keep the read of any other scan in memory.
    */
-  public List<byte[]> listKeys(byte[] prefix) {
-    List<byte[]> keys = new ArrayList<>();
-    visitEntries(prefix, (key, _) -> keys.add(key));
-    return keys;
-  }
-
-  /** Returns whether a key begins with {@code prefix}; see {@link Transaction#probeRange}. */
-  public boolean probePrefix(byte[] prefix) {
-    KeyRange range = KeyRange.ofPrefix(prefix);
-    try (KeyValueIterator iterator = transaction.probeRange(range, context::checkCancellation)) {
-      return iterator.advance();
-    }
-  }
-
-  /** Passes each key that begins with {@code prefix}, and its value, to {@code visitor}. */
-  public void visitEntries(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
-    KeyRange range = KeyRange.ofPrefix(prefix);
-    try (KeyValueIterator iterator = transaction.scan(range, false)) {
+  public byte @Nullable [] findKey(byte[] prefix) {
+    byte[] key = null;
+    try (KeyValueIterator iterator = transaction.scan(KeyRange.ofPrefix(prefix), false)) {
       while (iterator.advance()) {
-        visitor.accept(iterator.getKey(), iterator.getValue());
+        key = key == null ? iterator.getKey() : key;
       }
     }
+    return key;
   }
 
   public void put(byte[] key, byte[] value) {

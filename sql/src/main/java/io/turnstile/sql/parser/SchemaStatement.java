@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A schema change as written. Expressions are kept as source text, which the catalog stores. */
@@ -21,6 +22,7 @@ public sealed interface SchemaStatement extends Statement {
       @Nullable String name,
       String tableName,
       List<IndexKey> keys,
+      List<String> includedColumnNames,
       boolean isUnique,
       @Nullable String predicate,
       boolean isIfNotExists,
@@ -139,8 +141,16 @@ public sealed interface SchemaStatement extends Statement {
   /** {@code LIKE tableName}. */
   record CopyColumns(String tableName) implements TableAction {}
 
-  record AddUnique(@Nullable String name, List<String> columnNames, boolean isPrimary)
-      implements TableAction {}
+  record AddUnique(
+      @Nullable String name,
+      List<String> columnNames,
+      List<String> includedColumnNames,
+      boolean isPrimary)
+      implements TableAction {
+    public List<String> listAllColumnNames() {
+      return Stream.concat(columnNames.stream(), includedColumnNames.stream()).toList();
+    }
+  }
 
   record AddCheck(@Nullable String name, String expression) implements TableAction {}
 

@@ -1,6 +1,7 @@
 package io.turnstile.sql.parser;
 
 import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
 import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
@@ -155,7 +156,14 @@ final class TableParser {
     if (isPrimary || tokens.accept("unique")) {
       tokens.refuse("", "nulls not distinct", "using index");
       tokens.accept("nulls", "distinct");
-      constraint = new AddUnique(name, columnParser.get(), isPrimary);
+      constraint =
+          new AddUnique(
+              name,
+              columnParser.get(),
+              columnName == null && tokens.accept("include")
+                  ? tokens.parseParenthesizedList(tokens::parseIdentifier)
+                  : List.of(),
+              isPrimary);
       skipStorageHints();
     } else if (tokens.accept("check", "(")) {
       constraint = new AddCheck(name, tokens.captureText(expressions::parseExpression));
@@ -169,7 +177,7 @@ final class TableParser {
     if (parseDeferral() != Deferral.NOT_DEFERRABLE) {
       throw SqlException.createUnsupported("a deferrable constraint other than a foreign key");
     }
-    tokens.refuse("", "no inherit", "include", "using index");
+    tokens.refuse("", "no inherit", "using index");
     return constraint;
   }
 
@@ -255,12 +263,32 @@ final class TableParser {
       throw tokens.createUnsupportedKeyword("index method");
     }
     List<IndexKey> keys = tokens.parseParenthesizedList(this::parseIndexKey);
+    List<String> includedNames =
+        tokens.accept("include")
+            ? tokens.parseParenthesizedList(this::parseIncludedColumn)
+            : List.of();
     tokens.accept("nulls", "distinct");
     skipStorageHints();
-    tokens.refuse("CREATE INDEX", "include", "nulls not distinct", "tablespace");
+    tokens.refuse("CREATE INDEX", "nulls not distinct", "tablespace");
     String predicate =
         tokens.accept("where") ? tokens.captureText(expressions::parseExpression) : null;
-    return new CreateIndex(name, tableName, keys, isUnique, predicate, isIfNotExists, isConcurrent);
+    return new CreateIndex(
+        name, tableName, keys, includedNames, isUnique, predicate, isIfNotExists, isConcurrent);
+  }
+
+  private String parseIncludedColumn() {
+    IndexKey key = parseIndexKey();
+    if (!(Parser.parseExpression(key.text()) instanceof ExpressionSyntax.ColumnReference column)) {
+      throw SqlException.createUnsupported("an expression in INCLUDE");
+    }
+    if (key.operatorClass() != null || key.isDescending() || key.isNullsFirst()) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "included column \""
+              + column.columnName()
+              + "\" cannot have an operator class or an order");
+    }
+    return column.columnName();
   }
 
   private IndexKey parseIndexKey() {

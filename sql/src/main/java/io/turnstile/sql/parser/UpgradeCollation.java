@@ -6,26 +6,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The clause {@code ((operand) COLLATE "C")}, by which the expressions of catalog versions 1 and 2
- * are read. It is recognized by its exact spelling, which 0.3.0 has stored and dumps contain.
+ * are read. It is recognized by its exact spelling, which 0.3.0 has stored.
  */
 public final class UpgradeCollation {
   private static final String KEYWORDS = " COLLATE \"C\"";
   private static final String CASE_FUNCTION_NAMES = "lower|upper|initcap|!?~~?\\*";
   private static final String CLASS_FUNCTION_NAMES = "regexp_replace|!?~";
 
-  /**
-   * One clause, which ends at the offset {@code end}.
-   *
-   * @param isAmbiguous whether PostgreSQL prints a written clause in the same way
-   */
-  private record Clause(int end, boolean isCaseMapping, boolean isAmbiguous) {}
+  /** One clause, which ends at the offset {@code end}. */
+  private record Clause(int end, boolean isCaseMapping) {}
 
   /** A call that maps or classifies the characters of {@code operand}. */
   private record Call(Object node, String name, ExpressionSyntax operand) {}
 
   private UpgradeCollation() {}
 
-  public static boolean dependsOnCollation(String functionName) {
+  private static boolean dependsOnCollation(String functionName) {
     return functionName.matches(CASE_FUNCTION_NAMES + "|" + CLASS_FUNCTION_NAMES);
   }
 
@@ -40,7 +36,7 @@ public final class UpgradeCollation {
     return rewriter.applyEdits();
   }
 
-  static boolean hasClauses(String expression) {
+  public static boolean hasClauses(String expression) {
     return !listClauses(expression).isEmpty();
   }
 
@@ -55,16 +51,6 @@ public final class UpgradeCollation {
     for (Clause clause : listClauses(expression)) {
       rewriter.replaceSpan(new TextRewriter.Span(clause.end - KEYWORDS.length(), clause.end), "");
     }
-    return rewriter.applyEdits();
-  }
-
-  /** Respells the clauses of a new index that need not come from a dump of an upgraded one. */
-  public static String escapeAmbiguousClauses(String expression) {
-    var rewriter = new TextRewriter(expression);
-    listClauses(expression).stream()
-        .filter(Clause::isAmbiguous)
-        .forEach(
-            clause -> rewriter.replaceSpan(new TextRewriter.Span(clause.end, clause.end), " "));
     return rewriter.applyEdits();
   }
 
@@ -91,12 +77,7 @@ public final class UpgradeCollation {
           && !followsCallParenthesis
           && text.startsWith("((", span.start() - 1)
           && text.startsWith(")" + KEYWORDS + ")", span.end() - KEYWORDS.length() - 1)) {
-        clauses.add(
-            new Clause(
-                span.end(),
-                call.name.matches(CASE_FUNCTION_NAMES),
-                collate.operand() instanceof ExpressionSyntax.Operator
-                    && operandStart == span.start() + 1));
+        clauses.add(new Clause(span.end(), call.name.matches(CASE_FUNCTION_NAMES)));
       }
     }
     return clauses;

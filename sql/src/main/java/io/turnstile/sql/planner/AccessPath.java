@@ -75,7 +75,7 @@ final class AccessPath implements ScanPath {
       List<Sort.Key> order,
       boolean hasLimit) {
     return source.getTable().indexes().stream()
-        .filter(index -> !source.getTable().isStale(index))
+        .filter(index -> !source.isStale(index))
         .filter(index -> index.isPublished() && isPredicateImplied(state, source, index, conjuncts))
         .filter(index -> !source.dependsOnIntervalStyle(index))
         .map(index -> new AccessPath(state, source, index, conjuncts, order))

@@ -6,6 +6,7 @@ import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
+import io.turnstile.sql.executor.BoundIndex;
 import io.turnstile.sql.executor.InsertRows;
 import io.turnstile.sql.executor.ModifyRows;
 import io.turnstile.sql.executor.QueryPlan;
@@ -27,7 +28,6 @@ import io.turnstile.sql.parser.Statement.SelectItem;
 import io.turnstile.sql.parser.Statement.TableReference;
 import io.turnstile.sql.parser.Statement.Update;
 import io.turnstile.sql.parser.Statement.Values;
-import io.turnstile.sql.parser.UpgradeCollation;
 import io.turnstile.sql.planner.QueryPlanner.Planned;
 import io.turnstile.sql.systemcatalog.SystemRelations;
 import io.turnstile.sql.type.SqlType;
@@ -36,7 +36,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans {@code INSERT}, {@code UPDATE} and {@code DELETE}. */
@@ -187,7 +186,7 @@ final class ModificationPlanner {
         excluded.getFirstSlot());
   }
 
-  private List<TableWriter.BoundIndex> findMatchingIndexes(
+  private List<BoundIndex> findMatchingIndexes(
       OnConflict onConflict, TableSource target, TableWriter writer, Scope scope) {
     String constraintName = onConflict.constraintName();
     ExpressionBinder binder =
@@ -197,24 +196,16 @@ final class ModificationPlanner {
     List<Expression> conjuncts = binder.bindConjuncts(onConflict.indexPredicate());
     Implication implication = Implication.createForConflictTarget(state);
     boolean hasTarget = constraintName != null || !keys.isEmpty();
-    List<TableWriter.BoundIndex> arbiters = new ArrayList<>();
-    for (TableWriter.BoundIndex candidate : writer.getIndexes()) {
-      IndexDefinition index = candidate.codec().getDefinition();
+    List<BoundIndex> arbiters = new ArrayList<>();
+    for (BoundIndex candidate : writer.getIndexes()) {
+      IndexDefinition index = candidate.getDefinition();
       boolean isNamed = index.isConstraint() && index.name().equals(constraintName);
-      // An index from before 0.3.0 also matches the expressions that it was declared with.
+      List<Expression> indexKeys =
+          index.columnIndexes().stream().map(target::bindIndexKey).toList();
       boolean isInferred =
-          Stream.of(
-                      index.columnIndexes().stream().map(target::bindIndexKey).toList(),
-                      index.columnIndexes().stream().map(target::bindDeclaredIndexKey).toList())
-                  .anyMatch(
-                      indexKeys ->
-                          hasSameKeys(keys, indexKeys)
-                              && hasOperatorClasses(onConflict, keys, index, indexKeys))
-              && (implication.isPredicateImplied(target, index, conjuncts)
-                  || implication.isPredicateImplied(
-                      target,
-                      index.withPredicate(index.predicate().map(UpgradeCollation::removeClauses)),
-                      conjuncts));
+          hasSameKeys(keys, indexKeys)
+              && hasOperatorClasses(onConflict, keys, index, indexKeys)
+              && implication.isPredicateImplied(target, index, conjuncts);
       // An unfinished index lacks rows, and may never become a constraint.
       if (index.isUnique()
           && index.isPublished()
@@ -226,11 +217,11 @@ final class ModificationPlanner {
     return arbiters;
   }
 
-  private List<TableWriter.BoundIndex> inferArbiters(
+  private List<BoundIndex> inferArbiters(
       OnConflict onConflict, TableSource target, TableWriter writer, Scope scope) {
     TableDefinition table = target.getTable();
     String constraintName = onConflict.constraintName();
-    List<TableWriter.BoundIndex> arbiters = findMatchingIndexes(onConflict, target, writer, scope);
+    List<BoundIndex> arbiters = findMatchingIndexes(onConflict, target, writer, scope);
     if (arbiters.isEmpty() && constraintName != null) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,

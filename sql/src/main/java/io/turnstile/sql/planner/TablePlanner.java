@@ -5,12 +5,12 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
+import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.encoding.IndexCodec;
+import io.turnstile.sql.executor.BoundIndex;
 import io.turnstile.sql.executor.ForeignKeyEnforcer;
 import io.turnstile.sql.executor.TableWriter;
 import io.turnstile.sql.executor.TableWriter.BoundCheck;
-import io.turnstile.sql.executor.TableWriter.BoundIndex;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Expression;
@@ -116,7 +116,6 @@ public final class TablePlanner {
 
   /** Creates a writer; {@code canRemoveKeys} is false if it only inserts. */
   public TableWriter createWriter(TableDefinition table, boolean canRemoveKeys) {
-    UpgradedConstraints.logChecks(table);
     var source = new TableSource(state, table, table.name());
     List<BoundCheck> checks =
         table.checks().stream()
@@ -128,24 +127,7 @@ public final class TablePlanner {
                         source.bindStoredCondition(check.expression(), "check constraints")))
             .toList();
     List<BoundIndex> indexes =
-        table.indexes().stream()
-            .map(
-                index ->
-                    new BoundIndex(
-                        new IndexCodec(table, index),
-                        index
-                            .predicate()
-                            .map(text -> source.bindStoredCondition(text, "index predicates"))
-                            .orElse(Leaves.Constant.TRUE),
-                        index.columnIndexes().stream()
-                            .filter(
-                                i ->
-                                    table.columns().get(i).kind()
-                                        == ColumnDefinition.Kind.INDEX_EXPRESSION)
-                            .collect(Collectors.toUnmodifiableMap(i -> i, source::bindIndexKey)),
-                        source.dependsOnIntervalStyle(index),
-                        UpgradedConstraints.bindUniqueKey(source, index)))
-            .toList();
+        table.indexes().stream().map(index -> bindIndex(source, index)).toList();
     return new TableWriter(
         table,
         source.getFirstSlot(),
@@ -153,6 +135,27 @@ public final class TablePlanner {
         indexes,
         new ForeignKeyEnforcer(table, state.getCatalog(), canRemoveKeys),
         table.pendingIndexes().isEmpty() ? null : createPendingWriter(table));
+  }
+
+  public BoundIndex bindIndex(TableDefinition table, IndexDefinition index) {
+    return bindIndex(new TableSource(state, table, table.name()), index);
+  }
+
+  private static BoundIndex bindIndex(TableSource source, IndexDefinition index) {
+    TableDefinition table = source.getTable();
+    var expressions =
+        new BoundIndex.Expressions(
+            source.getFirstSlot(),
+            index
+                .predicate()
+                .map(text -> source.bindStoredCondition(text, "index predicates"))
+                .orElse(Leaves.Constant.TRUE),
+            index.columnIndexes().stream()
+                .filter(
+                    i -> table.columns().get(i).kind() == ColumnDefinition.Kind.INDEX_EXPRESSION)
+                .collect(Collectors.toUnmodifiableMap(i -> i, source::bindIndexKey)),
+            source.dependsOnIntervalStyle(index));
+    return new BoundIndex(table, index, expressions, source.isStale(index));
   }
 
   /** Creates the writer that copies rows to {@link TableDefinition#getPendingTable}. */

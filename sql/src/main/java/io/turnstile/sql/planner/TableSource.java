@@ -2,6 +2,7 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.IndexLayout;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.executor.TableScan;
@@ -9,7 +10,6 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Statement;
-import io.turnstile.sql.parser.UpgradeCollation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,21 +86,15 @@ final class TableSource implements Relation {
         : getColumn(columnIndex);
   }
 
-  /** Like {@link #bindIndexKey}, without the {@link UpgradeCollation}. */
-  Expression bindDeclaredIndexKey(int columnIndex) {
-    ColumnDefinition column = table.columns().get(columnIndex);
-    return column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
-        ? new Coercions(state)
-            .resolveUnknown(
-                bindStoredExpression(
-                    UpgradeCollation.removeClauses(column.expression().orElseThrow()),
-                    "index expressions"))
-        : getColumn(columnIndex);
+  /** Returns whether the stored entries of {@code index} can contradict the rows. */
+  boolean isStale(IndexDefinition index) {
+    return index.layout() == IndexLayout.STALE
+        || (index.layout() == IndexLayout.VERSION_1 && dependsOnIntervalStyle(index));
   }
 
   /**
-   * Returns whether the entries of {@code index} depend on the {@code IntervalStyle} of the
-   * sessions that wrote them. Releases up to 0.3.0 accepted such an index.
+   * Returns whether the expressions of {@code index} depend on the session's {@code IntervalStyle}.
+   * Releases up to 0.3.0 accepted such an index.
    */
   boolean dependsOnIntervalStyle(IndexDefinition index) {
     return Stream.concat(

@@ -120,7 +120,7 @@ final class Definitions {
             index.isUnique() ? "UNIQUE " : "",
             Identifiers.quoteIfNeeded(index.name()),
             qualifier + Identifiers.quoteIfNeeded(table.name()),
-            keys,
+            keys + formatIncludedColumns(table, index),
             resolveTable(table)
                 .findIndex(index.name())
                 .flatMap(IndexDefinition::predicate)
@@ -130,7 +130,7 @@ final class Definitions {
 
   String formatIndexKey(TableDefinition table, IndexDefinition index, int position) {
     ColumnDefinition column =
-        resolveTable(table).columns().get(index.columnIndexes().get(position));
+        resolveTable(table).columns().get(index.listAllColumnIndexes().get(position));
     if (column.isVisible()) {
       return Identifiers.quoteIfNeeded(column.name());
     }
@@ -147,7 +147,8 @@ final class Definitions {
         switch (constraint) {
           case ConstraintEntry.Key key ->
               (key.index().isPrimary() ? "PRIMARY KEY " : "UNIQUE ")
-                  + formatColumns(table, key.index().columnIndexes());
+                  + formatColumns(table, key.index().columnIndexes())
+                  + formatIncludedColumns(table, key.index());
           case ConstraintEntry.Check check ->
               "CHECK ("
                   + formatExpression(
@@ -183,6 +184,12 @@ final class Definitions {
     return action == ReferentialAction.NO_ACTION
         ? ""
         : " ON " + event + " " + action.name().replace('_', ' ');
+  }
+
+  private static String formatIncludedColumns(TableDefinition table, IndexDefinition index) {
+    return index.includedColumnIndexes().isEmpty()
+        ? ""
+        : " INCLUDE " + formatColumns(table, index.includedColumnIndexes());
   }
 
   private static String formatColumns(TableDefinition table, List<Integer> columnIndexes) {

@@ -65,7 +65,10 @@ final class DependencyRows {
     for (IndexDefinition index : table.indexes()) {
       if (!index.isPrimary() && !index.isConstraint()) {
         addColumns(
-            ObjectAddress.ofRelation(index.getOid()), table, index.columnIndexes(), AUTOMATIC);
+            ObjectAddress.ofRelation(index.getOid()),
+            table,
+            index.listAllColumnIndexes(),
+            AUTOMATIC);
       }
     }
   }
@@ -86,7 +89,7 @@ final class DependencyRows {
     var address = ObjectAddress.of("pg_constraint", constraint.oid());
     switch (constraint) {
       case ConstraintEntry.Key key -> {
-        addColumns(address, key.table(), key.index().columnIndexes(), AUTOMATIC);
+        addColumns(address, key.table(), key.index().listAllColumnIndexes(), AUTOMATIC);
         addRow(ObjectAddress.ofRelation(key.index().getOid()), address, INTERNAL);
       }
       case ConstraintEntry.Check check -> {

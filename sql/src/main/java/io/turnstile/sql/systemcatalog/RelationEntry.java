@@ -68,7 +68,7 @@ record RelationEntry(
 
   static RelationEntry ofIndex(TableDefinition table, IndexDefinition index) {
     List<Attribute> attributes =
-        index.columnIndexes().stream()
+        index.listAllColumnIndexes().stream()
             .map(table.columns()::get)
             .map(
                 column ->

@@ -120,7 +120,9 @@ final class RelationRows {
       if (index != null && relation.owner() instanceof TableDefinition table) {
         List<Long> operatorClasses = new ArrayList<>();
         List<Integer> options = new ArrayList<>();
-        for (RelationEntry.Attribute attribute : relation.attributes()) {
+        List<RelationEntry.Attribute> keyAttributes =
+            relation.attributes().subList(0, index.columnIndexes().size());
+        for (RelationEntry.Attribute attribute : keyAttributes) {
           IndexDefinition.ColumnOptions declared = index.getColumnOptions(options.size());
           operatorClasses.add(
               TypeRows.getOperatorClassOid(
@@ -140,18 +142,18 @@ final class RelationRows {
         rows.addRow()
             .set("indexrelid", relation.oid())
             .set("indrelid", table.getOid())
-            .set("indnatts", options.size())
-            .set("indnkeyatts", options.size())
+            .set("indnatts", relation.attributes().size())
+            .set("indnkeyatts", keyAttributes.size())
             .set("indisunique", index.isUnique())
             .set("indisprimary", index.isPrimary())
             .set("indimmediate", true)
             .set("indisvalid", index.isPublished())
             .set("indisready", true)
             .set("indislive", true)
-            .set("indkey", RelationEntry.getAttributeNumbers(table, index.columnIndexes()))
+            .set("indkey", RelationEntry.getAttributeNumbers(table, index.listAllColumnIndexes()))
             .set(
                 "indcollation",
-                relation.attributes().stream()
+                keyAttributes.stream()
                     .map(attribute -> TypeRows.getCollationOid(attribute.type()))
                     .toList())
             .set("indclass", operatorClasses)

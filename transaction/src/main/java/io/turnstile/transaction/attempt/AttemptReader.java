@@ -92,16 +92,6 @@ final class AttemptReader {
         range, isReverse, canTrackReads() ? reads.startRangeRead(range, isReverse) : null, end);
   }
 
-  KeyValueIterator probeRange(KeyRange range, Runnable cancellationCheck) {
-    return scanTracked(
-        range,
-        false,
-        canTrackReads()
-            ? reads.startProbe(this::getActiveSnapshot, range, cancellationCheck)
-            : null,
-        null);
-  }
-
   KeyValueIterator scanUntracked(KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
     requireStrictSnapshot();
     return scanShared(this::getActiveSnapshot, range, isReverse, end);

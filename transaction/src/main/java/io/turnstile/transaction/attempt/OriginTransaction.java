@@ -119,11 +119,6 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public KeyValueIterator probeRange(KeyRange range, Runnable cancellationCheck) {
-    return reader.probeRange(range, cancellationCheck);
-  }
-
-  @Override
   public KeyValueIterator scanUntracked(KeyRange range, boolean isReverse) {
     return reader.scanUntracked(range, isReverse, null);
   }

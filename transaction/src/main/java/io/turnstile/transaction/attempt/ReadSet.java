@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadSet {
   private static final int READ_OVERHEAD_BYTES = 112;
   private static final int MAX_CACHED_VALUE_BYTES = 256 << 10;
-  private static final int MAX_RECORDED_PROBE_COUNT = 20_000;
   private static final int READ_SLICE_BYTES = 1 << 20;
   private static final int MAX_RETAINED_READ_COUNT = 4096;
 
@@ -281,11 +280,6 @@ public final class ReadSet {
   private final List<Read> reads = new ArrayList<>();
   private final Map<Long, PointRead> pointsByHash = new HashMap<>();
   private final Map<Long, ExistenceRead> existencesByHash = new HashMap<>();
-  private final Map<Long, Long> probeCountsByRelationId = new HashMap<>();
-
-  /** Complete reads of whole relations, in {@link #reads} or staged, which cover later probes. */
-  private final Map<Long, RangeRead> coveringReadsByRelationId = new HashMap<>();
-
   private long heapBytes;
   private long cachedValueBytes;
   private boolean isIncomplete;
@@ -419,21 +413,6 @@ public final class ReadSet {
     return read;
   }
 
-  /** Returns the read of {@code range}, or null if a read of its whole relation covers it. */
-  @Nullable RangeRead startProbe(
-      Supplier<Snapshot> snapshot, KeyRange range, Runnable cancellationCheck) {
-    long relationId = Keys.getRelationId(range.start());
-    if (probeCountsByRelationId.merge(relationId, 1L, Long::sum) <= MAX_RECORDED_PROBE_COUNT) {
-      return startRangeRead(range, false);
-    }
-    if (!coveringReadsByRelationId.containsKey(relationId)) {
-      RangeRead read = startRangeRead(Keys.getRelationRange(relationId), false);
-      read.readAll(snapshot, cancellationCheck);
-      coveringReadsByRelationId.put(relationId, read);
-    }
-    return null;
-  }
-
   /** See {@link PinnedView#trackEntries}. */
   void addFilteredRead(
       Snapshot pinned,
@@ -468,8 +447,6 @@ public final class ReadSet {
         pointsByHash.remove(point.keyHash());
       } else if (read instanceof ExistenceRead existence) {
         existencesByHash.remove(existence.keyHash());
-      } else if (read instanceof RangeRead scan && !coveringReadsByRelationId.isEmpty()) {
-        coveringReadsByRelationId.values().remove(scan);
       }
     }
   }
@@ -488,10 +465,7 @@ public final class ReadSet {
   /** Removes and returns the reads from {@code fromIndex} on that markers can stand for. */
   List<PrefixRead> removePrefixReads(int fromIndex) {
     List<Read> candidates = List.copyOf(getReadsFrom(fromIndex));
-    Map<Long, RangeRead> coveringReads = Map.copyOf(coveringReadsByRelationId);
     truncate(fromIndex);
-    // A marker protects its read until the transaction ends.
-    coveringReadsByRelationId.putAll(coveringReads);
     cachedValueBytes = 0;
     List<PrefixRead> removed = new ArrayList<>();
     long retainedCount = reads.stream().filter(this::isRetainable).count();

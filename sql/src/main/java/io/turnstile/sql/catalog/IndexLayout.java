@@ -1,0 +1,29 @@
+package io.turnstile.sql.catalog;
+
+/**
+ * How the entries of a secondary index are stored; see docs/formats.md. The rows of a table have
+ * the same format under every layout of its primary index. Declaration order is the format.
+ */
+public enum IndexLayout {
+  /** Written by 0.3.1 or earlier: all components are in the key, without padding. */
+  VERSION_1,
+
+  /**
+   * Like {@link #VERSION_1}, but an earlier release can have computed other values for the index's
+   * expressions. The entries are neither read nor written.
+   */
+  STALE,
+
+  /**
+   * All components are in the key. A unique index has this layout only if an earlier release can
+   * have admitted duplicates.
+   */
+  NON_UNIQUE_KEYS,
+
+  /** The primary key is in the value, so that a uniqueness check is a point lookup. */
+  UNIQUE_KEYS;
+
+  public boolean isCurrent() {
+    return this == NON_UNIQUE_KEYS || this == UNIQUE_KEYS;
+  }
+}

@@ -1,0 +1,5 @@
+/** The external sort of index entries. */
+@NullMarked
+package io.turnstile.sql.sort;
+
+import org.jspecify.annotations.NullMarked;
