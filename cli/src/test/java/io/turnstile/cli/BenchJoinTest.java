@@ -43,6 +43,7 @@ final class BenchJoinTest {
   void refusesMixWithoutWrites() {
     TestCluster.CommandResult result = TestCluster.runCommand("bench", "join", "--mix=seat-map");
     assertThat(result.exitCode()).isEqualTo(ExitCode.INVALID_ARGUMENTS);
-    assertThat(result.output()).contains("expected sale, shop, interactive or random-update");
+    assertThat(result.output())
+        .contains("expected sale, shop, shop-covered, interactive or random-update");
   }
 }

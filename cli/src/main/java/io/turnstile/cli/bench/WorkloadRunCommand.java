@@ -41,8 +41,8 @@ final class WorkloadRunCommand implements Callable<Integer> {
       names = "--mix",
       paramLabel = "MIX",
       description =
-          "sale (default), shop, interactive, random-update, hot-event, hot-counter, hot-read-update,"
-              + " hot-lock-update, seat-map, point-read or list-append.")
+          "sale (default), shop, shop-covered, interactive, random-update, hot-event, hot-counter,"
+              + " hot-read-update, hot-lock-update, seat-map, point-read or list-append.")
   private String mixName = "sale";
 
   @Option(

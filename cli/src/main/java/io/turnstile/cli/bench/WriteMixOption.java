@@ -12,13 +12,14 @@ final class WriteMixOption {
       Set.of(
           SaleOptions.Mix.SALE,
           SaleOptions.Mix.SHOP,
+          SaleOptions.Mix.SHOP_COVERED,
           SaleOptions.Mix.INTERACTIVE,
           SaleOptions.Mix.RANDOM_UPDATE);
 
   @Option(
       names = "--mix",
       paramLabel = "MIX",
-      description = "sale (default), shop, interactive or random-update.")
+      description = "sale (default), shop, shop-covered, interactive or random-update.")
   private String mixName = "sale";
 
   SaleOptions.Mix getMix() {
@@ -28,7 +29,7 @@ final class WriteMixOption {
           ExitCode.INVALID_ARGUMENTS,
           "Invalid value for option '--mix': "
               + mixName
-              + "; expected sale, shop, interactive or random-update");
+              + "; expected sale, shop, shop-covered, interactive or random-update");
     }
     return mix;
   }

@@ -54,7 +54,8 @@ public final class SaleLoader {
   }
 
   /**
-   * The past orders go into the shop's tables for {@code Mix.SHOP}, and else {@code order_history}.
+   * The past orders go into the shop's tables for {@code SHOP} and {@code SHOP_COVERED}, and else
+   * {@code order_history}.
    */
   public SaleLoader(SaleLayout layout, long historyBytes, SaleOptions.Mix mix) {
     this.layout = layout;
@@ -64,10 +65,11 @@ public final class SaleLoader {
         layout.getSeatCount(),
         SEATS_PER_COPY,
         (buffer, rowIndex, _) -> addSeat(buffer, rowIndex));
-    if (mix == SaleOptions.Mix.SHOP) {
+    if (mix == SaleOptions.Mix.SHOP || mix == SaleOptions.Mix.SHOP_COVERED) {
       ShopData shop = ShopData.createForSize(historyBytes);
       shopOrderCount = shop.loadedOrderCount();
       createStatements.addAll(ShopData.CREATE_STATEMENTS);
+      createStatements.add(ShopData.getCreateIndexStatement(mix));
       addGeneratedTable(
           "shop_customers", shop.getCustomerCount(), CUSTOMERS_PER_COPY, CustomerData::addCustomer);
       addGeneratedTable("shop_orders", shopOrderCount, SHOP_ORDERS_PER_COPY, shop::addLoadedOrder);

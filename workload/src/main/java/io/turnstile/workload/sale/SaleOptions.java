@@ -26,6 +26,7 @@ public record SaleOptions(
   public enum Mix {
     SALE,
     SHOP,
+    SHOP_COVERED,
     INTERACTIVE,
     RANDOM_UPDATE,
     HOT_EVENT,

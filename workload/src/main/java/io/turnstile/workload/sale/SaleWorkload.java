@@ -62,7 +62,10 @@ public record SaleWorkload(List<ClientGroup> clientGroups, List<WriterHistory> h
       int count = options.clientCount();
       switch (options.mix()) {
         case SALE -> addSaleGroups(rate, count, Optional.empty());
-        case SHOP -> addSaleGroups(rate, count, Optional.of(new Shop(connection)));
+        case SHOP, SHOP_COVERED -> {
+          ShopData.requireLoadedMix(connection, options.mix());
+          addSaleGroups(rate, count, Optional.of(new Shop(connection)));
+        }
         case HOT_EVENT ->
             addWriters(
                 Category.WRITE,

@@ -1,5 +1,6 @@
 package io.turnstile.workload.sale;
 
+import io.turnstile.workload.Queries;
 import io.turnstile.workload.WorkloadException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,8 +32,9 @@ public record ShopData(long loadedOrderCount) {
             user_agent text NOT NULL, payment_token text NOT NULL, tickets text NOT NULL,
             writer_id int NOT NULL, order_number int NOT NULL, earlier_order_count int NOT NULL,
             earlier_total_cents bigint NOT NULL, refund_count int NOT NULL)\
-          """,
-          "CREATE INDEX ON shop_orders (customer_id)");
+          """);
+
+  private static final String COVERING_INDEX_NAME = "shop_orders_covering_idx";
 
   /** The mean logical size of a loaded order, with its share of a customer. */
   private static final int MEAN_ORDER_BYTES = 754;
@@ -45,6 +47,28 @@ public record ShopData(long loadedOrderCount) {
 
   static ShopData createForSize(long logicalBytes) {
     return new ShopData(Math.max(1, logicalBytes / MEAN_ORDER_BYTES));
+  }
+
+  /** The index of {@code SHOP_COVERED} answers a purchase's query without the orders' rows. */
+  static String getCreateIndexStatement(SaleOptions.Mix mix) {
+    return mix == SaleOptions.Mix.SHOP_COVERED
+        ? "CREATE INDEX "
+            + COVERING_INDEX_NAME
+            + " ON shop_orders (customer_id) INCLUDE (total_cents)"
+        : "CREATE INDEX ON shop_orders (customer_id)";
+  }
+
+  /** Keeps a result of one schema from being reported under the other's name. */
+  static void requireLoadedMix(Connection connection, SaleOptions.Mix mix) throws SQLException {
+    boolean isCovered =
+        Queries.queryLong(
+                connection, "SELECT count(*) FROM pg_class WHERE relname = ?", COVERING_INDEX_NAME)
+            > 0;
+    if (isCovered != (mix == SaleOptions.Mix.SHOP_COVERED)) {
+      throw new WorkloadException(
+          "the data is of another mix; run `workload init --mix %s` first"
+              .formatted(isCovered ? "shop" : "shop-covered"));
+    }
   }
 
   public static ShopData read(Connection connection) throws SQLException {

@@ -1,6 +1,7 @@
 package io.turnstile.workload.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.workload.EpochClock;
 import io.turnstile.workload.PostgresServer;
@@ -24,15 +25,30 @@ final class ShopCheckTest {
       " WHERE order_id = (SELECT order_id FROM shop_orders WHERE writer_id > 0 ORDER BY earlier_order_count DESC LIMIT 1)";
 
   @Test
+  void coveredMixNeedsItsOwnData(@TempDir Path directory) throws Exception {
+    try (var server = new PostgresServer(directory)) {
+      SqlEndpoint endpoint = server.getEndpoint();
+      new SaleLoader(new SaleLayout(3, 2000), 100_000, SaleOptions.Mix.SHOP_COVERED)
+          .load(List.of(endpoint), 2);
+      assertThat(
+              SaleWorkload.create(endpoint, createOptions(SaleOptions.Mix.SHOP_COVERED))
+                  .clientGroups())
+          .isNotEmpty();
+      assertThatThrownBy(() -> SaleWorkload.create(endpoint, createOptions(SaleOptions.Mix.SHOP)))
+          .hasMessageContaining("workload init --mix shop`");
+    }
+  }
+
+  private static SaleOptions createOptions(SaleOptions.Mix mix) {
+    return new SaleOptions(mix, 0, 4, 0, Optional.empty(), Isolation.SERIALIZABLE);
+  }
+
+  @Test
   void acceptsCorrectRunAndDetectsEachDamage(@TempDir Path directory) throws Exception {
     try (var server = new PostgresServer(directory)) {
       List<SqlEndpoint> endpoints = List.of(server.getEndpoint());
       new SaleLoader(new SaleLayout(3, 2000), 1_000_000, SaleOptions.Mix.SHOP).load(endpoints, 2);
-      var sale =
-          SaleWorkload.create(
-              server.getEndpoint(),
-              new SaleOptions(
-                  SaleOptions.Mix.SHOP, 0, 4, 0, Optional.empty(), Isolation.SERIALIZABLE));
+      var sale = SaleWorkload.create(server.getEndpoint(), createOptions(SaleOptions.Mix.SHOP));
       long startSecond = EpochClock.getSeconds();
       try (var generator = LoadGenerator.start(endpoints, sale.clientGroups(), startSecond)) {
         for (long endSecond = startSecond + 1;
