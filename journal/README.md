@@ -86,6 +86,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Compaction that leaves static rows alone](compaction.md)
 - [Compaction, compression and filters](rocksdb-settings.md)
 - [Table files at 2 TB, and with many tables](table-files.md)
+- [Row pages: often read ranges without RocksDB](row-pages.md)
 - [Scans over deleted rows](deleted-rows.md)
 - [I/O errors, directory syncs and permissions](disk-errors.md)
 - [Dividing a node's memory](node-memory.md)

@@ -4,6 +4,7 @@ import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.storage.buffer.NodeBuffers;
 import java.util.OptionalLong;
 
 /**
@@ -73,6 +74,7 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   long getClientBytes() {
     long cacheBytes =
         getWriteBufferBytes()
+            + NodeBuffers.getPageCacheBytes(getWriteBufferBytes())
             + getChangeLogCacheBytes()
             + (long) configureSequencer().windowWriteCount() * WINDOW_BYTES_PER_WRITE;
     return Math.max(heapBytes / 4 * 3 - cacheBytes - FIXED_BYTES, heapBytes / 8);

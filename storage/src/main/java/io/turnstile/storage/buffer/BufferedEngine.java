@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ final class BufferedEngine implements ShardEngine {
   /** For 16 shards, once a second, this takes a joiner about 0.03 cores. */
   private static final int WARMED_KEY_COUNT = 48;
 
+  /** A full cache removes the pages that no read has used for about 10 s. */
+  private static final int PAGE_EXPIRY_MAINTENANCE_COUNT = 10;
+
   /** The contents at one write: {@code active} over {@code frozen} over {@code base}. */
   private record Layers(BufferVersion active, BufferVersion frozen, BaseSnapshot base) {}
 
@@ -57,6 +61,8 @@ final class BufferedEngine implements ShardEngine {
   private final BufferPool pool;
 
   private final Executor drainExecutor;
+  private final RowPageCache pageCache;
+  private final AtomicLong maintenanceCount = new AtomicLong();
   private final Object drainLock = new Object();
   private final EmptyRanges emptyRanges = new EmptyRanges();
   private final Set<SuspendableIterator> openIterators = ConcurrentHashMap.newKeySet();
@@ -74,7 +80,9 @@ final class BufferedEngine implements ShardEngine {
   private int drainedOffset;
   private KeyGaps drainedGaps = new KeyGaps();
 
-  BufferedEngine(BaseEngine database, BufferPool pool, Executor drainExecutor) {
+  BufferedEngine(
+      BaseEngine database, BufferPool pool, RowPageCache pageCache, Executor drainExecutor) {
+    this.pageCache = pageCache;
     this.database = database;
     this.pool = pool;
     this.drainExecutor = drainExecutor;
@@ -128,6 +136,9 @@ final class BufferedEngine implements ShardEngine {
   @Override
   public void runMaintenance() {
     database.runMaintenance();
+    if (maintenanceCount.incrementAndGet() % PAGE_EXPIRY_MAINTENANCE_COUNT == 0) {
+      pageCache.removeUnusedPages();
+    }
   }
 
   @Override
@@ -179,6 +190,7 @@ final class BufferedEngine implements ShardEngine {
   @Override
   public void close() {
     database.close();
+    pageCache.removeAllPages();
   }
 
   private synchronized boolean tryAppend(
@@ -227,6 +239,7 @@ final class BufferedEngine implements ShardEngine {
       drainBothBuffers();
       writeAheadAction.accept(state);
       database.write(mutations, state);
+      pageCache.removeAllPages();
       BaseSnapshot base = createBase(new KeyGaps());
       synchronized (this) {
         emptyRanges.excludePuts(puts);
@@ -267,6 +280,7 @@ final class BufferedEngine implements ShardEngine {
         BufferVersion version = findNextVersion(frozen);
         var records = new SortedRecords(version, drainedOffset, pool);
         database.writeSorted(records, version.state());
+        pageCache.applyWrites(records.getRun());
         KeyGaps gaps =
             (drainedOffset == 0 ? getBase().getGaps().selectUsedGaps() : drainedGaps)
                 .excludeWrites(records.getRun());
@@ -348,7 +362,8 @@ final class BufferedEngine implements ShardEngine {
   }
 
   private BaseSnapshot createBase(KeyGaps gaps) {
-    return new BaseSnapshot(database.createSnapshot(), gaps, drainExecutor);
+    return new BaseSnapshot(
+        new CachedSnapshot(database.createSnapshot(), pageCache), gaps, drainExecutor);
   }
 
   /** All open snapshots after one write. */

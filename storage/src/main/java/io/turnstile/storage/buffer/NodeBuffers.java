@@ -7,6 +7,7 @@ import java.util.function.IntSupplier;
 /** The memory that the buffered engines of one node share. Thread-safe. */
 public final class NodeBuffers {
   private final BufferPool pool;
+  private final RowPageCache.Budget pageBudget;
   private final Executor drainExecutor;
 
   /**
@@ -18,11 +19,17 @@ public final class NodeBuffers {
   public NodeBuffers(
       long budgetBytes, IntSupplier openShardCount, Executor drainExecutor, long hashSeed) {
     this.drainExecutor = drainExecutor;
+    pageBudget = new RowPageCache.Budget(getPageCacheBytes(budgetBytes));
     pool = new BufferPool(budgetBytes, openShardCount, hashSeed);
+  }
+
+  /** Returns the heap that cached pages take beside write buffers of {@code budgetBytes}. */
+  public static long getPageCacheBytes(long budgetBytes) {
+    return budgetBytes / 4;
   }
 
   /** Returns an engine that buffers the writes to {@code base}, and owns it. */
   public ShardEngine createEngine(BaseEngine base) {
-    return new BufferedEngine(base, pool, drainExecutor);
+    return new BufferedEngine(base, pool, new RowPageCache(pageBudget), drainExecutor);
   }
 }
