@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,7 @@ final class SegmentFile {
   /** Matches the files that are derived from a segment. */
   static final String DERIVED_NAME_PATTERN = "(\\d{20}|partial)\\.log\\.(index|header(\\.tmp)?)";
 
+  private static final int NAME_DIGIT_COUNT = 20;
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
   private static final int READ_BUFFER_BYTES = 256 << 10;
   private static final int SEARCH_BYTES = 4 << 10;
@@ -146,7 +146,9 @@ final class SegmentFile {
   }
 
   static Path getPath(Path directory, LogPosition start, String suffix) {
-    return directory.resolve(String.format(Locale.ROOT, "%020d%s", start.value(), suffix));
+    // Each fsync needs the path, and String.format would take a seventh of its thread.
+    String digits = Long.toString(start.value());
+    return directory.resolve("0".repeat(NAME_DIGIT_COUNT - digits.length()) + digits + suffix);
   }
 
   /** Returns the paths of the index and the header of {@code segment}, which need not exist. */
