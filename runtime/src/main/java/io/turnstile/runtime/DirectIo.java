@@ -19,16 +19,22 @@ public final class DirectIo {
   /** The alignment of offsets, lengths and buffer addresses. */
   public static final int BLOCK_BYTES = 4096;
 
+  private static final OpenOption DIRECT_OPTION = findDirectOption();
+
   private DirectIo() {}
+
+  public static FileChannel openForReading(Path file) throws IOException {
+    return openFile(file, Set.of(DIRECT_OPTION));
+  }
 
   /** Returns whether it filled {@code target}. */
   public static boolean tryRead(Path file, ByteBuffer target, long offset) {
     if (!isAligned(target, offset)) {
       return false;
     }
-    try (FileChannel input = FileChannel.open(file, findDirectOption())) {
+    try (FileChannel input = openForReading(file)) {
       return input.read(target.duplicate(), offset) == target.remaining();
-    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+    } catch (IOException _) {
       return false;
     }
   }
@@ -40,17 +46,26 @@ public final class DirectIo {
     }
 
     try (FileChannel output =
-        FileChannel.open(
+        openFile(
             file,
-            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, findDirectOption()),
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT_OPTION),
             permissions)) {
       return output.write(bytes.duplicate(), offset) == bytes.remaining();
-    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+    } catch (IOException _) {
       return false;
     }
   }
 
-  private static boolean isAligned(ByteBuffer buffer, long offset) {
+  private static FileChannel openFile(
+      Path file, Set<OpenOption> options, FileAttribute<?>... attributes) throws IOException {
+    try {
+      return FileChannel.open(file, options, attributes);
+    } catch (UnsupportedOperationException e) {
+      throw new IOException("file=" + file + " does not support direct I/O", e);
+    }
+  }
+
+  public static boolean isAligned(ByteBuffer buffer, long offset) {
     return offset % BLOCK_BYTES == 0
         && buffer.remaining() % BLOCK_BYTES == 0
         && buffer.isDirect()
@@ -60,8 +75,12 @@ public final class DirectIo {
   /**
    * The JDK exports this option, but a reference in source is a warning that cannot be disabled.
    */
-  private static OpenOption findDirectOption() throws ReflectiveOperationException {
-    return (OpenOption)
-        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the JDK lacks the module jdk.unsupported", e);
+    }
   }
 }

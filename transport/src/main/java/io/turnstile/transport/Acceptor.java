@@ -14,7 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +24,12 @@ final class Acceptor extends ChannelInitializer<Channel> {
   private static final Duration PREAMBLE_TIMEOUT = Duration.ofSeconds(10);
 
   private final ChannelResources resources;
-  private final Function<Channel, ServerConnection> connectionFactory;
+  private final BiFunction<Channel, TrafficClass, FrameDecoder.Listener> connectionFactory;
   private final PendingHandshakes handshakes = new PendingHandshakes();
 
-  Acceptor(ChannelResources resources, Function<Channel, ServerConnection> connectionFactory) {
+  Acceptor(
+      ChannelResources resources,
+      BiFunction<Channel, TrafficClass, FrameDecoder.Listener> connectionFactory) {
     this.resources = resources;
     this.connectionFactory = connectionFactory;
   }
@@ -103,9 +105,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
         () -> {
           channel
               .pipeline()
-              .addLast(
-                  new FrameDecoder(
-                      connectionFactory.apply(channel), ChannelResources.BULK_ALLOCATOR));
+              .addLast(new FrameDecoder(connectionFactory.apply(channel, peer.trafficClass())));
           channel.config().setAutoRead(true);
           channel.pipeline().remove(earlyRequests);
         };

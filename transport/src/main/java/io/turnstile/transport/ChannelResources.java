@@ -18,7 +18,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.turnstile.runtime.DirectIo;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -35,10 +34,6 @@ final class ChannelResources implements AutoCloseable {
   private static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 0, 2, 8192, 9, 64, 16, false);
 
-  /** Its buffers are aligned for direct I/O. */
-  static final ByteBufAllocator BULK_ALLOCATOR =
-      new PooledByteBufAllocator(true, 0, 1, 8192, 9, 0, 0, false, DirectIo.BLOCK_BYTES);
-
   /** Accepts connections and runs their TLS handshakes, each of which takes milliseconds. */
   private final JoinerAdmission admission = new JoinerAdmission();
 
@@ -50,7 +45,7 @@ final class ChannelResources implements AutoCloseable {
   private final EventLoopGroup commitGroup = createGroup("peer-commit", 1);
   private final EventLoopGroup logGroup = createGroup("peer-log", 1);
 
-  /** Bulk connections block on file reads, so they have their own threads. */
+  /** Also dials the file connections. */
   private final EventLoopGroup bulkGroup =
       createGroup(
           "peer-bulk",
@@ -91,7 +86,7 @@ final class ChannelResources implements AutoCloseable {
       case CONTROL -> controlGroup;
       case COMMIT, READ_INDEX -> commitGroup;
       case LOG -> logGroup;
-      case BULK -> bulkGroup;
+      case BULK, FILE_TRANSFER -> bulkGroup;
     };
   }
 

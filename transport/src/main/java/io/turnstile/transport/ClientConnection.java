@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
-import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
 import java.io.IOException;
@@ -35,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientConnection {
   private static final Logger logger = LoggerFactory.getLogger(ClientConnection.class);
-  private static final Codec<UUID> CLUSTER_CODEC = Codec.derive(UUID.class);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration NAME_CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -190,7 +188,8 @@ final class ClientConnection {
       UUID boundClusterId = clusterId.get();
       if (boundClusterId != null && !boundClusterId.equals(current.announcedClusterId)) {
         current.announcedClusterId = boundClusterId;
-        frameWriter.write(Frame.encode(Frame.Type.CLUSTER, 0, 0, CLUSTER_CODEC, boundClusterId));
+        frameWriter.write(
+            Frame.encode(Frame.Type.CLUSTER, 0, 0, Frame.CLUSTER_CODEC, boundClusterId));
         continue;
       }
       OutgoingCall<?> call = unsentCalls.getFirst();
@@ -215,11 +214,7 @@ final class ClientConnection {
     }
     Session current = session;
     if (current != null && current.frameWriter != null) {
-      if (call.isBulk()) {
-        endSession(current, new IOException("another fetch on this connection timed out"));
-      } else {
-        checkLiveness(current, current.frameWriter);
-      }
+      checkLiveness(current, current.frameWriter);
     }
     call.fail(address, RpcException.Reason.TIMEOUT, "no response within timeout=" + call.timeout);
   }
@@ -342,7 +337,7 @@ final class ClientConnection {
   }
 
   /** Netty's message for every certificate error is the same; only the causes differ. */
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof CertificateExpiredException

@@ -128,7 +128,7 @@ final class Dialer {
   }
 
   private void startFraming(Channel channel) {
-    channel.pipeline().addLast(new FrameDecoder(listener, ChannelResources.BULK_ALLOCATOR));
+    channel.pipeline().addLast(new FrameDecoder(listener));
     channel.config().setAutoRead(true);
     continueAfter(resources.startTls(channel, /* isClient= */ true), _ -> result.complete(channel));
   }

@@ -5,6 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The header of a frame: body length (4 bytes), type (1), call ID (8) and tag (4).
@@ -31,17 +34,36 @@ record Frame(int bodyBytes, Type type, long callId, int tag) {
 
   static final int MAX_BULK_BYTES = 64 << 20;
 
+  static final Codec<UUID> CLUSTER_CODEC = Codec.derive(UUID.class);
+
+  /** Of the body of a {@link Type#FAILURE}. */
+  static final Codec<String> MESSAGE_CODEC = Codec.derive(String.class);
+
   private static final Type[] TYPES = Type.values();
 
   /** Consumes a header; throws {@link MalformedDataException} if it is invalid. */
-  static Frame read(ByteBuf input) {
-    int bodyBytes = input.readInt();
-    int typeIndex = input.readUnsignedByte();
+  static Frame read(ByteBuffer input) {
+    int bodyBytes = input.getInt();
+    int typeIndex = Byte.toUnsignedInt(input.get());
     if (typeIndex >= TYPES.length) {
       throw new MalformedDataException("frameType=" + typeIndex + " is not defined");
     }
     requireSize(TYPES[typeIndex], bodyBytes);
-    return new Frame(bodyBytes, TYPES[typeIndex], input.readLong(), input.readInt());
+    return new Frame(bodyBytes, TYPES[typeIndex], input.getLong(), input.getInt());
+  }
+
+  /** A reason of a later release counts as a failed handler, which promises nothing. */
+  RpcException.Reason getFailureReason() {
+    return Stream.of(RpcException.Reason.WRONG_CLUSTER, RpcException.Reason.UNKNOWN_METHOD)
+        .filter(reason -> reason.ordinal() == tag)
+        .findFirst()
+        .orElse(RpcException.Reason.HANDLER_FAILED);
+  }
+
+  /** Appends a frame of a file connection, whose calls have no ID. */
+  static void append(BinaryWriter writer, Type type, int tag, byte[] body) {
+    writeHeader(writer, body.length, type, 0, tag);
+    writer.writeRaw(body, 0, body.length);
   }
 
   /** Encodes a whole frame on the heap, so that a queue can drop it without releasing it. */

@@ -1,7 +1,6 @@
 package io.turnstile.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -28,13 +27,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int INITIAL_BODY_BYTES = 256 << 10;
 
   private final Listener listener;
-  private final ByteBufAllocator bulkAllocator;
   private final ByteBuf header = Unpooled.buffer(Frame.HEADER_BYTES, Frame.HEADER_BYTES);
   private @Nullable Frame frame;
   private @Nullable ByteBuf body;
 
-  FrameDecoder(Listener listener, ByteBufAllocator bulkAllocator) {
-    this.bulkAllocator = bulkAllocator;
+  FrameDecoder(Listener listener) {
     this.listener = listener;
   }
 
@@ -75,14 +72,12 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
       if (header.isWritable()) {
         return false;
       }
-      frame = Frame.read(header);
+      frame = Frame.read(header.nioBuffer());
       header.clear();
     }
     int bodyBytes = frame.bodyBytes();
     if (body == null) {
-      if (frame.type() == Frame.Type.BULK_DATA) {
-        body = bulkAllocator.directBuffer(bodyBytes, bodyBytes);
-      } else if (input.readableBytes() >= bodyBytes) {
+      if (input.readableBytes() >= bodyBytes) {
         listener.onFrame(frame, input.readSlice(bodyBytes));
         return true;
       } else {

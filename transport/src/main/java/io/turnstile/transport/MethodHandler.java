@@ -9,22 +9,16 @@ import java.util.function.Function;
 
 /** A registered method. */
 record MethodHandler<RequestT, ResponseT>(
-    String name,
     Codec<RequestT> requestCodec,
     Executor executor,
     Function<RequestT, CompletableFuture<ResponseT>> function,
-    Responder<ResponseT> responder) {
-  /** Sends the result of a call. */
-  interface Responder<ResponseT> {
-    void respond(ServerConnection connection, long callId, ResponseT response);
-  }
-
+    Codec<ResponseT> responseCodec) {
   /** Decodes the request now, runs the method on its executor, and sends exactly one response. */
   void invoke(ServerConnection connection, long callId, BinaryReader body) {
     CompletableFuture<ResponseT> response = new CompletableFuture<>();
     var _ =
         response
-            .thenAccept(value -> responder.respond(connection, callId, value))
+            .thenAccept(value -> connection.sendResponse(callId, responseCodec, value))
             .exceptionally(
                 failure -> {
                   connection.sendFailure(

@@ -1,16 +1,15 @@
 package io.turnstile.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.turnstile.runtime.BinaryReader;
-import io.turnstile.runtime.Codec;
+import io.netty.channel.Channel;
 import io.turnstile.runtime.DescriptorReserve;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.ExecutorEventLoop;
 import io.turnstile.runtime.MalformedDataException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,49 +18,23 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Peer RPC over TCP, optionally with mutual TLS. See journal/transport.md. */
 public final class NettyNetwork implements Network, AutoCloseable {
-  private record ConnectionKey(Address address, TrafficClass trafficClass, int connectionIndex) {}
+  private record ConnectionKey(Address address, TrafficClass trafficClass) {}
 
-  private static final class PooledBulkData implements BulkData {
-    private final ByteBuf bytes;
-    private final int checksum;
-    private final AtomicBoolean isClosed = new AtomicBoolean();
-
-    PooledBulkData(Frame frame, ByteBuf body) {
-      bytes = body.retain();
-      checksum = frame.tag();
-    }
-
-    @Override
-    public ByteBuffer getBytes() {
-      if (isClosed.get()) {
-        throw new IllegalStateException("the bulk data is closed");
-      }
-      return bytes.nioBuffer();
-    }
-
-    @Override
-    public int getChecksum() {
-      return checksum;
-    }
-
-    @Override
-    public void close() {
-      if (isClosed.compareAndSet(false, true)) {
-        bytes.release();
-      }
-    }
-  }
+  private record FileConnectionKey(Address address, int connectionIndex) {}
 
   private final ChannelResources resources;
   private final Map<Integer, MethodHandler<?, ?>> handlers = new ConcurrentHashMap<>();
   private final Map<ConnectionKey, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final FileTransferResources fileResources;
+  private final Map<Integer, FileServer.Handler<?>> fileHandlers = new ConcurrentHashMap<>();
+  private final Map<FileConnectionKey, FileClient> fileClients = new ConcurrentHashMap<>();
+  private final Map<Integer, String> methodNames = new ConcurrentHashMap<>();
   private final AtomicLong lastCallId = new AtomicLong();
   private final AtomicReference<@Nullable UUID> clusterId = new AtomicReference<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -69,6 +42,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private NettyNetwork(Optional<PeerTls> tls) {
     resources = new ChannelResources(tls.map(TlsContexts::load));
+    fileResources =
+        new FileTransferResources(resources.getGroup(TrafficClass.FILE_TRANSFER).next());
   }
 
   /** Listens without authentication or encryption. */
@@ -79,11 +54,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Listens on {@code address}; throws {@link UncheckedIOException} if that fails. */
   public static NettyNetwork listen(Address address, Optional<PeerTls> tls) {
     var network = new NettyNetwork(tls);
-    var acceptor =
-        new Acceptor(
-            network.resources,
-            channel ->
-                new ServerConnection(channel, network.handlers::get, network.clusterId::get));
+    var acceptor = new Acceptor(network.resources, network::createListener);
     try {
       network.port = acceptor.bind(address);
     } catch (RuntimeException e) {
@@ -144,14 +115,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
       RpcMethod<RequestT, ResponseT> method,
       Executor executor,
       Function<RequestT, CompletableFuture<ResponseT>> handler) {
-    addHandler(
-        new MethodHandler<>(
-            method.name(),
-            method.requestCodec(),
-            executor,
-            handler,
-            (connection, callId, response) ->
-                connection.sendResponse(callId, method.responseCodec(), response)));
+    handlers.put(
+        reserveMethodId(method.name()),
+        new MethodHandler<>(method.requestCodec(), executor, handler, method.responseCodec()));
   }
 
   @Override
@@ -159,22 +125,36 @@ public final class NettyNetwork implements Network, AutoCloseable {
       BulkMethod<RequestT> method,
       Executor executor,
       Function<RequestT, CompletableFuture<FileSlice>> handler) {
-    addHandler(
-        new MethodHandler<>(
-            method.name(), method.requestCodec(), executor, handler, ServerConnection::sendFile));
+    fileHandlers.put(
+        reserveMethodId(method.name()),
+        new FileServer.Handler<>(method.requestCodec(), executor, handler));
   }
 
   @Override
   public <RequestT, ResponseT> CompletableFuture<ResponseT> call(
       Address address, RpcMethod<RequestT, ResponseT> method, RequestT request, Duration timeout) {
-    return submitCall(
-        new ConnectionKey(address, method.trafficClass(), 0),
-        method.name(),
-        method.requestCodec(),
-        request,
-        timeout,
-        Frame.Type.RESPONSE,
-        (_, body) -> method.responseCodec().read(new BinaryReader(body.nioBuffer())));
+    long callId = lastCallId.incrementAndGet();
+    ByteBuf frame;
+    try {
+      frame =
+          Frame.encode(
+              Frame.Type.REQUEST, callId, method.name().hashCode(), method.requestCodec(), request);
+    } catch (MalformedDataException e) {
+      return CompletableFuture.failedFuture(
+          new RpcException(
+              RpcException.Reason.UNREACHABLE, "method=" + method.name() + ": " + e.getMessage()));
+    }
+    var call = new OutgoingCall<>(callId, method.name(), timeout, frame, method.responseCodec());
+    if (isClosed.get()) {
+      call.fail(address, RpcException.Reason.UNREACHABLE, "the network is closed");
+    } else {
+      connections
+          .computeIfAbsent(
+              new ConnectionKey(address, method.trafficClass()),
+              key -> new ClientConnection(resources, key.address, key.trafficClass, clusterId::get))
+          .submit(call);
+    }
+    return call.result;
   }
 
   @Override
@@ -184,14 +164,21 @@ public final class NettyNetwork implements Network, AutoCloseable {
       BulkMethod<RequestT> method,
       RequestT request,
       Duration timeout) {
-    return submitCall(
-        new ConnectionKey(address, TrafficClass.BULK, connectionIndex),
-        method.name(),
-        method.requestCodec(),
-        request,
-        timeout,
-        Frame.Type.BULK_DATA,
-        PooledBulkData::new);
+    var key = new FileConnectionKey(address, connectionIndex);
+    FileClient current = fileClients.get(key);
+    CompletableFuture<BulkData> result =
+        current == null ? null : current.tryFetch(method, request, timeout);
+    if (result != null) {
+      return result;
+    }
+    // If two threads race, the displaced client finishes its fetch and is closed when idle.
+    var client =
+        new FileClient(
+            fileResources, address, clusterId::get, self -> fileClients.remove(key, self));
+    result = Objects.requireNonNull(client.tryFetch(method, request, timeout));
+    fileClients.put(key, client);
+    client.dial(resources);
+    return result;
   }
 
   /** Fails all calls in progress and closes all connections. Blocks. */
@@ -199,51 +186,23 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public void close() {
     if (isClosed.compareAndSet(false, true)) {
       connections.values().forEach(ClientConnection::close);
+      fileResources.close();
       resources.close();
     }
   }
 
-  private <RequestT, ResponseT> CompletableFuture<ResponseT> submitCall(
-      ConnectionKey key,
-      String methodName,
-      Codec<RequestT> requestCodec,
-      RequestT request,
-      Duration timeout,
-      Frame.Type responseType,
-      BiFunction<Frame, ByteBuf, ResponseT> decoder) {
-    long callId = lastCallId.incrementAndGet();
-    ByteBuf frame;
-    try {
-      frame =
-          Frame.encode(Frame.Type.REQUEST, callId, methodName.hashCode(), requestCodec, request);
-    } catch (MalformedDataException e) {
-      return CompletableFuture.failedFuture(
-          new RpcException(
-              RpcException.Reason.UNREACHABLE, "method=" + methodName + ": " + e.getMessage()));
-    }
-    var call = new OutgoingCall<>(callId, methodName, timeout, frame, responseType, decoder);
-    if (isClosed.get()) {
-      call.fail(key.address, RpcException.Reason.UNREACHABLE, "the network is closed");
-    } else {
-      connections
-          .computeIfAbsent(
-              key,
-              _ -> new ClientConnection(resources, key.address, key.trafficClass, clusterId::get))
-          .submit(call);
-    }
-    return call.result;
+  private FrameDecoder.Listener createListener(Channel channel, TrafficClass trafficClass) {
+    return trafficClass == TrafficClass.FILE_TRANSFER
+        ? FileServer.awaitHandover(fileResources, channel, fileHandlers::get, clusterId::get)
+        : new ServerConnection(channel, handlers::get, clusterId::get);
   }
 
-  private void addHandler(MethodHandler<?, ?> handler) {
-    handlers.merge(
-        handler.name().hashCode(),
-        handler,
-        (existing, replacement) -> {
-          if (!existing.name().equals(replacement.name())) {
-            throw new IllegalArgumentException(
-                "method=" + replacement.name() + " has the same hash as method=" + existing.name());
-          }
-          return replacement;
-        });
+  private int reserveMethodId(String name) {
+    String existingName = methodNames.putIfAbsent(name.hashCode(), name);
+    if (existingName != null && !existingName.equals(name)) {
+      throw new IllegalArgumentException(
+          "method=" + name + " has the same hash as method=" + existingName);
+    }
+    return name.hashCode();
   }
 }

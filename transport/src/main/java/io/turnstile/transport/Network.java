@@ -44,8 +44,9 @@ public interface Network {
       Function<RequestT, CompletableFuture<FileSlice>> handler);
 
   /**
-   * Calls a bulk method. Each {@code connectionIndex} of an address is a separate connection. A
-   * timeout closes that connection, so that abandoned responses stop consuming bandwidth.
+   * Calls a bulk method. Each {@code connectionIndex} of an address is a separate connection, whose
+   * responses keep the order of the requests. A timeout closes that connection, so that abandoned
+   * responses stop consuming bandwidth.
    */
   <RequestT> CompletableFuture<BulkData> fetch(
       Address address,

@@ -25,6 +25,12 @@ public final class RpcException extends RuntimeException {
     this.reason = reason;
   }
 
+  static RpcException describeCall(
+      Reason reason, String methodName, Address address, String message) {
+    return new RpcException(
+        reason, "method=" + methodName + " at address=" + address + ": " + message);
+  }
+
   public Reason getReason() {
     return reason;
   }

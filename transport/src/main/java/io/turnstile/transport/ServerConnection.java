@@ -4,11 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.Codec;
-import io.turnstile.runtime.DirectIo;
 import io.turnstile.runtime.MalformedDataException;
-import java.io.EOFException;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -23,8 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerConnection implements FrameDecoder.Listener {
   private static final Logger logger = LoggerFactory.getLogger(ServerConnection.class);
-  private static final Codec<UUID> CLUSTER_CODEC = Codec.derive(UUID.class);
-  private static final Codec<String> MESSAGE_CODEC = Codec.derive(String.class);
   private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A request beyond this many unanswered ones fails at once. */
@@ -41,7 +35,6 @@ final class ServerConnection implements FrameDecoder.Listener {
 
   private @Nullable UUID peerClusterId;
   private int openCallCount;
-  private boolean isSendingFile;
   private long lastProgressNanos = System.nanoTime();
 
   ServerConnection(
@@ -65,23 +58,17 @@ final class ServerConnection implements FrameDecoder.Listener {
     enqueue(() -> writeFailure(callId, reason, message));
   }
 
-  void sendFile(long callId, FileSlice slice) {
-    ByteBuf header =
-        Frame.encodeHeader(slice.lengthBytes(), Frame.Type.BULK_DATA, callId, slice.checksum());
-    enqueue(
-        () -> {
-          try {
-            writeFile(header, slice);
-          } catch (IOException e) {
-            writeFailure(callId, RpcException.Reason.HANDLER_FAILED, e.toString());
-          }
-        });
+  /** Returns why a node refuses a caller, if both are bound to different clusters. */
+  static @Nullable String findClusterMismatch(@Nullable UUID serverId, @Nullable UUID callerId) {
+    return serverId == null || callerId == null || serverId.equals(callerId)
+        ? null
+        : "the peer has clusterId=" + serverId + " and this node has clusterId=" + callerId;
   }
 
   @Override
   public void onFrame(Frame frame, ByteBuf body) {
     switch (frame.type()) {
-      case CLUSTER -> peerClusterId = CLUSTER_CODEC.read(new BinaryReader(body.nioBuffer()));
+      case CLUSTER -> peerClusterId = Frame.CLUSTER_CODEC.read(new BinaryReader(body.nioBuffer()));
       case PING -> frameWriter.sendSignal(Frame.Type.PONG);
       case REQUEST -> dispatchRequest(frame, body);
       case RESPONSE, BULK_DATA, FAILURE, PONG ->
@@ -114,7 +101,7 @@ final class ServerConnection implements FrameDecoder.Listener {
   }
 
   private void dispatchRequest(Frame frame, ByteBuf body) {
-    UUID localClusterId = clusterId.get();
+    String mismatch = findClusterMismatch(clusterId.get(), peerClusterId);
     MethodHandler<?, ?> handler = handlers.apply(frame.tag());
     if (++openCallCount > 2 * MAX_OPEN_CALL_COUNT) {
       throw new MalformedDataException(
@@ -124,16 +111,8 @@ final class ServerConnection implements FrameDecoder.Listener {
           frame.callId(),
           RpcException.Reason.HANDLER_FAILED,
           "the connection exceeds maxOpenCallCount=" + MAX_OPEN_CALL_COUNT);
-    } else if (localClusterId != null
-        && peerClusterId != null
-        && !localClusterId.equals(peerClusterId)) {
-      sendFailure(
-          frame.callId(),
-          RpcException.Reason.WRONG_CLUSTER,
-          "the peer has clusterId="
-              + localClusterId
-              + " and this node has clusterId="
-              + peerClusterId);
+    } else if (mismatch != null) {
+      sendFailure(frame.callId(), RpcException.Reason.WRONG_CLUSTER, mismatch);
     } else if (handler == null) {
       sendFailure(
           frame.callId(), RpcException.Reason.UNKNOWN_METHOD, "the method is not registered");
@@ -149,57 +128,15 @@ final class ServerConnection implements FrameDecoder.Listener {
   }
 
   private void drainOutbox() {
-    for (Runnable writer;
-        !isSendingFile && frameWriter.prepareForFrame() && (writer = outbox.poll()) != null; ) {
+    for (Runnable writer; frameWriter.prepareForFrame() && (writer = outbox.poll()) != null; ) {
       openCallCount--;
       writer.run();
     }
     channel.flush();
   }
 
-  /** One slice is in memory at a time; the socket's send buffer keeps the link busy between two. */
-  private void writeFile(ByteBuf header, FileSlice slice) throws IOException {
-    ByteBuf contents = readSlice(slice);
-    frameWriter.write(header);
-    isSendingFile = true;
-    var _ =
-        channel
-            .write(contents)
-            .addListener(
-                result -> {
-                  isSendingFile = false;
-                  if (result.isSuccess()) {
-                    outbox.scheduleDrain();
-                  } else {
-                    var _ = channel.close();
-                  }
-                });
-  }
-
-  private static ByteBuf readSlice(FileSlice slice) throws IOException {
-    int lengthBytes = slice.lengthBytes();
-    ByteBuf buffer = ChannelResources.BULK_ALLOCATOR.directBuffer(lengthBytes, lengthBytes);
-    try {
-      if (slice.isUncached()
-          && DirectIo.tryRead(slice.file(), buffer.nioBuffer(0, lengthBytes), slice.offset())) {
-        return buffer.writerIndex(lengthBytes).retain();
-      }
-      try (FileChannel file = FileChannel.open(slice.file())) {
-        while (buffer.isWritable()) {
-          if (buffer.writeBytes(file, slice.offset() + buffer.writerIndex(), buffer.writableBytes())
-              < 0) {
-            throw new EOFException("slice=" + slice + " is outside fileSizeBytes=" + file.size());
-          }
-        }
-      }
-      return buffer.retain();
-    } finally {
-      buffer.release();
-    }
-  }
-
   private void writeFailure(long callId, RpcException.Reason reason, String message) {
     frameWriter.write(
-        Frame.encode(Frame.Type.FAILURE, callId, reason.ordinal(), MESSAGE_CODEC, message));
+        Frame.encode(Frame.Type.FAILURE, callId, reason.ordinal(), Frame.MESSAGE_CODEC, message));
   }
 }

@@ -8,7 +8,10 @@ public enum TrafficClass {
   COMMIT,
   /** Batches, in Raft appends and in the tail. */
   LOG,
+  /** Calls with large messages. */
   BULK,
   /** Between origins and voters, which serve it apart from the thread that acknowledges appends. */
-  READ_INDEX
+  READ_INDEX,
+  /** Every {@link BulkMethod}, and no other. Each connection has a blocking thread at both ends. */
+  FILE_TRANSFER
 }

@@ -58,7 +58,7 @@ class FrameDecoderTest {
     var recorder = new Recorder();
 
     var allocator = new UnpooledByteBufAllocator(true);
-    var channel = new EmbeddedChannel(new FrameDecoder(recorder, allocator));
+    var channel = new EmbeddedChannel(new FrameDecoder(recorder));
     channel.config().setAllocator(allocator);
 
     for (int offset = 0; offset < stream.length && channel.isOpen(); ) {

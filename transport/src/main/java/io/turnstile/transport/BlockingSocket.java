@@ -1,0 +1,137 @@
+package io.turnstile.transport;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.netty.channel.Channel;
+import io.netty.channel.nio.AbstractNioChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
+import java.nio.channels.SocketChannel;
+
+/**
+ * The socket of a Netty channel that has left its event loop, in blocking mode. One thread may read
+ * while another writes. All buffers are direct.
+ */
+abstract sealed class BlockingSocket {
+  private static final class EpollSocket extends BlockingSocket {
+    private static final int F_SETFL = 4;
+    private static final MethodHandle FCNTL =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("fcntl"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                Linker.Option.firstVariadicArg(2));
+
+    private final Socket socket;
+
+    EpollSocket(UnixChannel channel) throws IOException {
+      super(channel);
+      socket = (Socket) channel.fd();
+      int result;
+      try {
+        result = (int) FCNTL.invokeExact(socket.intValue(), F_SETFL, 0);
+      } catch (Throwable e) {
+        throw new IOException("cannot call fcntl", e);
+      }
+      if (result != 0) {
+        throw new IOException("cannot clear O_NONBLOCK of descriptor=" + socket.intValue());
+      }
+    }
+
+    @Override
+    int receive(ByteBuffer target) throws IOException {
+      int byteCount = socket.recv(target, target.position(), target.limit());
+      target.position(target.position() + Math.max(0, byteCount));
+      return byteCount;
+    }
+
+    @Override
+    void send(ByteBuffer source) throws IOException {
+      source.position(source.position() + socket.send(source, source.position(), source.limit()));
+    }
+
+    @Override
+    void shutDownSocket() throws IOException {
+      socket.shutdown();
+    }
+  }
+
+  private static final class NioSocket extends BlockingSocket {
+    private final SocketChannel socket;
+
+    NioSocket(AbstractNioChannel channel) throws IOException {
+      super(channel);
+      socket = (SocketChannel) channel.unsafe().ch();
+      socket.configureBlocking(true);
+    }
+
+    @Override
+    int receive(ByteBuffer target) throws IOException {
+      return socket.read(target);
+    }
+
+    @Override
+    void send(ByteBuffer source) throws IOException {
+      socket.write(source);
+    }
+
+    @Override
+    void shutDownSocket() throws IOException {
+      socket.close();
+    }
+  }
+
+  private final Channel channel;
+
+  private BlockingSocket(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** {@code channel} must be deregistered, and nothing else may use or close it afterward. */
+  static BlockingSocket takeOver(Channel channel) throws IOException {
+    return channel instanceof AbstractNioChannel nioChannel
+        ? new NioSocket(nioChannel)
+        : new EpollSocket((UnixChannel) channel);
+  }
+
+  /** Blocks until at least one byte has arrived. */
+  final void readAvailable(ByteBuffer target) throws IOException {
+    if (receive(target) < 0) {
+      throw new EOFException("the connection closed");
+    }
+  }
+
+  final void writeFully(ByteBuffer source) throws IOException {
+    while (source.hasRemaining()) {
+      send(source);
+    }
+  }
+
+  /** Fails the reads and writes that are blocked, and later ones. Callable on any thread. */
+  final synchronized void abort() {
+    try {
+      shutDownSocket();
+    } catch (IOException | NotYetConnectedException _) {
+      // The socket is closed or reset already.
+    }
+  }
+
+  /** No read or write may be running or follow, because the descriptor's number is reused. */
+  final synchronized void close() {
+    channel.unsafe().closeForcibly();
+  }
+
+  /** Returns -1 at the end of the stream. */
+  abstract int receive(ByteBuffer target) throws IOException;
+
+  abstract void send(ByteBuffer source) throws IOException;
+
+  abstract void shutDownSocket() throws IOException;
+}
