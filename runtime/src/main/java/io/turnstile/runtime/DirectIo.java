@@ -1,5 +1,6 @@
 package io.turnstile.runtime;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,7 +25,7 @@ public final class DirectIo {
   private DirectIo() {}
 
   public static FileChannel openForReading(Path file) throws IOException {
-    return openFile(file, Set.of(DIRECT_OPTION));
+    return openFile(file, StandardOpenOption.READ);
   }
 
   /** Returns whether it filled {@code target}. */
@@ -39,27 +40,28 @@ public final class DirectIo {
     }
   }
 
-  /** Returns whether it wrote all of {@code bytes}, which it does not consume. */
-  static boolean tryWrite(Path file, ByteBuffer bytes, long offset, FileAttribute<?> permissions) {
-    if (!isAligned(bytes, offset)) {
-      return false;
+  static @Nullable FileChannel tryOpenForWriting(Path file) {
+    try {
+      return openFile(file, StandardOpenOption.WRITE);
+    } catch (IOException _) {
+      return null;
     }
+  }
 
-    try (FileChannel output =
-        openFile(
-            file,
-            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT_OPTION),
-            permissions)) {
-      return output.write(bytes.duplicate(), offset) == bytes.remaining();
+  /** Returns whether it wrote all of {@code bytes}, which it consumes only then. */
+  static boolean tryWrite(FileChannel output, ByteBuffer bytes, long offset) {
+    try {
+      boolean isWritten = output.write(bytes.duplicate(), offset) == bytes.remaining();
+      bytes.position(isWritten ? bytes.limit() : bytes.position());
+      return isWritten;
     } catch (IOException _) {
       return false;
     }
   }
 
-  private static FileChannel openFile(
-      Path file, Set<OpenOption> options, FileAttribute<?>... attributes) throws IOException {
+  private static FileChannel openFile(Path file, OpenOption mode) throws IOException {
     try {
-      return FileChannel.open(file, options, attributes);
+      return FileChannel.open(file, mode, DIRECT_OPTION);
     } catch (UnsupportedOperationException e) {
       throw new IOException("file=" + file + " does not support direct I/O", e);
     }

@@ -82,9 +82,11 @@ public interface Disk {
     }
   }
 
-  /** Like {@link #writeAt}, but bypasses the page cache where possible: for bytes not read soon. */
+  /** Like {@link #writeAt}, with {@link DiskFile#writeUncached}. */
   default void writeUncached(Path file, ByteBuffer bytes, long offset) {
-    writeAt(file, bytes, offset);
+    try (DiskFile output = openForWriting(file)) {
+      output.writeUncached(bytes, offset);
+    }
   }
 
   /**

@@ -10,6 +10,11 @@ public interface DiskFile extends AutoCloseable {
 
   void writeFully(ByteBuffer buffer, long offset);
 
+  /** Like {@link #writeFully}, but bypasses the page cache where possible: for bytes not read soon. */
+  default void writeUncached(ByteBuffer buffer, long offset) {
+    writeFully(buffer, offset);
+  }
+
   long getSizeBytes();
 
   void truncate(long sizeBytes);

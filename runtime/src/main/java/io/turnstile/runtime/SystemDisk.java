@@ -1,5 +1,6 @@
 package io.turnstile.runtime;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -41,7 +42,28 @@ public final class SystemDisk implements Disk {
     void run() throws IOException;
   }
 
-  private record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+  private static final class ChannelFile implements DiskFile {
+    private final Path path;
+    private final FileChannel channel;
+
+    /** Opened by the first aligned uncached write, if the file system allows that. */
+    private @Nullable FileChannel directChannel;
+
+    private boolean canOpenDirectChannel = true;
+
+    ChannelFile(Path path, FileChannel channel) {
+      this.path = path;
+      this.channel = channel;
+    }
+
+    @Override
+    public void writeUncached(ByteBuffer buffer, long offset) {
+      FileChannel output = DirectIo.isAligned(buffer, offset) ? findDirectChannel() : null;
+      if (output == null || !DirectIo.tryWrite(output, buffer, offset)) {
+        writeFully(buffer, offset);
+      }
+    }
+
     @Override
     public void readFully(ByteBuffer buffer, long offset) {
       runAction(
@@ -86,15 +108,24 @@ public final class SystemDisk implements Disk {
     }
 
     @Override
-    public void close() {
-      runAction(channel::close);
+    public synchronized void close() {
+      canOpenDirectChannel = false;
+      runAction(
+          () -> {
+            try (channel) {
+              if (directChannel != null) {
+                directChannel.close();
+              }
+            }
+          });
     }
-  }
 
-  @Override
-  public void writeUncached(Path file, ByteBuffer bytes, long offset) {
-    if (!DirectIo.tryWrite(file, bytes, offset, PRIVATE_FILE)) {
-      writeAt(file, bytes, offset);
+    private synchronized @Nullable FileChannel findDirectChannel() {
+      if (canOpenDirectChannel) {
+        canOpenDirectChannel = false;
+        directChannel = DirectIo.tryOpenForWriting(path);
+      }
+      return directChannel;
     }
   }
 

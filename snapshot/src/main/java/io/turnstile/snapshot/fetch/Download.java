@@ -27,6 +27,9 @@ public final class Download {
   /** Bounds the synced files that a power loss can leave without a record. */
   private static final Duration PROGRESS_SYNC_PERIOD = Duration.ofSeconds(2);
 
+  /** Bounds the written chunks that a crash makes the receiver fetch again. */
+  private static final Duration FLUSH_DELAY = Duration.ofMillis(200);
+
   private static final Duration DISK_ERROR_PAUSE = Duration.ofSeconds(1);
 
   private final TransferContext context;
@@ -54,6 +57,7 @@ public final class Download {
   private long unsyncedBytes;
   private long lastProgressNanos;
   private long lastProgressSyncNanos;
+  private boolean isFlushScheduled;
   private boolean isPaused;
   private boolean isUndeliverable;
 
@@ -212,6 +216,7 @@ public final class Download {
             write,
             isIntact -> {
               writingChunks.clear(chunkIndex);
+              scheduleFlush();
               if (isIntact && !completion.isDone()) {
                 storeChunk(chunkIndex, checksum, shouldCache);
               }
@@ -219,9 +224,31 @@ public final class Download {
             },
             failure -> {
               writingChunks.clear(chunkIndex);
+              scheduleFlush();
               pauseAfterError(failure);
               onResult.accept(WriteResult.DISK_ERROR);
             });
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      context.loop().schedule(FLUSH_DELAY, this::flushWrites);
+    }
+  }
+
+  /** Closes the files even after a cancellation, when their directory may have been deleted. */
+  private void flushWrites() {
+    isFlushScheduled = false;
+    Runnable flush =
+        () -> {
+          snapshot.closeFiles();
+          runUnlessDone(snapshot::recordProgress);
+        };
+    context
+        .loop()
+        .onCompletion(
+            CompletableFuture.runAsync(flush, context.workers()), _ -> {}, this::pauseAfterError);
   }
 
   private void pauseAfterError(Throwable failure) {

@@ -6,10 +6,13 @@ import java.util.concurrent.TimeUnit;
 /** A receiver's requests to one source or relay, and whether that node is healthy. */
 final class Link {
 
-  /** One connection carries a fraction of what a machine can, so a busy link uses several. */
-  private static final int REQUESTS_PER_CONNECTION = 4;
+  /**
+   * One connection has one thread at each end, and Linux lets it send at most 4 MiB in a round
+   * trip. So a link uses as many as its share of the window needs.
+   */
+  private static final int REQUESTS_PER_CONNECTION = Integer.getInteger("rpc", 4);
 
-  private static final int MAX_CONNECTION_COUNT = 4;
+  private static final int MAX_CONNECTION_COUNT = 32;
 
   private static final long MIN_RELAY_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_RELAY_SUSPENSION_NANOS = TimeUnit.HOURS.toNanos(1);
@@ -63,12 +66,16 @@ final class Link {
     return overdueCount == 0 && nowNanos - suspendedUntilNanos >= 0;
   }
 
-  /** Returns the index of the connection that the request uses. */
+  /** Returns the index of the first connection that is not full, or else of the least loaded. */
   int startRequest() {
     int connectionIndex = 0;
-    while (connectionIndex < connectionRequestCounts.length - 1
-        && connectionRequestCounts[connectionIndex] >= REQUESTS_PER_CONNECTION) {
-      connectionIndex++;
+    for (int i = 1;
+        i < MAX_CONNECTION_COUNT
+            && connectionRequestCounts[connectionIndex] >= REQUESTS_PER_CONNECTION;
+        i++) {
+      if (connectionRequestCounts[i] < connectionRequestCounts[connectionIndex]) {
+        connectionIndex = i;
+      }
     }
     connectionRequestCounts[connectionIndex]++;
     requestCount++;

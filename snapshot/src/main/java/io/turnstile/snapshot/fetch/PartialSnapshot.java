@@ -1,5 +1,8 @@
 package io.turnstile.snapshot.fetch;
 
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
@@ -52,61 +55,29 @@ public final class PartialSnapshot {
     }
   }
 
-  /** Detects a change that another process makes to one file between this one's writes. */
-  private final class FileState {
-    private final Path fetchedPath;
-    private volatile Path path;
-    private int writerCount;
-    private volatile Disk.FileStatus status = ABSENT;
-    private boolean wasChanged;
-
-    FileState(String name) {
-      fetchedPath = directory.resolve("files").resolve(name);
-      path = fetchedPath;
-    }
-
-    boolean isReused() {
-      return !path.equals(fetchedPath);
-    }
-
-    synchronized void reset(Path newPath, boolean mayExist) {
-      path = newPath;
-      status = mayExist ? readStatus(path) : ABSENT;
-      wasChanged = false;
-    }
-
-    synchronized boolean isUnchanged() {
-      wasChanged |= writerCount == 0 && !readStatus(path).equals(status);
-      return !wasChanged;
-    }
-
-    synchronized void startWrite() {
-      var _ = isUnchanged();
-      writerCount++;
-    }
-
-    synchronized void endWrite() {
-      if (--writerCount == 0) {
-        status = readStatus(path);
-      }
-    }
-  }
-
   private static final int FORMAT_VERSION = 2;
-  private static final Disk.FileStatus ABSENT = new Disk.FileStatus(0, 0);
+
+  /** Each takes up to two descriptors. Other files are opened for each write. */
+  private static final int MAX_OPEN_FILE_COUNT = Integer.getInteger("open", 8);
 
   private final Disk disk;
   private final Path directory;
   private final SnapshotManifest manifest;
   private final SnapshotChunks chunks;
-  private final List<FileState> files;
+  private final List<PartialFile> files;
+
+  /** The indexes of the files that stay open until {@link #closeFiles}. Guarded by itself. */
+  private final BitSet openFiles = new BitSet();
+
+  /** By chunk index, the checksums that {@link #recordProgress} has yet to write. */
+  private final NavigableMap<Integer, Integer> unrecordedChecksums = new TreeMap<>();
 
   private PartialSnapshot(Disk disk, Path directory, SnapshotManifest manifest) {
     this.disk = disk;
     this.directory = directory;
     this.manifest = manifest;
     chunks = new SnapshotChunks(manifest);
-    files = manifest.files().stream().map(file -> new FileState(file.name())).toList();
+    files = manifest.files().stream().map(file -> new PartialFile(disk, getFetchedDirectory().resolve(file.name()))).toList();
   }
 
   public static PartialSnapshot create(Disk disk, Path directory, SnapshotManifest manifest) {
@@ -158,7 +129,7 @@ public final class PartialSnapshot {
   }
 
   Path getPath(int fileIndex) {
-    return files.get(fileIndex).path;
+    return files.get(fileIndex).getPath();
   }
 
   boolean isReused(int fileIndex) {
@@ -172,22 +143,22 @@ public final class PartialSnapshot {
    */
   public Contents findContents(boolean shouldReadAll) {
     createSubdirectories();
-
+    recordProgress();
     var progress =
         ByteBuffer.wrap(Arrays.copyOf(readProgress(), getChecksumOffset(chunks.getChunkCount())));
     var contents = new Contents(chunks.getChunkCount());
     Set<Path> paths = new HashSet<>(disk.listDirectory(getReusedDirectory()));
     paths.addAll(disk.listDirectory(getFetchedDirectory()));
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
-      FileState file = files.get(fileIndex);
+      PartialFile file = files.get(fileIndex);
       Path reusedPath = getReusedDirectory().resolve(manifest.files().get(fileIndex).name());
-      Path path = paths.contains(reusedPath) ? reusedPath : file.fetchedPath;
+      Path path = paths.contains(reusedPath) ? reusedPath : file.getFetchedPath();
       file.reset(path, paths.contains(path));
       long syncedModifiedNanos = progress.getLong(fileIndex * Long.BYTES);
       boolean isTrusted =
           !shouldReadAll
               && syncedModifiedNanos != 0
-              && syncedModifiedNanos == file.status.modifiedNanos();
+              && syncedModifiedNanos == file.getModifiedNanos();
       boolean isReadable = findIntactChunks(fileIndex, isTrusted, progress, contents);
       if (isComplete(fileIndex, contents)) {
         contents.syncedFiles.set(fileIndex, isTrusted || file.isReused());
@@ -197,8 +168,8 @@ public final class PartialSnapshot {
         }
         if (file.isReused() || !isReadable) {
           // Another directory may share this file, so it is replaced instead of repaired.
-          disk.deleteRecursively(file.path);
-          file.reset(file.fetchedPath, /* mayExist= */ false);
+          disk.deleteRecursively(file.getPath());
+          file.reset(file.getFetchedPath(), /* mayExist= */ false);
           contents.storedChunks.clear(
               chunks.getFirstChunkIndex(fileIndex), chunks.getFirstChunkIndex(fileIndex + 1));
         }
@@ -230,12 +201,12 @@ public final class PartialSnapshot {
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       String name = manifest.files().get(fileIndex).name();
       if (names.contains(name)) {
-        FileState file = files.get(fileIndex);
-        if (!file.status.equals(ABSENT)) {
-          disk.deleteRecursively(file.fetchedPath);
+        PartialFile file = files.get(fileIndex);
+        if (!file.isAbsent()) {
+          disk.deleteRecursively(file.getFetchedPath());
         }
         file.reset(getReusedDirectory().resolve(name), /* mayExist= */ true);
-        modifiedTimes.putLong(fileIndex * Long.BYTES, file.status.modifiedNanos());
+        modifiedTimes.putLong(fileIndex * Long.BYTES, file.getModifiedNanos());
         contents.syncedFiles.set(fileIndex);
         for (int i = chunks.getFirstChunkIndex(fileIndex);
             i < chunks.getFirstChunkIndex(fileIndex + 1);
@@ -249,7 +220,7 @@ public final class PartialSnapshot {
   }
 
   /**
-   * Writes a chunk without syncing it, or returns false if it fails a checksum.
+   * Writes a chunk without syncing it, or returns false if it fails a checksum. The caller owes a later {@link #recordProgress} and {@link #closeFiles}.
    *
    * @param shouldCache whether to write to the page cache, which does not wait for the disk but
    *     costs more CPU than receiving the chunk (journal/joiner-cpu.md)
@@ -262,22 +233,57 @@ public final class PartialSnapshot {
         || SnapshotChunks.computeChecksum(data.getBytes()) != checksum) {
       return false;
     }
-    FileState file = files.get(chunk.fileIndex());
-    file.startWrite();
     try {
-      if (shouldCache) {
-        disk.writeAt(file.fetchedPath, data.getBytes(), chunk.offset());
-      } else {
-        disk.writeUncached(file.fetchedPath, data.getBytes(), chunk.offset());
-      }
+      files.get(chunk.fileIndex()).write(data.getBytes(), chunk.offset(), shouldCache);
     } finally {
-      file.endWrite();
+      keepOpenOrClose(chunk.fileIndex());
     }
-    disk.writeAt(
-        getProgressFile(),
-        ByteBuffer.allocate(Integer.BYTES).putInt(0, checksum),
-        getChecksumOffset(chunkIndex));
+    synchronized (unrecordedChecksums) {
+      unrecordedChecksums.put(chunkIndex, checksum);
+    }
+    if (MAX_OPEN_FILE_COUNT == 0) {
+      recordProgress();
+    }
     return true;
+  }
+
+  /**
+   * Writes the checksums of the chunks that were written since the last call, without syncing them.
+   * A restart fetches unrecorded chunks again.
+   */
+  void recordProgress() {
+    NavigableMap<Integer, Integer> checksums;
+    synchronized (unrecordedChecksums) {
+      checksums = new TreeMap<>(unrecordedChecksums);
+    }
+    if (checksums.isEmpty()) {
+      return;
+    }
+    try (DiskFile output = disk.openForWriting(getProgressFile())) {
+      ByteBuffer run = ByteBuffer.allocate(checksums.size() * Integer.BYTES);
+      for (Map.Entry<Integer, Integer> entry : checksums.entrySet()) {
+        run.putInt(entry.getValue());
+        int endIndex = entry.getKey() + 1;
+        if (!checksums.containsKey(endIndex)) {
+          output.writeFully(run.flip(), getChecksumOffset(endIndex) - run.limit());
+          run.clear();
+        }
+      }
+    }
+    synchronized (unrecordedChecksums) {
+      checksums.keySet().forEach(unrecordedChecksums::remove);
+    }
+  }
+
+  /** Closes the files that no write is using. A later write opens its file again. */
+  void closeFiles() {
+    int[] fileIndexes;
+    synchronized (openFiles) {
+      fileIndexes = openFiles.stream().toArray();
+    }
+    for (int fileIndex : fileIndexes) {
+      closeFile(fileIndex);
+    }
   }
 
   /**
@@ -285,6 +291,7 @@ public final class PartialSnapshot {
    * may not hold what reads return.
    */
   void syncFile(int fileIndex) {
+    closeFile(fileIndex);
     try (DiskFile file = disk.openForWriting(getPath(fileIndex))) {
       try {
         file.sync();
@@ -293,8 +300,9 @@ public final class PartialSnapshot {
         throw e;
       }
     }
+    recordProgress();
     if (files.get(fileIndex).isUnchanged()) {
-      recordModifiedNanos(fileIndex, files.get(fileIndex).status.modifiedNanos());
+      recordModifiedNanos(fileIndex, files.get(fileIndex).getModifiedNanos());
     }
   }
 
@@ -323,15 +331,15 @@ public final class PartialSnapshot {
     List<CheckpointFile> listed = new ArrayList<>();
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       CheckpointFile entry = manifest.files().get(fileIndex);
-      FileState file = files.get(fileIndex);
+      PartialFile file = files.get(fileIndex);
       listed.add(file.isUnchanged() ? entry : entry.withoutDigest());
-      if (entry.sizeBytes() == 0 || disk.getStatus(file.path).sizeBytes() > entry.sizeBytes()) {
-        try (DiskFile output = disk.openForWriting(file.path)) {
+      if (entry.sizeBytes() == 0 || disk.getStatus(file.getPath()).sizeBytes() > entry.sizeBytes()) {
+        try (DiskFile output = disk.openForWriting(file.getPath())) {
           output.truncate(entry.sizeBytes());
           output.sync();
         }
       }
-      placeFile.accept(file.path, installation.resolve(entry.name()));
+      placeFile.accept(file.getPath(), installation.resolve(entry.name()));
     }
     return new Store.Checkpoint(manifest.cursor(), installation, listed);
   }
@@ -340,6 +348,24 @@ public final class PartialSnapshot {
   public void markInstalled() {
     disk.deleteRecursively(directory.resolve("manifest"));
     disk.syncDirectory(directory);
+  }
+
+  /** A write that is running adds the file to {@link #openFiles} again when it ends. */
+  private void closeFile(int fileIndex) {
+    synchronized (openFiles) {
+      openFiles.clear(fileIndex);
+    }
+    var _ = files.get(fileIndex).tryClose();
+  }
+
+  private void keepOpenOrClose(int fileIndex) {
+    synchronized (openFiles) {
+      if (openFiles.get(fileIndex) || openFiles.cardinality() < MAX_OPEN_FILE_COUNT) {
+        openFiles.set(fileIndex);
+        return;
+      }
+    }
+    closeFile(fileIndex);
   }
 
   private byte[] readProgress() {
@@ -362,7 +388,7 @@ public final class PartialSnapshot {
   /** Returns false if the file is absent or unreadable. */
   private boolean findIntactChunks(
       int fileIndex, boolean isTrusted, ByteBuffer progress, Contents contents) {
-    FileState file = files.get(fileIndex);
+    PartialFile file = files.get(fileIndex);
     for (int i = chunks.getFirstChunkIndex(fileIndex);
         i < chunks.getFirstChunkIndex(fileIndex + 1);
         i++) {
@@ -376,7 +402,7 @@ public final class PartialSnapshot {
             i,
             (isTrusted && chunk.expectedChecksum().isPresent())
                 || ((recordedChecksum != 0 || file.isReused())
-                    && SnapshotChunks.readChecksum(disk, file.path, chunk) == checksum));
+                    && SnapshotChunks.readChecksum(disk, file.getPath(), chunk) == checksum));
       } catch (UncheckedIOException e) {
         return e.getCause() instanceof EOFException;
       }
@@ -391,18 +417,6 @@ public final class PartialSnapshot {
 
   private List<CheckpointFile> listFiles(IntPredicate filter) {
     return IntStream.range(0, files.size()).filter(filter).mapToObj(manifest.files()::get).toList();
-  }
-
-  /** Returns zeros for an absent file. */
-  private Disk.FileStatus readStatus(Path path) {
-    try {
-      return disk.getStatus(path);
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof NoSuchFileException) {
-        return ABSENT;
-      }
-      throw e;
-    }
   }
 
   private void recordModifiedNanos(int fileIndex, long modifiedNanos) {

@@ -191,6 +191,7 @@ class PartialSnapshotTest {
     for (int chunkIndex : chunkIndexes) {
       assertThat(snapshot.writeChunk(chunkIndex, createChunk(chunkIndex), false)).isTrue();
     }
+    snapshot.recordProgress();
   }
 
   /** Overwrites four bytes, and advances the file's modification time by {@code elapsedSeconds}. */
