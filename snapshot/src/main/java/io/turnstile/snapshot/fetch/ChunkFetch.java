@@ -49,7 +49,7 @@ final class ChunkFetch {
     this.isRelayed = isRelayed;
     this.onCapacityFreed = onCapacityFreed;
     startNanos = context.getNowNanos();
-    connectionIndex = link.startRequest();
+    connectionIndex = link.startRequest(window.getMaxConnectionCount());
   }
 
   void start(Address address) {

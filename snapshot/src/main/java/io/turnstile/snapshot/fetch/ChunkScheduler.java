@@ -85,7 +85,7 @@ public final class ChunkScheduler {
     this.receiver = receiver;
     links = new Links(context);
     diskPacer = new DiskPacer(context);
-    window = new RequestWindow(context.limits());
+    window = new RequestWindow(context.limits(), context.getNowNanos());
 
     limiter = context.downloadLimiter();
   }
@@ -126,6 +126,11 @@ public final class ChunkScheduler {
       return;
     }
     context.loop().schedule(TICK_PERIOD, this::tick);
+    long roundTripNanos = 0;
+    for (Entry entry : entries) {
+      roundTripNanos = Math.max(roundTripNanos, entry.session().getRoundTripNanos());
+    }
+    window.updateEstimate(roundTripNanos, context.getNowNanos());
     isBlocked = receiver.isBlocked();
     diskPacer.setJoinerCount(receiver.countJoinersOnSharedDisk());
     sendClaims();

@@ -6,11 +6,8 @@ import java.util.concurrent.TimeUnit;
 /** A receiver's requests to one source or relay, and whether that node is healthy. */
 final class Link {
 
-  /**
-   * One connection has one thread at each end, and Linux lets it send at most 4 MiB in a round
-   * trip. So a link uses as many as its share of the window needs.
-   */
-  private static final int REQUESTS_PER_CONNECTION = Integer.getInteger("rpc", 4);
+  /** One connection carries a fraction of what a machine can, so a busy link uses several. */
+  private static final int REQUESTS_PER_CONNECTION = 4;
 
   private static final int MAX_CONNECTION_COUNT = 32;
 
@@ -67,10 +64,10 @@ final class Link {
   }
 
   /** Returns the index of the first connection that is not full, or else of the least loaded. */
-  int startRequest() {
+  int startRequest(int maxConnectionCount) {
     int connectionIndex = 0;
     for (int i = 1;
-        i < MAX_CONNECTION_COUNT
+        i < Math.min(maxConnectionCount, MAX_CONNECTION_COUNT)
             && connectionRequestCounts[connectionIndex] >= REQUESTS_PER_CONNECTION;
         i++) {
       if (connectionRequestCounts[i] < connectionRequestCounts[connectionIndex]) {

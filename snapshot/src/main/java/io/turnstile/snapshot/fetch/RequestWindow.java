@@ -1,16 +1,37 @@
 package io.turnstile.snapshot.fetch;
 
+import java.time.Duration;
 import io.turnstile.snapshot.CopyLimits;
 import java.util.concurrent.TimeUnit;
 
 /**
  * How many chunk requests a joiner keeps outstanding: enough to fill its link and disk, and few
  * enough that the tail does not queue behind them. It also decides when a request is overdue, by
- * comparison with the others, so that a joiner on a slow link does not avoid its peers.
+ * comparison with the others, so that a joiner on a slow link does not avoid its peers. See journal/bulk-path.md.
  */
 final class RequestWindow {
   private static final int MIN_SIZE = 2;
-  private static final int MAX_SIZE = 96;
+  private static final int MAX_SIZE = 1024;
+
+  /** Keeps the links to twenty peers busy. Only a long round trip needs more. */
+  private static final int BASE_SIZE = Integer.getInteger("base", 96);
+
+  /**
+   * A chunk's claim, request and report take three round trips, and the tracker lets the source
+   * fill a third of the window. The rest lets the rate grow.
+   */
+  private static final int ROUND_TRIPS_PER_WINDOW = 12;
+
+  private static final int MIN_CONNECTION_COUNT = 4;
+
+  /** A fraction of what the two threads of a connection can read, encrypt and decrypt. */
+  private static final int CHUNKS_PER_CONNECTION_SECOND = 256;
+
+  /** After a short grant, the next claim waits while about this many chunks arrive. */
+  private static final int CHUNKS_PER_SHORT_GRANT = Integer.getInteger("short", 12);
+
+  private static final long MAX_SHORT_GRANT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final double RATE_TIME_CONSTANT_SECONDS = 0.2;
 
   /** Lets a small window reach another holder, although all requests to one are overdue. */
   private static final int SPARE_REQUEST_COUNT = 8;
@@ -18,19 +39,60 @@ final class RequestWindow {
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Bounds the active and overdue requests together, because each can take a buffer. */
+  private final int bufferCount;
+
   private final int maxSize;
+  private double chunksPerSecond;
+
+  /** The chunks that arrive in one round trip. */
+  private double roundTripChunkCount;
+
+  private int arrivedCount;
+  private long lastEstimateNanos;
   private int size = 4;
   private long averageLatencyNanos = MIN_OVERDUE_NANOS / 4;
   private int activeCount;
   private int overdueCount;
 
-  RequestWindow(CopyLimits limits) {
-    // Overdue requests can add as many buffers again.
-    maxSize =
+  RequestWindow(CopyLimits limits, long nowNanos) {
+    bufferCount =
         Math.clamp(
-            (limits.bufferBytes() / limits.chunkSizeBytes() - SPARE_REQUEST_COUNT) / 2,
-            size,
-            MAX_SIZE);
+            limits.bufferBytes() / limits.chunkSizeBytes(),
+            2 * size + SPARE_REQUEST_COUNT,
+            Integer.MAX_VALUE);
+    // Overdue requests keep as many buffers again, up to the base size.
+    int usableCount = bufferCount - SPARE_REQUEST_COUNT;
+    maxSize = Math.min(MAX_SIZE, Math.max(usableCount / 2, usableCount - BASE_SIZE));
+    lastEstimateNanos = nowNanos;
+  }
+
+  /** Updates the estimate of the rate. {@code roundTripNanos} must exclude any time in queues. */
+  void updateEstimate(long roundTripNanos, long nowNanos) {
+    double elapsedSeconds = (nowNanos - lastEstimateNanos) / 1e9;
+    chunksPerSecond =
+        (chunksPerSecond * RATE_TIME_CONSTANT_SECONDS + arrivedCount)
+            / (RATE_TIME_CONSTANT_SECONDS + elapsedSeconds);
+    roundTripChunkCount = chunksPerSecond * roundTripNanos / 1e9;
+    arrivedCount = 0;
+    lastEstimateNanos = nowNanos;
+  }
+
+  /**
+   * Returns how many connections one link may use. Each has one thread at either end, and sends at
+   * most its socket buffer, by default under 4 MiB, in a round trip.
+   */
+  int getMaxConnectionCount() {
+    return (int)
+        Math.max(
+            MIN_CONNECTION_COUNT,
+            Math.max(chunksPerSecond / CHUNKS_PER_CONNECTION_SECOND, roundTripChunkCount));
+  }
+
+  /** Returns the time from a claim that was not granted in full until the next one. */
+  Duration getShortGrantPeriod() {
+    return Duration.ofNanos(
+        (long) Math.min(MAX_SHORT_GRANT_PERIOD_NANOS, CHUNKS_PER_SHORT_GRANT * 1e9 / chunksPerSecond));
   }
 
   /**
@@ -53,7 +115,7 @@ final class RequestWindow {
   /** Overdue requests leave the window, so that a slow peer cannot fill it, but are bounded too. */
   int getFreeCount() {
     return Math.min(
-        size - activeCount, 2 * size + SPARE_REQUEST_COUNT - activeCount - overdueCount);
+        size - activeCount, Math.min(bufferCount, 2 * size + SPARE_REQUEST_COUNT) - activeCount - overdueCount);
   }
 
   long getOverdueNanos() {
@@ -79,6 +141,12 @@ final class RequestWindow {
 
   void recordLatency(long latencyNanos) {
     averageLatencyNanos += (Math.min(latencyNanos, getOverdueNanos()) - averageLatencyNanos) / 8;
-    size = Math.clamp(size + (latencyNanos <= TARGET_LATENCY_NANOS ? 1L : -1L), MIN_SIZE, maxSize);
+    arrivedCount++;
+    int targetSize = (int) Math.max(BASE_SIZE, ROUND_TRIPS_PER_WINDOW * roundTripChunkCount);
+    size =
+        Math.clamp(
+            latencyNanos > TARGET_LATENCY_NANOS ? size - 1 : size + Integer.signum(targetSize - size),
+            MIN_SIZE,
+            maxSize);
   }
 }
