@@ -1,14 +1,12 @@
 package io.turnstile.runtime;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileAttribute;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes that bypass the page cache, whose allocation can cost more CPU than receiving

@@ -10,7 +10,9 @@ public interface DiskFile extends AutoCloseable {
 
   void writeFully(ByteBuffer buffer, long offset);
 
-  /** Like {@link #writeFully}, but bypasses the page cache where possible: for bytes not read soon. */
+  /**
+   * Like {@link #writeFully}, but bypasses the page cache where possible: for bytes not read soon.
+   */
   default void writeUncached(ByteBuffer buffer, long offset) {
     writeFully(buffer, offset);
   }

@@ -42,7 +42,8 @@ public record TransferContext(
         environment,
         network,
         loop,
-        environment.createWorkerPool("copy", Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16)),
+        environment.createWorkerPool(
+            "copy", Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16)),
         environment.createWorkerPool("copy-sync", 8),
         limits,
         new RateLimiter(environment.getClock(), limits.maxBytesPerSecond()),

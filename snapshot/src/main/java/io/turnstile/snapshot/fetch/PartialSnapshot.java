@@ -1,8 +1,5 @@
 package io.turnstile.snapshot.fetch;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
@@ -17,16 +14,18 @@ import io.turnstile.transport.BulkData;
 import java.io.EOFException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -77,7 +76,10 @@ public final class PartialSnapshot {
     this.directory = directory;
     this.manifest = manifest;
     chunks = new SnapshotChunks(manifest);
-    files = manifest.files().stream().map(file -> new PartialFile(disk, getFetchedDirectory().resolve(file.name()))).toList();
+    files =
+        manifest.files().stream()
+            .map(file -> new PartialFile(disk, getFetchedDirectory().resolve(file.name())))
+            .toList();
   }
 
   public static PartialSnapshot create(Disk disk, Path directory, SnapshotManifest manifest) {
@@ -220,7 +222,8 @@ public final class PartialSnapshot {
   }
 
   /**
-   * Writes a chunk without syncing it, or returns false if it fails a checksum. The caller owes a later {@link #recordProgress} and {@link #closeFiles}.
+   * Writes a chunk without syncing it, or returns false if it fails a checksum. The caller owes a
+   * later {@link #recordProgress} and {@link #closeFiles}.
    *
    * @param shouldCache whether to write to the page cache, which does not wait for the disk but
    *     costs more CPU than receiving the chunk (journal/joiner-cpu.md)
@@ -333,7 +336,8 @@ public final class PartialSnapshot {
       CheckpointFile entry = manifest.files().get(fileIndex);
       PartialFile file = files.get(fileIndex);
       listed.add(file.isUnchanged() ? entry : entry.withoutDigest());
-      if (entry.sizeBytes() == 0 || disk.getStatus(file.getPath()).sizeBytes() > entry.sizeBytes()) {
+      if (entry.sizeBytes() == 0
+          || disk.getStatus(file.getPath()).sizeBytes() > entry.sizeBytes()) {
         try (DiskFile output = disk.openForWriting(file.getPath())) {
           output.truncate(entry.sizeBytes());
           output.sync();

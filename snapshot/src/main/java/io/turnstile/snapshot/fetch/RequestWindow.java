@@ -1,13 +1,14 @@
 package io.turnstile.snapshot.fetch;
 
-import java.time.Duration;
 import io.turnstile.snapshot.CopyLimits;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
  * How many chunk requests a joiner keeps outstanding: enough to fill its link and disk, and few
  * enough that the tail does not queue behind them. It also decides when a request is overdue, by
- * comparison with the others, so that a joiner on a slow link does not avoid its peers. See journal/bulk-path.md.
+ * comparison with the others, so that a joiner on a slow link does not avoid its peers. See
+ * journal/bulk-path.md.
  */
 final class RequestWindow {
   private static final int MIN_SIZE = 2;
@@ -92,7 +93,8 @@ final class RequestWindow {
   /** Returns the time from a claim that was not granted in full until the next one. */
   Duration getShortGrantPeriod() {
     return Duration.ofNanos(
-        (long) Math.min(MAX_SHORT_GRANT_PERIOD_NANOS, CHUNKS_PER_SHORT_GRANT * 1e9 / chunksPerSecond));
+        (long)
+            Math.min(MAX_SHORT_GRANT_PERIOD_NANOS, CHUNKS_PER_SHORT_GRANT * 1e9 / chunksPerSecond));
   }
 
   /**
@@ -115,7 +117,8 @@ final class RequestWindow {
   /** Overdue requests leave the window, so that a slow peer cannot fill it, but are bounded too. */
   int getFreeCount() {
     return Math.min(
-        size - activeCount, Math.min(bufferCount, 2 * size + SPARE_REQUEST_COUNT) - activeCount - overdueCount);
+        size - activeCount,
+        Math.min(bufferCount, 2 * size + SPARE_REQUEST_COUNT) - activeCount - overdueCount);
   }
 
   long getOverdueNanos() {
@@ -145,7 +148,9 @@ final class RequestWindow {
     int targetSize = (int) Math.max(BASE_SIZE, ROUND_TRIPS_PER_WINDOW * roundTripChunkCount);
     size =
         Math.clamp(
-            latencyNanos > TARGET_LATENCY_NANOS ? size - 1 : size + Integer.signum(targetSize - size),
+            latencyNanos > TARGET_LATENCY_NANOS
+                ? size - 1
+                : size + Integer.signum(targetSize - size),
             MIN_SIZE,
             maxSize);
   }

@@ -20,11 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class SourceSession {
   private static final Duration RENEWAL_PERIOD = Duration.ofSeconds(1);
 
-  /**
-   * The wait after a grant that was smaller than the claim, in which more chunks arrive at peers.
-   */
-  private static final Duration SHORT_GRANT_DELAY = Duration.ofMillis(40);
-
   private static final Duration FAILURE_DELAY = Duration.ofMillis(200);
 
   /**
@@ -63,7 +58,12 @@ final class SourceSession {
   private boolean isClosed;
   private int offeredCount;
   private Duration claimDelay = Duration.ZERO;
+  private long lastClaimNanos;
   private long lastAnswerNanos;
+
+  /** The shortest time of an answered claim; negative before the first. */
+  private long roundTripNanos = -1;
+
   private CopyLimit sourceLimit = CopyLimit.NONE;
 
   SourceSession(
@@ -97,6 +97,11 @@ final class SourceSession {
   /** Returns whether other joiners wait to fetch a granted chunk from this one. */
   boolean isAwaitedByOthers(int chunkIndex) {
     return seedChunks.get(chunkIndex);
+  }
+
+  /** Returns the round trip to the source without any time in queues, or zero if it is unknown. */
+  long getRoundTripNanos() {
+    return Math.max(0, roundTripNanos);
   }
 
   CopyLimit getSourceLimit() {
@@ -220,6 +225,7 @@ final class SourceSession {
     suspectChunks.clear();
     hasUrgentReport = false;
     isClaimPending = true;
+    lastClaimNanos = context.getNowNanos();
     window.addClaimedChunks(demand.chunkCount());
     var claim =
         new SnapshotProtocol.Claim(
@@ -255,7 +261,13 @@ final class SourceSession {
         grantedCount += run.chunkCount();
         onGrant.accept(this, run);
       }
-      claimDelay = grantedCount == claimedCount ? Duration.ZERO : SHORT_GRANT_DELAY;
+      long claimNanos = lastAnswerNanos - lastClaimNanos;
+      roundTripNanos = roundTripNanos < 0 ? claimNanos : Math.min(roundTripNanos, claimNanos);
+      // After a short grant, more chunks must reach the peers. They do so during a round trip too.
+      claimDelay =
+          grantedCount == claimedCount
+              ? Duration.ZERO
+              : window.getShortGrantPeriod().minusNanos(roundTripNanos);
     } else {
       sequenceNumber = 0;
       offeredCount = 0;
