@@ -173,6 +173,85 @@ class NettyNetworkTest {
   }
 
   @Test
+  void fetchTimeoutClosesItsConnectionAndNoOther() throws IOException {
+    Files.write(directory.resolve("file"), createBytes(100));
+    var stalled = BulkMethod.of("stalled", Integer.class);
+    var slice = new CompletableFuture<FileSlice>();
+    server.registerBulk(stalled, Runnable::run, _ -> slice.copy());
+    assertFetchWorks();
+    var blocking = client.fetch(address, 0, stalled, 1, TIMEOUT);
+    var separate = client.fetch(address, 1, stalled, 2, TIMEOUT);
+    var expiring = client.fetch(address, 0, stalled, 3, Duration.ofMillis(50));
+
+    assertThat(getFailure(expiring).getReason()).isEqualTo(Reason.TIMEOUT);
+    assertThat(getFailure(blocking)).hasMessageContaining("another fetch");
+    assertFetchWorks();
+    slice.complete(new FileSlice(directory.resolve("file"), 0, 100, 0, /* isUncached= */ false));
+    separate.join().close();
+  }
+
+  @Test
+  void fetchRedialsAfterServerRestart() throws Exception {
+    Files.write(directory.resolve("file"), createBytes(100));
+    var stalled = BulkMethod.of("stalled", Integer.class);
+    var arrival = new CompletableFuture<Integer>();
+    server.registerBulk(
+        stalled,
+        Runnable::run,
+        value -> {
+          arrival.complete(value);
+          return new CompletableFuture<>();
+        });
+    var pending = client.fetch(address, 0, stalled, 1, TIMEOUT);
+    arrival.join();
+    server.close();
+    assertThat(getFailure(pending).getReason()).isEqualTo(Reason.CONNECTION_LOST);
+    assertThat(getFailure(client.fetch(address, 0, stalled, 1, TIMEOUT)).getReason())
+        .isEqualTo(Reason.UNREACHABLE);
+    startServer(address.port());
+    assertThat(getFailure(client.fetch(address, 0, stalled, 1, TIMEOUT)).getReason())
+        .isEqualTo(Reason.UNKNOWN_METHOD);
+    assertFetchWorks();
+  }
+
+  @Test
+  void refusesAFetchOfAnotherClusterOnAnOpenConnection() throws IOException {
+    Files.write(directory.resolve("file"), createBytes(100));
+    server.bindCluster(new UUID(1, 1));
+    assertFetchWorks();
+    client.bindCluster(new UUID(2, 2));
+    assertThat(
+            getFailure(client.fetch(address, 0, READ, new Range("file", 0, 1), TIMEOUT)).getReason())
+        .isEqualTo(Reason.WRONG_CLUSTER);
+  }
+
+  @Test
+  void callerThatResetsItsConnectionsLeavesNoThreadOnTheServer() throws Exception {
+    Files.write(directory.resolve("file"), createBytes(1 << 20));
+    List<CompletableFuture<Void>> fetches =
+        IntStream.range(0, 400)
+            .mapToObj(i -> client.fetch(address, i % 4, READ, new Range("file", 0, 1 << 20), TIMEOUT).thenAccept(BulkData::close))
+            .toList();
+    fetches.subList(0, 4).forEach(CompletableFuture::join);
+    client.close();
+
+    assertThat(fetches).allSatisfy(fetch -> fetch.handle((_, _) -> 0).get(30, TimeUnit.SECONDS));
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getClassName().equals(FileServer.class.getName()))) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+      Thread.sleep(10);
+    }
+  }
+
+  private void assertFetchWorks() {
+    try (BulkData data = client.fetch(address, 0, READ, new Range("file", 0, 100), TIMEOUT).join()) {
+      assertThat(data.getBytes()).isEqualTo(ByteBuffer.wrap(createBytes(100)));
+    }
+  }
+
+  @Test
   void reportsUnregisteredMethod() {
     assertThat(getFailure(client.call(address, NUMBER, 1, TIMEOUT)))
         .hasMessageContaining("not registered");

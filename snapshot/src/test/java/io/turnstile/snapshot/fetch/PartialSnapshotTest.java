@@ -83,6 +83,24 @@ class PartialSnapshotTest {
   }
 
   @Test
+  void syncOfAFileRecordsTheChunksWrittenSoFar() {
+    for (int chunkIndex : List.of(5, 0, 3)) {
+      assertThat(snapshot.writeChunk(chunkIndex, createChunk(chunkIndex), false)).isTrue();
+    }
+    snapshot.syncFile(3);
+    assertThat(findStoredChunks(false)).containsExactly(0, 3, 5);
+  }
+
+  @Test
+  void writesToTheNewFileAfterAnOpenOneWasDeleted() {
+    writeChunks(0);
+    disk.deleteRecursively(directory.resolve("files/a"));
+    writeChunks(1, 2);
+
+    assertThat(findStoredChunks(false)).containsExactly(1, 2);
+  }
+
+  @Test
   void dropsChunksOfAlteredTruncatedAndDeletedFiles() throws IOException {
     writeChunks(0, 1, 2, 3, 4, 5);
     List.of(0, 2, 3).forEach(snapshot::syncFile);

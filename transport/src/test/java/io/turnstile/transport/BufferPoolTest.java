@@ -1,0 +1,31 @@
+package io.turnstile.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BufferPoolTest {
+  @Test
+  void freesOnlyTheBuffersThatWereUnusedForAWholePeriod() {
+    var pool = new BufferPool(100);
+    BufferPool.Buffer unused = pool.acquireBuffer(1);
+    BufferPool.Buffer used = pool.acquireBuffer(1);
+    unused.release();
+    used.release();
+    pool.freeUnusedBuffers();
+    pool.acquireBuffer(100).release();
+    pool.freeUnusedBuffers();
+
+    assertThat(pool.acquireBuffer(1)).isSameAs(used);
+    assertThat(pool.acquireBuffer(1)).isNotSameAs(unused);
+  }
+
+  @Test
+  void keepsNoBufferAboveItsCapacity() {
+    var pool = new BufferPool(100);
+    BufferPool.Buffer large = pool.acquireBuffer(1 << 20);
+    assertThat(large.bytes.remaining()).isEqualTo(1 << 20);
+    large.release();
+    assertThat(pool.acquireBuffer(1)).isNotSameAs(large);
+  }
+}
