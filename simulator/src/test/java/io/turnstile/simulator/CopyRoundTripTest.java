@@ -20,9 +20,6 @@ final class CopyRoundTripTest {
   private static final int SHARD_CHUNK_COUNT = 1000;
   private static final double LINK_CHUNKS_PER_SECOND = 1200;
 
-  /** As with {@code --memory 8GiB}. */
-  private static final int BUFFER_CHUNK_COUNT = 573;
-
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void longRoundTripCostsLessThanAFifthOfTheRate(int joinerCount) {
@@ -43,7 +40,7 @@ final class CopyRoundTripTest {
                 Scenario.Focus.JOINERS,
                 SHARD_COUNT,
                 CHUNK_BYTES,
-                BUFFER_CHUNK_COUNT * CHUNK_BYTES,
+                2 * LINK_CHUNKS_PER_SECOND * CHUNK_BYTES,
                 ChangeLogConfiguration.createDefault(1 << 30),
                 ConsensusTuning.DEFAULT,
                 new SequencerConfiguration(1024),
@@ -72,6 +69,9 @@ final class CopyRoundTripTest {
     // The limit covers both directions, and a joiner relays all that it does not get from the source.
     double linkBytesPerSecond = LINK_CHUNKS_PER_SECOND * CHUNK_BYTES * (2 - 1.0 / joinerCount);
     joiners.forEach(joiner -> joiner.getNetwork().setBulkBytesPerSecond(linkBytesPerSecond));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getProcess().setWorkerDelay(() -> Duration.ofNanos(300_000));
+    }
     int chunkCount = SHARD_COUNT * SHARD_CHUNK_COUNT;
     long startNanos = waitUntilCopied(simulation, operator, joiners, chunkCount / 5);
     long endNanos = waitUntilCopied(simulation, operator, joiners, chunkCount);
