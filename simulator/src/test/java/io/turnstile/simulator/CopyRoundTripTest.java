@@ -3,7 +3,6 @@ package io.turnstile.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.consensus.core.ConsensusTuning;
-import io.turnstile.join.JoinStatus;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.testing.Simulation;
@@ -13,19 +12,18 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A copy on links that carry as many chunks a second as 10 Gbit/s does. */
+/** A copy on links that carry as many chunks a second as 25 Gbit/s does. */
 final class CopyRoundTripTest {
   private static final int SHARD_COUNT = 8;
   private static final int CHUNK_BYTES = 200;
   private static final int SHARD_CHUNK_COUNT = 1000;
-  private static final double LINK_CHUNKS_PER_SECOND = 1200;
+  private static final double LINK_CHUNKS_PER_SECOND = 3000;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void longRoundTripCostsLessThanAFifthOfTheRate(int joinerCount) {
     double localRate = measureChunksPerSecond(joinerCount, 0.2);
     double remoteRate = measureChunksPerSecond(joinerCount, 30);
-    System.out.println("RATES " + joinerCount + " " + localRate + " " + remoteRate);
     assertThat(remoteRate).isGreaterThan(0.8 * localRate);
     assertThat(localRate).isGreaterThan(0.8 * LINK_CHUNKS_PER_SECOND);
   }
@@ -66,7 +64,8 @@ final class CopyRoundTripTest {
     cluster.getLinks().setLatencyRange(roundTripMillis / 2, roundTripMillis / 2);
     cluster.addNodes(joinerCount, 0);
     List<SimulatedNode> joiners = cluster.getNodes().subList(1, 1 + joinerCount);
-    // The limit covers both directions, and a joiner relays all that it does not get from the source.
+    // The limit covers both directions, and a joiner relays all that it does not get from the
+    // source.
     double linkBytesPerSecond = LINK_CHUNKS_PER_SECOND * CHUNK_BYTES * (2 - 1.0 / joinerCount);
     joiners.forEach(joiner -> joiner.getNetwork().setBulkBytesPerSecond(linkBytesPerSecond));
     for (SimulatedNode node : cluster.getNodes()) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameStream {
   /** The size of a socket operation with TLS. It fits the CPU's second-level cache. */
-  static final int TRANSFER_BYTES = Integer.getInteger("xfer", 256) << 10;
+  static final int TRANSFER_BYTES = 256 << 10;
 
   /** Holds a TLS record, and bounds the frames other than {@link Frame.Type#BULK_DATA}. */
   static final int SMALL_BUFFER_BYTES = 20 << 10;

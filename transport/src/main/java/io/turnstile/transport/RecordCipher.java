@@ -158,7 +158,6 @@ abstract sealed class RecordCipher {
   /** Takes over one reference to {@code engine}, which must hold no unread or unsent bytes. */
   static RecordCipher takeOver(SSLEngine engine) {
     return engine instanceof ReferenceCountedOpenSslEngine nativeEngine
-            && !Boolean.getBoolean("eng")
         ? new BoringSslCipher(nativeEngine)
         : new EngineCipher(engine);
   }

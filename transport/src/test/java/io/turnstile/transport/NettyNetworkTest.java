@@ -221,7 +221,8 @@ class NettyNetworkTest {
     assertFetchWorks();
     client.bindCluster(new UUID(2, 2));
     assertThat(
-            getFailure(client.fetch(address, 0, READ, new Range("file", 0, 1), TIMEOUT)).getReason())
+            getFailure(client.fetch(address, 0, READ, new Range("file", 0, 1), TIMEOUT))
+                .getReason())
         .isEqualTo(Reason.WRONG_CLUSTER);
   }
 
@@ -230,7 +231,11 @@ class NettyNetworkTest {
     Files.write(directory.resolve("file"), createBytes(1 << 20));
     List<CompletableFuture<Void>> fetches =
         IntStream.range(0, 400)
-            .mapToObj(i -> client.fetch(address, i % 4, READ, new Range("file", 0, 1 << 20), TIMEOUT).thenAccept(BulkData::close))
+            .mapToObj(
+                i ->
+                    client
+                        .fetch(address, i % 4, READ, new Range("file", 0, 1 << 20), TIMEOUT)
+                        .thenAccept(BulkData::close))
             .toList();
     fetches.subList(0, 4).forEach(CompletableFuture::join);
     client.close();
@@ -246,7 +251,8 @@ class NettyNetworkTest {
   }
 
   private void assertFetchWorks() {
-    try (BulkData data = client.fetch(address, 0, READ, new Range("file", 0, 100), TIMEOUT).join()) {
+    try (BulkData data =
+        client.fetch(address, 0, READ, new Range("file", 0, 100), TIMEOUT).join()) {
       assertThat(data.getBytes()).isEqualTo(ByteBuffer.wrap(createBytes(100)));
     }
   }

@@ -202,7 +202,8 @@ final class ProxyNetwork implements AutoCloseable {
         byte[] preamble = callerSocket.getInputStream().readNBytes(PREAMBLE_BYTES);
         isBulk =
             preamble.length == PREAMBLE_BYTES
-                && (preamble[TRAFFIC_CLASS_OFFSET] == TrafficClass.BULK.ordinal() || preamble[TRAFFIC_CLASS_OFFSET] == TrafficClass.FILE_TRANSFER.ordinal());
+                && (preamble[TRAFFIC_CLASS_OFFSET] == TrafficClass.BULK.ordinal()
+                    || preamble[TRAFFIC_CLASS_OFFSET] == TrafficClass.FILE_TRANSFER.ordinal());
         sendBytes(preamble, preamble.length, false);
       } catch (IOException | InterruptedException connectionFailed) {
         reset();

@@ -57,7 +57,7 @@ public final class PartialSnapshot {
   private static final int FORMAT_VERSION = 2;
 
   /** Each takes up to two descriptors. Other files are opened for each write. */
-  private static final int MAX_OPEN_FILE_COUNT = Integer.getInteger("open", 8);
+  private static final int MAX_OPEN_FILE_COUNT = 8;
 
   private final Disk disk;
   private final Path directory;
@@ -243,9 +243,6 @@ public final class PartialSnapshot {
     }
     synchronized (unrecordedChecksums) {
       unrecordedChecksums.put(chunkIndex, checksum);
-    }
-    if (MAX_OPEN_FILE_COUNT == 0) {
-      recordProgress();
     }
     return true;
   }

@@ -15,7 +15,7 @@ final class RequestWindow {
   private static final int MAX_SIZE = 1024;
 
   /** Keeps the links to twenty peers busy. Only a long round trip needs more. */
-  private static final int BASE_SIZE = Integer.getInteger("base", 96);
+  private static final int BASE_SIZE = 96;
 
   /**
    * A chunk's claim, request and report take three round trips, and the tracker lets the source
@@ -29,9 +29,9 @@ final class RequestWindow {
   private static final int CHUNKS_PER_CONNECTION_SECOND = 256;
 
   /** After a short grant, the next claim waits while about this many chunks arrive. */
-  private static final int CHUNKS_PER_SHORT_GRANT = Integer.getInteger("short", 12);
+  private static final int CHUNKS_PER_SHORT_GRANT = 12;
 
-  private static final long MAX_SHORT_GRANT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MAX_SHORT_GRANT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final double RATE_TIME_CONSTANT_SECONDS = 0.2;
 
   /** Lets a small window reach another holder, although all requests to one are overdue. */
@@ -90,11 +90,13 @@ final class RequestWindow {
             Math.max(chunksPerSecond / CHUNKS_PER_CONNECTION_SECOND, roundTripChunkCount));
   }
 
-  /** Returns the time from a claim that was not granted in full until the next one. */
-  Duration getShortGrantPeriod() {
+  /**
+   * Returns the wait after a grant that was smaller than its claim, in which chunks reach peers.
+   */
+  Duration getShortGrantDelay() {
     return Duration.ofNanos(
         (long)
-            Math.min(MAX_SHORT_GRANT_PERIOD_NANOS, CHUNKS_PER_SHORT_GRANT * 1e9 / chunksPerSecond));
+            Math.min(MAX_SHORT_GRANT_DELAY_NANOS, CHUNKS_PER_SHORT_GRANT * 1e9 / chunksPerSecond));
   }
 
   /**

@@ -263,11 +263,7 @@ final class SourceSession {
       }
       long claimNanos = lastAnswerNanos - lastClaimNanos;
       roundTripNanos = roundTripNanos < 0 ? claimNanos : Math.min(roundTripNanos, claimNanos);
-      // After a short grant, more chunks must reach the peers. They do so during a round trip too.
-      claimDelay =
-          grantedCount == claimedCount
-              ? Duration.ZERO
-              : window.getShortGrantPeriod().minusNanos(roundTripNanos);
+      claimDelay = grantedCount == claimedCount ? Duration.ZERO : window.getShortGrantDelay();
     } else {
       sequenceNumber = 0;
       offeredCount = 0;
