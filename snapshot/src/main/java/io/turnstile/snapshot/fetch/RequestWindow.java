@@ -31,7 +31,7 @@ final class RequestWindow {
   /** After a short grant, the next claim waits while about this many chunks arrive. */
   private static final int CHUNKS_PER_SHORT_GRANT = 12;
 
-  private static final long MAX_SHORT_GRANT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final double MAX_SHORT_GRANT_DELAY_SECONDS = 0.04;
   private static final double RATE_TIME_CONSTANT_SECONDS = 0.2;
 
   /** Lets a small window reach another holder, although all requests to one are overdue. */
@@ -94,9 +94,9 @@ final class RequestWindow {
    * Returns the wait after a grant that was smaller than its claim, in which chunks reach peers.
    */
   Duration getShortGrantDelay() {
-    return Duration.ofNanos(
-        (long)
-            Math.min(MAX_SHORT_GRANT_DELAY_NANOS, CHUNKS_PER_SHORT_GRANT * 1e9 / chunksPerSecond));
+    double seconds =
+        Math.min(MAX_SHORT_GRANT_DELAY_SECONDS, CHUNKS_PER_SHORT_GRANT / chunksPerSecond);
+    return Duration.ofNanos((long) (seconds * 1e9));
   }
 
   /**
