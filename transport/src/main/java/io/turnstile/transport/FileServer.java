@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The serving end of one file connection, on a thread of its own. It starts the handlers of all
- * requests that have arrived together, and then reads and sends their slices in order. One slice is
- * in memory at a time; the socket's send buffer keeps the link busy between two.
+ * requests that have arrived together, and then reads and sends their slices in order. At most one
+ * slice is in memory; the socket's send buffer keeps the link busy between two.
  */
 final class FileServer implements FileTransferResources.Connection {
   /** A registered {@link BulkMethod}. */
@@ -201,15 +201,38 @@ final class FileServer implements FileTransferResources.Connection {
       sendFailure(response.failureReason, Futures.unwrapFailure(e));
       return;
     }
-    BufferPool.Buffer buffer = resources.acquireBuffer(slice.lengthBytes());
+    // A disk needs large reads, but parts of the page cache are best sent from the CPU's cache.
+    boolean isReadWhole = slice.isUncached() && resources.tryReserveWholeSlice();
+    try {
+      sendSlice(
+          header,
+          slice,
+          isReadWhole
+              ? slice.lengthBytes()
+              : Math.min(slice.lengthBytes(), FrameStream.TRANSFER_BYTES));
+    } finally {
+      if (isReadWhole) {
+        resources.releaseWholeSlice();
+      }
+    }
+  }
+
+  /** A read error after the first part can only close the connection. */
+  private void sendSlice(ByteBuffer header, FileSlice slice, int partBytes) throws IOException {
+    BufferPool.Buffer buffer = resources.acquireBuffer(partBytes);
     try {
       try {
-        reader.readSlice(slice, buffer.bytes);
+        reader.readPart(slice, 0, buffer.bytes);
       } catch (IOException e) {
         sendFailure(Reason.HANDLER_FAILED, e);
         return;
       }
-      stream.writeFrame(header, buffer.bytes);
+      stream.write(header, buffer.bytes);
+      for (int offset = partBytes; offset < slice.lengthBytes(); offset += partBytes) {
+        buffer.bytes.clear().limit(Math.min(partBytes, slice.lengthBytes() - offset));
+        reader.readPart(slice, offset, buffer.bytes);
+        stream.write(header, buffer.bytes);
+      }
     } finally {
       buffer.release();
     }

@@ -1,5 +1,6 @@
 package io.turnstile.transport;
 
+import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** The threads, buffers and timer that the file connections of one node share. Thread-safe. */
@@ -35,6 +37,10 @@ final class FileTransferResources implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-bulk-io").daemon().factory());
   private final ScheduledExecutorService timer;
 
+  /** Limits the whole slices that senders hold to an eighth of the direct memory. */
+  private final Semaphore wholeSlices =
+      new Semaphore(Math.clamp(PlatformDependent.maxDirectMemory() / 8 / SLICE_BYTES, 1, 1024));
+
   /** The timer runs while this is positive. Guarded by this object's monitor. */
   private int remainingCheckCount;
 
@@ -61,6 +67,15 @@ final class FileTransferResources implements AutoCloseable {
             ? recordBuffers
             : sliceBuffers)
         .acquireBuffer(sizeBytes);
+  }
+
+  /** Returns whether a sender may read a whole slice, until {@link #releaseWholeSlice}. */
+  boolean tryReserveWholeSlice() {
+    return wholeSlices.tryAcquire();
+  }
+
+  void releaseWholeSlice() {
+    wholeSlices.release();
   }
 
   /** Checks the timeouts of {@code connection} until its removal. */

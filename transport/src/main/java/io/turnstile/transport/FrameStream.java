@@ -107,11 +107,11 @@ final class FrameStream {
   }
 
   void writeFrames(ByteBuffer frames) throws IOException {
-    writeFrame(frames, NO_BYTES.duplicate());
+    write(frames, NO_BYTES.duplicate());
   }
 
-  /** Writes the heap buffer {@code head}, and then the direct buffer {@code body}. */
-  synchronized void writeFrame(ByteBuffer head, ByteBuffer body) throws IOException {
+  /** Consumes the heap buffer {@code head}, and then the direct buffer {@code body}. */
+  synchronized void write(ByteBuffer head, ByteBuffer body) throws IOException {
     if (isClosed) {
       throw new IOException("the connection closed");
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads slices, and keeps the last one's file open for the next. Not thread-safe. */
@@ -14,12 +15,18 @@ final class SliceReader {
   private @Nullable Path path;
   private boolean isDirect;
 
-  /** Fills {@code target}, whose position is zero, and does not change that position. */
-  void readSlice(FileSlice slice, ByteBuffer target) throws IOException {
-    if (slice.isUncached() && DirectIo.isAligned(target, slice.offset())) {
+  /**
+   * Fills {@code target}, whose position is zero and stays so, with the bytes from {@code
+   * partOffset} within {@code slice}. At offset zero it fails if the file ends before the slice.
+   */
+  void readPart(FileSlice slice, int partOffset, ByteBuffer target) throws IOException {
+    long offset = slice.offset() + partOffset;
+    if (slice.isUncached() && DirectIo.isAligned(target, offset)) {
       try {
-        if (openFile(slice.file(), true).read(target.duplicate(), slice.offset())
-            == target.remaining()) {
+        if (openFile(slice.file(), true).read(target.duplicate(), offset) == target.remaining()
+            && (partOffset > 0
+                || target.remaining() == slice.lengthBytes()
+                || containsSlice(slice))) {
           return;
         }
       } catch (IOException _) {
@@ -27,10 +34,12 @@ final class SliceReader {
       }
     }
     FileChannel input = openFile(slice.file(), false);
-    for (ByteBuffer rest = target.duplicate(); rest.hasRemaining(); ) {
-      if (input.read(rest, slice.offset() + rest.position()) < 0) {
-        throw new EOFException("slice=" + slice + " is outside fileSizeBytes=" + input.size());
-      }
+    boolean isComplete = partOffset > 0 || containsSlice(slice);
+    for (ByteBuffer rest = target.duplicate(); isComplete && rest.hasRemaining(); ) {
+      isComplete = input.read(rest, offset + rest.position()) >= 0;
+    }
+    if (!isComplete) {
+      throw new EOFException("slice=" + slice + " is outside fileSizeBytes=" + input.size());
     }
   }
 
@@ -40,6 +49,10 @@ final class SliceReader {
     } catch (IOException _) {
       // Nothing was written.
     }
+  }
+
+  private boolean containsSlice(FileSlice slice) throws IOException {
+    return Objects.requireNonNull(file).size() >= slice.offset() + slice.lengthBytes();
   }
 
   private FileChannel openFile(Path newPath, boolean shouldBeDirect) throws IOException {

@@ -71,7 +71,7 @@ class NettyNetworkTest {
                     range.offset,
                     range.length,
                     range.length,
-                    /* isUncached= */ true)));
+                    /* isUncached= */ range.length % 3 != 1)));
   }
 
   @AfterEach
@@ -139,6 +139,8 @@ class NettyNetworkTest {
             .toList();
     var absent = client.fetch(address, 0, READ, new Range("absent", 0, 1), TIMEOUT);
     var beyondEnd = client.fetch(address, 0, READ, new Range("file", contents.length, 1), TIMEOUT);
+    // Its first part is within the file.
+    var acrossEnd = client.fetch(address, 1, READ, new Range("file", 5 << 19, 1 << 20), TIMEOUT);
     var fetches =
         ranges.stream()
             .map(range -> client.fetch(address, range.length % 2, READ, range, TIMEOUT))
@@ -158,6 +160,7 @@ class NettyNetworkTest {
     }
     assertThat(getFailure(absent).getReason()).isEqualTo(Reason.HANDLER_FAILED);
     assertThat(getFailure(beyondEnd)).hasMessageContaining("fileSizeBytes=");
+    assertThat(getFailure(acrossEnd)).hasMessageContaining("fileSizeBytes=");
   }
 
   @Test
