@@ -68,6 +68,7 @@ public final class ChunkScheduler {
   private record Entry(SourceSession session, Runnable onStalled) {}
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(25);
+  private static final Duration JOINER_COUNT_PERIOD = Duration.ofMillis(250);
 
   private final TransferContext context;
   private final Receiver receiver;
@@ -77,6 +78,7 @@ public final class ChunkScheduler {
   private final RateLimiter limiter;
   private final Links links;
   private final List<Entry> entries = new ArrayList<>();
+  private long lastJoinerCountNanos;
   private boolean isTicking;
   private boolean isBlocked;
 
@@ -88,6 +90,7 @@ public final class ChunkScheduler {
     window = new RequestWindow(context.limits(), context.getNowNanos());
 
     limiter = context.downloadLimiter();
+    lastJoinerCountNanos = context.getNowNanos() - JOINER_COUNT_PERIOD.toNanos();
   }
 
   /**
@@ -132,7 +135,10 @@ public final class ChunkScheduler {
     }
     window.updateEstimate(roundTripNanos, context.getNowNanos());
     isBlocked = receiver.isBlocked();
-    diskPacer.setJoinerCount(receiver.countJoinersOnSharedDisk());
+    if (context.hasElapsed(JOINER_COUNT_PERIOD, lastJoinerCountNanos)) {
+      lastJoinerCountNanos = context.getNowNanos();
+      diskPacer.setJoinerCount(receiver.countJoinersOnSharedDisk());
+    }
     sendClaims();
     context.progress().recordLimit(findLimit());
     for (Entry entry : List.copyOf(entries)) {

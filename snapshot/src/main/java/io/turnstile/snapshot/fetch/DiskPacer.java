@@ -19,12 +19,22 @@ final class DiskPacer implements Executor {
   /** Bounds the pause after a write that measured a stall of the disk or of this process. */
   private static final long MAX_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A write that starts late, for lack of a processor or a chunk, lets later ones start early. */
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final TransferContext context;
+
+  /** The first is running or scheduled. Guarded by this object's monitor. */
   private final Deque<Runnable> writes = new ArrayDeque<>();
+
+  /** Belongs to the thread that has the first of {@link #writes}. */
+  private long nextStartNanos;
+
   private volatile long joinerCount;
 
   DiskPacer(TransferContext context) {
     this.context = context;
+    nextStartNanos = context.getNowNanos();
   }
 
   void setJoinerCount(long newJoinerCount) {
@@ -41,15 +51,27 @@ final class DiskPacer implements Executor {
       context.workers().execute(write);
       return;
     }
-    context
-        .loop()
-        .execute(
-            () -> {
-              writes.add(write);
-              if (writes.size() == 1) {
-                context.workers().execute(() -> runWrite(write));
-              }
-            });
+    synchronized (this) {
+      writes.add(write);
+      if (writes.size() > 1) {
+        return;
+      }
+    }
+    context.workers().execute(this::runDueWrites);
+  }
+
+  private void runDueWrites() {
+    do {
+      long pauseNanos = nextStartNanos - context.getNowNanos();
+      if (pauseNanos > 0) {
+        context
+            .loop()
+            .schedule(
+                Duration.ofNanos(pauseNanos), () -> context.workers().execute(this::runDueWrites));
+        return;
+      }
+      runWrite(getFirstWrite());
+    } while (removeFirstWrite());
   }
 
   private void runWrite(Runnable write) {
@@ -59,20 +81,21 @@ final class DiskPacer implements Executor {
     long startBlockedNanos = clock.getThreadBlockedNanos();
     write.run();
     long periodNanos =
-        Math.min(
-            MAX_PERIOD_NANOS,
-            (clock.getThreadBlockedNanos() - startBlockedNanos)
-                * joinerCount
-                / TARGET_QUEUE_LENGTH);
-    long pauseNanos = Math.max(0, startNanos + periodNanos - clock.getMonotonicNanos());
-    context.loop().schedule(Duration.ofNanos(pauseNanos), this::startNextWrite);
+        Math.clamp(
+            (clock.getThreadBlockedNanos() - startBlockedNanos) * joinerCount / TARGET_QUEUE_LENGTH,
+            0,
+            MAX_PERIOD_NANOS);
+    nextStartNanos =
+        startNanos - Math.min(startNanos - nextStartNanos, MAX_CREDIT_NANOS) + periodNanos;
   }
 
-  private void startNextWrite() {
-    writes.remove();
-    Runnable next = writes.peek();
-    if (next != null) {
-      context.workers().execute(() -> runWrite(next));
-    }
+  private synchronized Runnable getFirstWrite() {
+    return writes.getFirst();
+  }
+
+  /** Returns whether another write waits. */
+  private synchronized boolean removeFirstWrite() {
+    writes.removeFirst();
+    return !writes.isEmpty();
   }
 }
