@@ -27,8 +27,8 @@ public final class Download {
   /** Bounds the synced files that a power loss can leave without a record. */
   private static final Duration PROGRESS_SYNC_PERIOD = Duration.ofSeconds(2);
 
-  /** Bounds the written chunks that a crash makes the receiver fetch again. */
-  private static final Duration FLUSH_DELAY = Duration.ofMillis(200);
+  /** Bounds for how long a download that has ended or stalled keeps descriptors. */
+  private static final Duration CLOSE_DELAY = Duration.ofMillis(200);
 
   private static final Duration DISK_ERROR_PAUSE = Duration.ofSeconds(1);
 
@@ -57,7 +57,7 @@ public final class Download {
   private long unsyncedBytes;
   private long lastProgressNanos;
   private long lastProgressSyncNanos;
-  private boolean isFlushScheduled;
+  private boolean isCloseScheduled;
   private boolean isPaused;
   private boolean isUndeliverable;
 
@@ -216,7 +216,7 @@ public final class Download {
             write,
             isIntact -> {
               writingChunks.clear(chunkIndex);
-              scheduleFlush();
+              scheduleClose();
               if (isIntact && !completion.isDone()) {
                 storeChunk(chunkIndex, checksum, shouldCache);
               }
@@ -224,31 +224,24 @@ public final class Download {
             },
             failure -> {
               writingChunks.clear(chunkIndex);
-              scheduleFlush();
+              scheduleClose();
               pauseAfterError(failure);
               onResult.accept(WriteResult.DISK_ERROR);
             });
   }
 
-  private void scheduleFlush() {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      context.loop().schedule(FLUSH_DELAY, this::flushWrites);
+  private void scheduleClose() {
+    if (!isCloseScheduled) {
+      isCloseScheduled = true;
+      context
+          .loop()
+          .schedule(
+              CLOSE_DELAY,
+              () -> {
+                isCloseScheduled = false;
+                context.workers().execute(snapshot::closeFiles);
+              });
     }
-  }
-
-  /** Closes the files even after a cancellation, when their directory may have been deleted. */
-  private void flushWrites() {
-    isFlushScheduled = false;
-    Runnable flush =
-        () -> {
-          snapshot.closeFiles();
-          runUnlessDone(snapshot::recordProgress);
-        };
-    context
-        .loop()
-        .onCompletion(
-            CompletableFuture.runAsync(flush, context.workers()), _ -> {}, this::pauseAfterError);
   }
 
   private void pauseAfterError(Throwable failure) {

@@ -20,15 +20,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot as it arrives on a receiver's disk. Methods block and are thread-safe.
@@ -68,8 +66,8 @@ public final class PartialSnapshot {
   /** The indexes of the files that stay open until {@link #closeFiles}. Guarded by itself. */
   private final BitSet openFiles = new BitSet();
 
-  /** By chunk index, the checksums that {@link #recordProgress} has yet to write. */
-  private final NavigableMap<Integer, Integer> unrecordedChecksums = new TreeMap<>();
+  /** Open from a chunk's write until {@link #closeFiles}. Guarded by this object's monitor. */
+  private @Nullable DiskFile progressOutput;
 
   private PartialSnapshot(Disk disk, Path directory, SnapshotManifest manifest) {
     this.disk = disk;
@@ -145,7 +143,7 @@ public final class PartialSnapshot {
    */
   public Contents findContents(boolean shouldReadAll) {
     createSubdirectories();
-    recordProgress();
+    closeFiles();
     var progress =
         ByteBuffer.wrap(Arrays.copyOf(readProgress(), getChecksumOffset(chunks.getChunkCount())));
     var contents = new Contents(chunks.getChunkCount());
@@ -223,7 +221,7 @@ public final class PartialSnapshot {
 
   /**
    * Writes a chunk without syncing it, or returns false if it fails a checksum. The caller owes a
-   * later {@link #recordProgress} and {@link #closeFiles}.
+   * later {@link #closeFiles}.
    *
    * @param shouldCache whether to write to the page cache, which does not wait for the disk but
    *     costs more CPU than receiving the chunk (journal/joiner-cpu.md)
@@ -241,38 +239,8 @@ public final class PartialSnapshot {
     } finally {
       keepOpenOrClose(chunk.fileIndex());
     }
-    synchronized (unrecordedChecksums) {
-      unrecordedChecksums.put(chunkIndex, checksum);
-    }
+    recordChecksum(chunkIndex, checksum);
     return true;
-  }
-
-  /**
-   * Writes the checksums of the chunks that were written since the last call, without syncing them.
-   * A restart fetches unrecorded chunks again.
-   */
-  void recordProgress() {
-    NavigableMap<Integer, Integer> checksums;
-    synchronized (unrecordedChecksums) {
-      checksums = new TreeMap<>(unrecordedChecksums);
-    }
-    if (checksums.isEmpty()) {
-      return;
-    }
-    try (DiskFile output = disk.openForWriting(getProgressFile())) {
-      ByteBuffer run = ByteBuffer.allocate(checksums.size() * Integer.BYTES);
-      for (Map.Entry<Integer, Integer> entry : checksums.entrySet()) {
-        run.putInt(entry.getValue());
-        int endIndex = entry.getKey() + 1;
-        if (!checksums.containsKey(endIndex)) {
-          output.writeFully(run.flip(), getChecksumOffset(endIndex) - run.limit());
-          run.clear();
-        }
-      }
-    }
-    synchronized (unrecordedChecksums) {
-      checksums.keySet().forEach(unrecordedChecksums::remove);
-    }
   }
 
   /** Closes the files that no write is using. A later write opens its file again. */
@@ -284,6 +252,7 @@ public final class PartialSnapshot {
     for (int fileIndex : fileIndexes) {
       closeFile(fileIndex);
     }
+    closeProgressFile();
   }
 
   /**
@@ -300,7 +269,6 @@ public final class PartialSnapshot {
         throw e;
       }
     }
-    recordProgress();
     if (files.get(fileIndex).isUnchanged()) {
       recordModifiedNanos(fileIndex, files.get(fileIndex).getModifiedNanos());
     }
@@ -349,6 +317,23 @@ public final class PartialSnapshot {
   public void markInstalled() {
     disk.deleteRecursively(directory.resolve("manifest"));
     disk.syncDirectory(directory);
+  }
+
+  /** Not batched, so that a killed process keeps every chunk that it has reported. */
+  private synchronized void recordChecksum(int chunkIndex, int checksum) {
+    if (progressOutput == null) {
+      progressOutput = disk.openForWriting(getProgressFile());
+    }
+    progressOutput.writeFully(
+        ByteBuffer.allocate(Integer.BYTES).putInt(0, checksum), getChecksumOffset(chunkIndex));
+  }
+
+  private synchronized void closeProgressFile() {
+    try (DiskFile _ = progressOutput) {
+      progressOutput = null;
+    } catch (UncheckedIOException _) {
+      // A chunk whose record is lost is only fetched again.
+    }
   }
 
   /** A write that is running adds the file to {@link #openFiles} again when it ends. */

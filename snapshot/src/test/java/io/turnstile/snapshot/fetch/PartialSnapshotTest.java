@@ -83,15 +83,6 @@ class PartialSnapshotTest {
   }
 
   @Test
-  void syncOfAFileRecordsTheChunksWrittenSoFar() {
-    for (int chunkIndex : List.of(5, 0, 3)) {
-      assertThat(snapshot.writeChunk(chunkIndex, createChunk(chunkIndex), false)).isTrue();
-    }
-    snapshot.syncFile(3);
-    assertThat(findStoredChunks(false)).containsExactly(0, 3, 5);
-  }
-
-  @Test
   void writesToTheNewFileAfterAnOpenOneWasDeleted() {
     writeChunks(0);
     disk.deleteRecursively(directory.resolve("files/a"));
@@ -209,7 +200,6 @@ class PartialSnapshotTest {
     for (int chunkIndex : chunkIndexes) {
       assertThat(snapshot.writeChunk(chunkIndex, createChunk(chunkIndex), false)).isTrue();
     }
-    snapshot.recordProgress();
   }
 
   /** Overwrites four bytes, and advances the file's modification time by {@code elapsedSeconds}. */
