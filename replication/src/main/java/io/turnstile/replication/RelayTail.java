@@ -6,6 +6,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Environment;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.TrafficClass;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -131,6 +132,12 @@ public final class RelayTail implements Tail {
         .map(bounds -> bounds.end().position())
         .filter(reported::isBefore)
         .orElse(reported);
+  }
+
+  @Override
+  public Duration getOutpacedDuration() {
+    TailFollower current = follower;
+    return current == null ? Duration.ZERO : current.getOutpacedDuration();
   }
 
   /** Returns a count that grows while a large batch arrives, unless the disk has refused it. */

@@ -1,6 +1,7 @@
 package io.turnstile.replication;
 
 import io.turnstile.log.LogPosition;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -26,4 +27,10 @@ public interface Tail {
 
   /** Returns the highest position known to be committed, which can exceed the change log's end. */
   LogPosition getKnownCommittedPosition();
+
+  /**
+   * Returns for how long the backlog has not halved, while only slow nodes had the missing log. It
+   * is zero on a voter.
+   */
+  Duration getOutpacedDuration();
 }

@@ -8,6 +8,7 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.replication.TailProtocol.Refusal;
 import io.turnstile.replication.UpstreamSearch.Outcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * tail's event loop. Timeouts count ticks, so that a pause of this process blames no peer.
  *
  * <p>A voter subscribes only while consensus is overdue. Any other node always subscribes; it moves
- * when its upstream node fails, is silent or lags, and returns to its parent in the relay tree once
- * that is current.
+ * when its upstream node fails, is silent, lags or sends a backlog too slowly, and returns to its
+ * parent in the relay tree once that is current.
  */
 final class TailFollower implements Subscription.Listener {
   private static final Logger logger = LoggerFactory.getLogger(TailFollower.class);
@@ -49,12 +50,17 @@ final class TailFollower implements Subscription.Listener {
   private final UpstreamPenalties penalties;
   private final LagMonitor lagMonitor;
   private final MoveBackoff backoff = new MoveBackoff();
+  private final CatchUpMonitor catchUpMonitor = new CatchUpMonitor();
   private final PartialBatch partialBatch = new PartialBatch();
   private final ReplySizeLimit replySizeLimit = new ReplySizeLimit();
   private @Nullable Membership membership;
   private RelayTree.Candidates candidates = new RelayTree.Candidates(List.of(), List.of());
   private boolean isVoter;
   private boolean isServing;
+
+  /** Set by the catch-up monitor, until the search that it causes starts. */
+  private boolean isUpstreamTooSlow;
+
   private @Nullable UpstreamSearch search;
   private volatile @Nullable Subscription subscription;
   private volatile long subscriptionCount;
@@ -89,6 +95,11 @@ final class TailFollower implements Subscription.Listener {
     return subscriptionCount;
   }
 
+  /** Thread-safe. */
+  Duration getOutpacedDuration() {
+    return catchUpMonitor.getOutpacedDuration();
+  }
+
   void close() {
     closeSubscription();
     if (search != null) {
@@ -117,6 +128,10 @@ final class TailFollower implements Subscription.Listener {
     updateMembership(view);
     lagMonitor.runTick(view);
     backoff.runTick(!isOverdue() && !backoff.isSilenceTooLong(silentTickCount), isServing);
+    long backlog = lagMonitor.getDuePosition().value() - lastKnownEnd.position().value();
+    isUpstreamTooSlow =
+        catchUpMonitor.runTick(isVoter || subscription == null ? 0 : Math.max(0, backlog))
+            || (isUpstreamTooSlow && backlog > 0);
     superviseSubscription();
   }
 
@@ -199,7 +214,8 @@ final class TailFollower implements Subscription.Listener {
         firstRefusalTick = -1;
       }
     } else if (backoff.isSilenceTooLong(silentTickCount)
-        || (isUpstreamLagging() && backoff.allowsMoveForLag())) {
+        || ((isUpstreamLagging() || isUpstreamTooSlow) && backoff.allowsMoveForLag())) {
+      isUpstreamTooSlow = false;
       penalties.recordSlowness(current.getUpstream());
       startSearch(candidates, this::handleOutcome);
     } else if (!isVoter && tickCount >= nextReturnTick) {
@@ -220,8 +236,8 @@ final class TailFollower implements Subscription.Listener {
           new RelayTree.Candidates(
               better.stream().filter(member -> !penalties.isPenalized(member)).toList(), List.of()),
           outcome -> {
-            if (outcome instanceof Outcome.Found(Member upstream, boolean isIdeal) && isIdeal) {
-              subscribe(upstream);
+            if (outcome instanceof Outcome.Found found && found.isIdeal()) {
+              subscribe(found.upstream());
             }
           });
     }
@@ -254,6 +270,7 @@ final class TailFollower implements Subscription.Listener {
     if (outcome instanceof Outcome.Found found) {
       failedSearchCount = 0;
       firstRefusalTick = -1;
+      catchUpMonitor.setUpstreamLastResort(found.isLastResort());
       if (subscription != null) {
         if (backoff.isSilenceTooLong(silentTickCount)) {
           replySizeLimit.recordInterruption();
@@ -312,6 +329,7 @@ final class TailFollower implements Subscription.Listener {
     subscription = started;
     subscriptionCount = getSubscriptionCount() + 1;
     silentTickCount = 0;
+    isUpstreamTooSlow = false;
     upstreamEnd = new LogPosition(Long.MAX_VALUE);
     consensusPositionAtSubscription = context.changeLog().getConsensusPosition();
     nextReturnTick = tickCount + RETURN_INTERVAL_TICKS;

@@ -26,8 +26,9 @@ final class UpstreamSearch {
   sealed interface Outcome {
     /**
      * {@code isIdeal} tells that the node is preferred, current, unpenalized and not overloaded.
+     * {@code isLastResort} tells that it has been slow, and that others have purged the batches.
      */
-    record Found(Member upstream, boolean isIdeal) implements Outcome {}
+    record Found(Member upstream, boolean isIdeal, boolean isLastResort) implements Outcome {}
 
     /** No node that answered can continue now, but none has ruled it out. */
     record Unavailable() implements Outcome {}
@@ -128,7 +129,7 @@ final class UpstreamSearch {
     }
     for (Member member : query.candidates.preferred()) {
       if (isIdeal(member)) {
-        finish(new Outcome.Found(member, true));
+        finish(new Outcome.Found(member, /* isIdeal= */ true, /* isLastResort= */ false));
         return;
       }
       if (!isWaitOver
@@ -142,8 +143,14 @@ final class UpstreamSearch {
       return;
     }
     Optional<Member> fallback = findFallback();
-    if (fallback.isPresent() && (pendingNodeIds.isEmpty() || isCurrent(fallback.get()))) {
-      finish(new Outcome.Found(fallback.get(), false));
+    boolean isLastResort =
+        fallback.filter(penalties::isPenalized).isPresent() && findRefusingMember().isPresent();
+    if (isLastResort) {
+      probeAll(query.candidates.others());
+    }
+    if (fallback.isPresent()
+        && (pendingNodeIds.isEmpty() || (isCurrent(fallback.get()) && !isLastResort))) {
+      finish(new Outcome.Found(fallback.get(), /* isIdeal= */ false, isLastResort));
       return;
     }
     if (pendingNodeIds.isEmpty()

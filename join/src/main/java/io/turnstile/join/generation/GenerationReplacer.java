@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the live tail, and replaces the live generation when it cannot catch up: no node continues
- * its log, or its shards need an entry that no node can repair. The entry point of this package;
- * confined to the lifecycle's event loop.
+ * its log fast enough, or its shards need an entry that no node can repair. The entry point of this
+ * package; confined to the lifecycle's event loop.
  *
  * <p>Until the installation, the live generation is open and unchanged. It votes, answers polls and
  * is a candidate for a forced recovery, and acknowledges only what continues its own log. If it can
@@ -41,6 +41,9 @@ public final class GenerationReplacer {
     void onReplacementRequired();
 
     void onPhaseChanged(Phase phase);
+
+    /** Completes with whether the live log is the only one that continues an archive. */
+    CompletableFuture<Boolean> hasUnarchivedLog();
 
     /** Completes when every live shard that exists counts as verified, also after a restart. */
     CompletableFuture<?> discardUnverifiedShards();
@@ -96,6 +99,7 @@ public final class GenerationReplacer {
   /** While set, the replacement cannot be canceled. */
   private boolean isInstalling;
 
+  private CompletableFuture<?> archiveCheck = CompletableFuture.allOf();
   private long lastProgressCounter;
   private int stalledCheckCount;
 
@@ -315,13 +319,20 @@ public final class GenerationReplacer {
   }
 
   private void checkLiveGeneration() {
-    if (!isReplacementRequired() || isInstalling) {
+    if (!isReplacementRequired()) {
+      replaceIfOutpaced();
+      return;
+    }
+    if (isInstalling) {
       return;
     }
     if (lostTail != null ? mayLogContinue(lostTail) : !hasShardBefore(damageEnd)) {
       logger.info("Keeping the log and the shards, because they can catch up");
       endReplacement(/* isInstalled= */ false);
       return;
+    }
+    if (builder != null) {
+      builder.restartIfOutpaced();
     }
     long progressCounter = builder == null ? 0 : builder.getProgressCounter();
     stalledCheckCount = progressCounter == lastProgressCounter ? stalledCheckCount + 1 : 0;
@@ -338,6 +349,20 @@ public final class GenerationReplacer {
     // A node that has returned can have the only log that continues the live one.
     if (findLoss().filter(loss -> !loss.hasDiverged()).isPresent()) {
       startTail();
+    }
+  }
+
+  private void replaceIfOutpaced() {
+    if (archiveCheck.isDone() && SlowTail.findLoss(node.tail(), node.store()).isPresent()) {
+      archiveCheck =
+          observer
+              .hasUnarchivedLog()
+              .thenAcceptAsync(
+                  hasUnarchivedLog ->
+                      SlowTail.findLoss(node.tail(), node.store())
+                          .filter(_ -> !hasUnarchivedLog && !isReplacementRequired())
+                          .ifPresent(this::handleTailLost),
+                  loop);
     }
   }
 

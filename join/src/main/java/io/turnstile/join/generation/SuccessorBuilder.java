@@ -138,6 +138,11 @@ final class SuccessorBuilder {
     return services.progress().getStatus().copiedBytes() + store.getAppliedPosition().value();
   }
 
+  /** The log can have started at another joiner's snapshot, which only a slow node continues. */
+  void restartIfOutpaced() {
+    SlowTail.findLoss(successor.tail(), store).ifPresent(this::handleTailLost);
+  }
+
   private void stopFilling() {
     isFilling = false;
     steps.cancelSteps();

@@ -670,6 +670,11 @@ public final class NodeLifecycle {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasUnarchivedLog() {
+      return rejoinPlanner.hasUnarchivedLog(getIdentity().nodeId());
+    }
+
+    @Override
     public CompletableFuture<?> discardUnverifiedShards() {
       return storedShards
           .discardShards(Set.of(Status.UNVERIFIED, Status.UNKNOWN))

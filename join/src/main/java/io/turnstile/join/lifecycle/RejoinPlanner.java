@@ -99,6 +99,11 @@ final class RejoinPlanner {
         .exceptionally(_ -> Optional.empty());
   }
 
+  CompletableFuture<Boolean> hasUnarchivedLog(int nodeId) {
+    return unarchivedLogCheck.apply(
+        listPeers(node.membershipView().getMembership().orElseThrow(), nodeId));
+  }
+
   /** A copy resets the log, which can be the only one that continues an archive. */
   private CompletableFuture<Optional<String>> rejectCopyIfLogIsUnarchived(
       Optional<String> reason, List<Address> peers) {
