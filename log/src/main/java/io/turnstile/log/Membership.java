@@ -33,10 +33,6 @@ public record Membership(
     List<RetentionSlot> slots) {
   public static final Codec<Membership> CODEC = new MembershipCodec();
 
-  /** The term comes first, because recovery from a lost majority can lower the position. */
-  private static final Comparator<Membership> AGE_ORDER =
-      Comparator.comparingLong(Membership::term).thenComparing(Membership::position);
-
   /** Sorts {@code members}, on which {@link #findMember} relies. */
   public Membership {
     members = members.stream().sorted(Comparator.comparingInt(Member::nodeId)).toList();
@@ -115,7 +111,13 @@ public record Membership(
   }
 
   public boolean isNewerThan(Membership other) {
-    return AGE_ORDER.compare(this, other) > 0;
+    return isNewer(term, position, other.term, other.position);
+  }
+
+  /** The term comes first, because recovery from a lost majority can lower the position. */
+  public static boolean isNewer(
+      long term, LogPosition position, long otherTerm, LogPosition otherPosition) {
+    return term == otherTerm ? position.isAfter(otherPosition) : term > otherTerm;
   }
 
   /**

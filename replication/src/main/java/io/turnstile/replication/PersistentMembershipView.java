@@ -20,8 +20,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -41,15 +44,41 @@ public final class PersistentMembershipView implements MembershipView {
   private static final Logger logger = LoggerFactory.getLogger(PersistentMembershipView.class);
   private static final int FORMAT_VERSION = 1;
   private static final int QUERIED_MEMBER_COUNT = 3;
+
+  /** A larger view is fetched from one of the queried nodes, at the cost of a round trip. */
+  private static final int MAX_UNREQUESTED_MEMBER_COUNT = 32;
+
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PERSIST_DELAY = Duration.ofSeconds(1);
 
-  private record Moves(List<NodeDescriptor> descriptors) {}
+  /** A view without its members, from which a peer can tell whether its own is newer. */
+  private record Summary(
+      UUID clusterId, long term, LogPosition position, List<NodeDescriptor> moves) {
+    static Summary of(Membership view) {
+      return new Summary(view.clusterId(), view.term(), view.position(), view.listMoves());
+    }
 
-  private record Description(Optional<Membership> membership) {}
+    boolean isOlderThan(Summary other) {
+      return Membership.isNewer(other.term, other.position, term, position);
+    }
+  }
 
-  private static final RpcMethod<Moves, Description> DESCRIBE =
-      RpcMethod.of("membership.describe", TrafficClass.CONTROL, Moves.class, Description.class);
+  private record Query(Optional<Summary> known, boolean acceptsLargeView) {
+    boolean shouldReceive(Membership view) {
+      return known.map(summary -> summary.isOlderThan(Summary.of(view))).orElse(true)
+          && (acceptsLargeView || view.members().size() <= MAX_UNREQUESTED_MEMBER_COUNT);
+    }
+  }
+
+  /**
+   * Nodes ask often during an election, when few views change.
+   *
+   * @param newerView present if {@link Query#shouldReceive} holds
+   */
+  private record Description(Optional<Summary> known, Optional<Membership> newerView) {}
+
+  private static final RpcMethod<Query, Description> DESCRIBE =
+      RpcMethod.of("membership.describe", TrafficClass.CONTROL, Query.class, Description.class);
 
   private final Environment environment;
   private final Network network;
@@ -145,7 +174,7 @@ public final class PersistentMembershipView implements MembershipView {
   @Override
   public void offer(Membership membership) {
     mergeFromLog();
-    if (isOtherCluster(membership)) {
+    if (isOtherCluster(membership.clusterId())) {
       throw new IllegalArgumentException(
           "the offered view has clusterId="
               + membership.clusterId()
@@ -167,10 +196,7 @@ public final class PersistentMembershipView implements MembershipView {
   @Override
   public CompletableFuture<Boolean> refreshFrom(Address address) {
     var refresh = new Refresh();
-    eventLoop.execute(
-        () ->
-            refresh.query(
-                address, new Moves(getMembership().map(Membership::listMoves).orElse(List.of()))));
+    eventLoop.execute(() -> refresh.query(address, /* acceptsLargeView= */ true));
     return refresh.result;
   }
 
@@ -180,9 +206,17 @@ public final class PersistentMembershipView implements MembershipView {
     return () -> listeners.remove(listener);
   }
 
-  private CompletableFuture<Description> describe(Moves moves) {
-    getMembership().ifPresent(known -> mergeView(known.withMoves(moves.descriptors())));
-    return CompletableFuture.completedFuture(new Description(current));
+  private CompletableFuture<Description> describe(Query query) {
+    var _ = query.known().map(this::mergeMoves);
+    Optional<Membership> known = getMembership();
+    return CompletableFuture.completedFuture(
+        new Description(known.map(Summary::of), known.filter(query::shouldReceive)));
+  }
+
+  /** Returns whether the moves in {@code summary} changed the view. */
+  private boolean mergeMoves(Summary summary) {
+    return !summary.moves().isEmpty()
+        && getMembership().map(known -> mergeView(known.withMoves(summary.moves()))).orElse(false);
   }
 
   private LogPosition getLogEnd() {
@@ -208,7 +242,7 @@ public final class PersistentMembershipView implements MembershipView {
   /** Returns whether {@code membership} changed the view. */
   private boolean mergeView(Membership membership) {
     synchronized (this) {
-      if (isOtherCluster(membership)) {
+      if (isOtherCluster(membership.clusterId())) {
         return false;
       }
       if (isContradictedByLog(membership)) {
@@ -249,8 +283,8 @@ public final class PersistentMembershipView implements MembershipView {
     environment.getVersionGate().activateVersion(view.clusterVersion());
   }
 
-  private boolean isOtherCluster(Membership membership) {
-    return current.filter(known -> !known.clusterId().equals(membership.clusterId())).isPresent();
+  private boolean isOtherCluster(UUID clusterId) {
+    return current.filter(known -> !known.clusterId().equals(clusterId)).isPresent();
   }
 
   private void persist() {
@@ -274,46 +308,64 @@ public final class PersistentMembershipView implements MembershipView {
   /** One call of {@link #refresh}, confined to the event loop. */
   private final class Refresh {
     final CompletableFuture<Boolean> result = new CompletableFuture<>();
+
+    /** The nodes that have reported a view without sending it. */
+    final SequencedMap<Address, Summary> reportedViews = new LinkedHashMap<>();
+
     int pendingCount;
+    boolean isFetching;
     boolean hasView;
 
     void start() {
-      Optional<Membership> known = getMembership();
       List<Address> members =
-          known.map(Membership::members).orElse(List.of()).stream()
+          getMembership().map(Membership::members).orElse(List.of()).stream()
               .map(Member::getPeerAddress)
               .filter(address -> !seeds.contains(address))
               .collect(Collectors.toCollection(ArrayList::new));
       Collections.shuffle(members, environment.getRandom());
-      var moves = new Moves(known.map(Membership::listMoves).orElse(List.of()));
       Stream.concat(seeds.stream(), members.stream().limit(QUERIED_MEMBER_COUNT))
-          .forEach(address -> query(address, moves));
+          .forEach(address -> query(address, /* acceptsLargeView= */ false));
       completeIfAllAnswered();
     }
 
-    void query(Address address, Moves moves) {
+    void query(Address address, boolean acceptsLargeView) {
       pendingCount++;
+      isFetching |= acceptsLargeView;
+      var query = new Query(getMembership().map(Summary::of), acceptsLargeView);
       eventLoop.onCompletion(
-          network.call(address, DESCRIBE, moves, DESCRIBE_TIMEOUT),
+          network.call(address, DESCRIBE, query, DESCRIBE_TIMEOUT),
           description -> {
             description
-                .membership()
-                .filter(view -> !isOtherCluster(view))
-                .ifPresent(this::handleView);
-            countAnswer();
+                .known()
+                .filter(summary -> !isOtherCluster(summary.clusterId()))
+                .ifPresent(
+                    summary -> {
+                      handleView(summary, description.newerView());
+                      if (!acceptsLargeView && description.newerView().isEmpty()) {
+                        reportedViews.put(address, summary);
+                      }
+                    });
+            countAnswer(query);
           },
-          _ -> countAnswer());
+          _ -> countAnswer(query));
     }
 
-    void handleView(Membership view) {
+    void handleView(Summary summary, Optional<Membership> newerView) {
       hasView = true;
-      if (mergeView(view)) {
+      if (newerView.isPresent() ? mergeView(newerView.get()) : mergeMoves(summary)) {
         result.complete(true);
       }
     }
 
-    void countAnswer() {
+    void countAnswer(Query query) {
       pendingCount--;
+      isFetching &= !query.acceptsLargeView();
+      getMembership()
+          .map(Summary::of)
+          .ifPresent(known -> reportedViews.values().removeIf(other -> !known.isOlderThan(other)));
+      if (!isFetching && !reportedViews.isEmpty()) {
+        query(reportedViews.pollFirstEntry().getKey(), /* acceptsLargeView= */ true);
+      }
       completeIfAllAnswered();
     }
 

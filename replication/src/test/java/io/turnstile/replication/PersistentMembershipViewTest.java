@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,32 @@ class PersistentMembershipViewTest {
     assertThat(node.view.getMembership())
         .isPresent()
         .isEqualTo(cluster.getNode(1).view.getMembership());
+  }
+
+  @Test
+  void fetchesALargeViewThatASeedHasOnlyReported() {
+    cluster.start(1, 0, 0);
+    Membership small = cluster.commitMembership();
+    var large =
+        new Membership(
+            small.clusterId(),
+            small.position().plus(1),
+            small.shardCount(),
+            small.term(),
+            1,
+            101,
+            IntStream.rangeClosed(1, 100)
+                .mapToObj(
+                    nodeId ->
+                        TestCluster.createMember(
+                            nodeId, cluster.getNode(1).getAddress(), true, false))
+                .toList());
+    cluster.getNode(1).view.offer(large);
+    Node node = cluster.openNode(2, List.of(cluster.getNode(1).getAddress()));
+    node.view.offer(small);
+
+    assertThat(node.view.refresh().join()).isTrue();
+    assertThat(node.view.getMembership()).contains(large);
   }
 
   @Test

@@ -15,7 +15,9 @@ import io.turnstile.runtime.VersionGate;
 import io.turnstile.sequencer.ControlProtocol.Command;
 import io.turnstile.sequencer.ControlProtocol.Request;
 import io.turnstile.sequencer.ControlProtocol.Response;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,15 @@ import java.util.function.BiConsumer;
  * membership record. Owned by the sequencer's event loop.
  */
 final class MembershipEditor {
+  /** Up to this size, a join does not wait for others. */
+  private static final int MAX_UNPACED_MEMBER_COUNT = 32;
+
+  /** A member takes about 130 bytes of a view, so joins add at most 65 KB a second to the log. */
+  private static final Duration JOIN_INTERVAL_PER_MEMBER = Duration.ofMillis(2);
+
+  /** Below the timeout of a control request. */
+  private static final Duration MAX_JOIN_INTERVAL = Duration.ofSeconds(2);
+
   private final long term;
   private final int sequencerNodeId;
   private final Consensus consensus;
@@ -41,6 +52,10 @@ final class MembershipEditor {
   private final Map<Integer, LogPosition> changePositions = new HashMap<>();
   private final PendingResponses<Response> openResponses = new PendingResponses<>();
   private final List<Runnable> pendingEdits = new ArrayList<>();
+
+  /** Wait for the end of the join interval. Empty unless {@link #isJoinIntervalRunning}. */
+  private final List<Runnable> deferredEdits = new ArrayList<>();
+
   private final List<BiConsumer<Cursor, Membership>> commitCallbacks = new ArrayList<>();
   private final LogPosition inheritedViewPosition;
   private final SlotTable slots;
@@ -55,6 +70,7 @@ final class MembershipEditor {
   private ClusterVersion clusterVersion;
 
   private boolean isChanged = true;
+  private boolean isJoinIntervalRunning;
   private boolean isClosed;
 
   MembershipEditor(
@@ -106,9 +122,12 @@ final class MembershipEditor {
               groupCommit.append(
                   new LogRecord.Barrier(barrier.nodeId(), barrier.retainsSnapshot()), 0),
               cursor -> response.complete(new Response.Committed(cursor, Optional.empty())));
-      case Command.StartNode start -> enqueueEdit(() -> startNode(start, viewPosition, response));
+      case Command.StartNode start ->
+          enqueueJoinEdit(start.expectedNodeId(), () -> startNode(start, viewPosition, response));
       case Command.SetServing change ->
-          enqueueEdit(() -> setServing(change, /* mayKeepVote= */ false, viewPosition, response));
+          enqueueJoinEdit(
+              Optional.of(change.nodeId()),
+              () -> setServing(change, /* mayKeepVote= */ false, viewPosition, response));
       case Command.StartRepair repair ->
           enqueueEdit(
               () ->
@@ -459,6 +478,35 @@ final class MembershipEditor {
     if (!isClosed) {
       pendingEdits.add(edit);
       groupCommit.requestProposal();
+    }
+  }
+
+  /**
+   * Each record holds the whole view and goes to every member, so the joins of a large cluster
+   * share records. The edit is only delayed, as the network could have delayed its request.
+   */
+  private void enqueueJoinEdit(Optional<Integer> nodeId, Runnable edit) {
+    if (members.size() <= MAX_UNPACED_MEMBER_COUNT || nodeId.filter(this::isVoter).isPresent()) {
+      enqueueEdit(edit);
+      return;
+    }
+    deferredEdits.add(edit);
+    if (!isJoinIntervalRunning) {
+      releaseDeferredEdits();
+    }
+  }
+
+  private void releaseDeferredEdits() {
+    isJoinIntervalRunning = !deferredEdits.isEmpty();
+    if (isJoinIntervalRunning) {
+      deferredEdits.forEach(this::enqueueEdit);
+      deferredEdits.clear();
+      var _ =
+          eventLoop.schedule(
+              Collections.min(
+                  List.of(
+                      JOIN_INTERVAL_PER_MEMBER.multipliedBy(members.size()), MAX_JOIN_INTERVAL)),
+              this::releaseDeferredEdits);
     }
   }
 

@@ -20,6 +20,8 @@ import io.turnstile.testing.SimulatedDisk;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -69,6 +71,26 @@ final class MembershipEditorTest {
 
     execute(new Command.SetLiveness(TERM, 2, LogPosition.ZERO, false));
     assertThat(getMember(2).liveness()).isEqualTo(Liveness.DOWN);
+  }
+
+  @Test
+  void joinsOfALargeClusterShareRecordsAndDelayNoOtherChange() {
+    for (int nodeId = 3; nodeId <= 100; nodeId++) {
+      execute(new Command.StartNode(createDescriptor(nodeId, nodeId), Optional.empty()));
+    }
+    long startPosition = groupCommit.getAppendedPosition();
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+    for (int nodeId = 101; nodeId <= 150; nodeId++) {
+      var start = new Command.StartNode(createDescriptor(nodeId, nodeId), Optional.empty());
+      responses.add(editor.execute(new ControlProtocol.Request(view.position(), start)));
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    execute(new Command.SetLiveness(TERM, 2, LogPosition.ZERO, false));
+    assertThat(responses.getLast()).isNotDone();
+
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(responses).allMatch(response -> response.resultNow() instanceof Response.Committed);
+    assertThat(groupCommit.getAppendedPosition() - startPosition).isLessThanOrEqualTo(5);
   }
 
   @Test

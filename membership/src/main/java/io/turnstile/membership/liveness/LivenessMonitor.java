@@ -51,9 +51,7 @@ public final class LivenessMonitor {
       Optional<Address> senderAddress,
       int senderNodeId) {
     boolean hasNewerView(Membership view) {
-      return viewTerm == view.term()
-          ? viewPosition.isAfter(view.position())
-          : viewTerm > view.term();
+      return Membership.isNewer(viewTerm, viewPosition, view.term(), view.position());
     }
   }
 
