@@ -160,11 +160,9 @@ final class SnapshotLease {
         contents.state() == Future.State.SUCCESS
             ? contents.resultNow().manifest().getSizeBytes()
             : 0;
-    Duration age =
-        CopyContext.SHARING_WINDOW
-            .multipliedBy(2)
-            .plusSeconds(sizeBytes / MIN_SHARED_BYTES_PER_SECOND);
-    return Collections.min(List.of(age, CopyContext.MAX_IDLE_TIME));
+    return CopyContext.SHARING_WINDOW
+        .multipliedBy(2)
+        .plusSeconds(sizeBytes / MIN_SHARED_BYTES_PER_SECOND);
   }
 
   void renew(boolean hasGrantedChunks) {
