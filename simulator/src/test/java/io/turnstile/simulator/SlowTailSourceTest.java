@@ -63,7 +63,7 @@ final class SlowTailSourceTest {
 
   @Test
   void replaysFromAReplicaThatHasItsLogToo() {
-    restartReplicaBehindRetention(Duration.ofMillis(1000), List.of(nodes.get(3)));
+    restartReplicaBehindRetention(Duration.ofSeconds(1), List.of(nodes.get(3)));
 
     assertServes();
     assertThat(getStatus().copyRestartCount()).isZero();
@@ -71,7 +71,7 @@ final class SlowTailSourceTest {
 
   @Test
   void keepsALogThatAnArchiveNeeds() {
-    restartReplicaBehindRetention(Duration.ofMillis(1000), List.of());
+    restartReplicaBehindRetention(Duration.ofSeconds(1), List.of());
     getReplica()
         .getCore()
         .getLifecycle()
