@@ -136,10 +136,13 @@ final class PendingDiscardTest {
     List<Integer> resetCounts = listResetCounts(List.of(installing));
     SimulatedNode replica = addReplicaWhileLagging(installing, List.copyOf(nodes.subList(0, 2)));
     nodes.get(1).getProcess().setPaused(true);
+    long dueNanos = simulation.getNowNanos() + ConsensusTuning.DEFAULT.voterReplacement().toNanos();
     installing.getProcess().setPaused(false);
     simulation.runUntil(() -> !listResetCounts(List.of(installing)).equals(resetCounts), TIMEOUT);
+    assertThat(simulation.getNowNanos()).isLessThan(dueNanos);
 
-    simulation.runFor(SETTLING_TIME);
+    // If the installing voter serves before the next plan, only the paused one needs a replacement.
+    simulation.runFor(Duration.ofNanos(dueNanos - simulation.getNowNanos()).plusSeconds(1));
 
     assertThat(cluster.getRaftChecker().getCommittedVoterNodeIds())
         .contains(replica.getHeldNodeId());
