@@ -27,13 +27,22 @@ public final class KernelCounters {
     }
   }
 
+  /** Returns how long the calling thread has run; zero if unknown. */
+  public static long readThreadRunNanos() {
+    return Long.parseLong(readSchedulerCounters()[0]);
+  }
+
   /** Returns how long the calling thread has run or waited for a processor; zero if unknown. */
   public static long readThreadRunnableNanos() {
+    String[] counters = readSchedulerCounters();
+    return Long.parseLong(counters[0]) + Long.parseLong(counters[1]);
+  }
+
+  private static String[] readSchedulerCounters() {
     try {
-      String[] counters = Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", 3);
-      return Long.parseLong(counters[0]) + Long.parseLong(counters[1]);
+      return Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", 3);
     } catch (IOException e) {
-      return 0;
+      return new String[] {"0", "0"};
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.runtime.BlockingHook;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Lexer;
@@ -12,9 +13,13 @@ import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares plans between statements that differ only in their literals, so that a client of the
@@ -37,6 +42,9 @@ final class StatementCache {
 
   private static final long MAX_PLAN_BYTES = MAX_TOTAL_PLAN_BYTES / 2;
 
+  /** Bounds how long one session's planning delays another, and that one's cancellation. */
+  private static final long PLANNING_WAIT_MILLIS = 500;
+
   /** What the statements with one normalized text have in common. */
   final class Entry {
     private final Parser.Properties properties;
@@ -46,6 +54,9 @@ final class StatementCache {
 
     /** The newest first. They differ in their pinned literals or in the schema. */
     private volatile List<StatementPlan> plans = List.of();
+
+    /** Held while the entry has no plan, and a session creates one. */
+    private final ReentrantLock firstPlanningLock = new ReentrantLock();
 
     private Entry(Parser.Properties properties, List<SqlType> parameterTypes, long statementId) {
       this.statementId = statementId;
@@ -76,12 +87,48 @@ final class StatementCache {
         SqlTimeZone literalZone,
         TransactionView view,
         MemoryPool memoryPool) {
-      List<StatementPlan> candidates = plans;
-      for (StatementPlan plan : candidates) {
+      StatementPlan plan = findPlan(literals, literalZone, view);
+      if (plan != null) {
+        return plan;
+      }
+      if (!plans.isEmpty() || !tryLockFirstPlanning()) {
+        return createPlan(text, literalZone, view, memoryPool);
+      }
+      try {
+        plan = findPlan(literals, literalZone, view);
+        return plan != null ? plan : createPlan(text, literalZone, view, memoryPool);
+      } finally {
+        firstPlanningLock.unlock();
+      }
+    }
+
+    /**
+     * The clients of a new replica send the same statements at once, to code that is not compiled
+     * yet, so all but one wait for the plan. See journal/warm-up.md.
+     */
+    private boolean tryLockFirstPlanning() {
+      try {
+        return firstPlanningLock.tryLock()
+            || (BlockingHook.tryPrepareToBlock()
+                && firstPlanningLock.tryLock(PLANNING_WAIT_MILLIS, TimeUnit.MILLISECONDS));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    }
+
+    private @Nullable StatementPlan findPlan(
+        List<Token> literals, SqlTimeZone literalZone, TransactionView view) {
+      for (StatementPlan plan : plans) {
         if (plan.acceptsLiterals(literals, literalZone) && plan.isCurrent(view)) {
           return plan;
         }
       }
+      return null;
+    }
+
+    private StatementPlan createPlan(
+        String text, SqlTimeZone literalZone, TransactionView view, MemoryPool memoryPool) {
       StatementPlan plan =
           memoryPool.runWithReservation(
               memoryAccount ->
@@ -138,7 +185,7 @@ final class StatementCache {
         totalLength.set(0);
         entries.clear();
       }
-      entries.put(key, entry);
+      entry = Objects.requireNonNullElse(entries.putIfAbsent(key, entry), entry);
     }
     return entry;
   }
