@@ -61,6 +61,7 @@ public final class Node {
   private final SystemEnvironment environment = new SystemEnvironment();
   private final WriteStatistics writeStatistics = new WriteStatistics(environment);
 
+  private final WarmUpGate warmUpGate = new WarmUpGate(this::sampleWarmUpState, System::nanoTime);
   private final MemoryPlan.ClientBudgets budgets;
   private final int maxSqlConnectionCount;
   private final NettyNetwork network;
@@ -127,7 +128,7 @@ public final class Node {
             node.environment,
             configuration.dataDirectory(),
             nodeSecrets.map(PgSecurity.class::cast),
-            new WarmUpGate(node::sampleWarmUpState))
+            node.warmUpGate)
         .start();
     return node;
   }
@@ -232,7 +233,13 @@ public final class Node {
     verifyService.start();
     var statusService =
         new StatusService(
-            environment, network, core, writeStatistics, verifyService, () -> isShuttingDown);
+            environment,
+            network,
+            core,
+            writeStatistics,
+            verifyService,
+            warmUpGate,
+            () -> isShuttingDown);
     statusService.start();
     core.setReadinessCheck(() -> statusService.findNotReadyReason().isEmpty());
     // SQL listens first, so that a node that reports ready over HTTP accepts connections.

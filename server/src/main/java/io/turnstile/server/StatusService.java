@@ -12,6 +12,7 @@ import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.Release;
 import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.verify.VerifyService;
+import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
 import io.turnstile.transport.RpcException;
@@ -44,6 +45,7 @@ public final class StatusService {
   private final NodeCore core;
   private final WriteStatistics writeStatistics;
   private final VerifyService verifyService;
+  private final WarmUpGate warmUpGate;
   private final BooleanSupplier isShuttingDown;
   private final Clock clock;
   private final LagTracker lagTracker;
@@ -59,7 +61,9 @@ public final class StatusService {
       NodeCore core,
       WriteStatistics writeStatistics,
       VerifyService verifyService,
+      WarmUpGate warmUpGate,
       BooleanSupplier isShuttingDown) {
+    this.warmUpGate = warmUpGate;
     this.isShuttingDown = isShuttingDown;
     this.network = network;
     this.core = core;
@@ -112,7 +116,10 @@ public final class StatusService {
                 + " exceeds "
                 + MAX_READY_LAG.toMillis()
                 + "; check this node's disk space and load")
-        : commitPathMonitor.findProblem().or(this::updatePromotionWait);
+        : commitPathMonitor
+            .findProblem()
+            .or(this::updatePromotionWait)
+            .or(warmUpGate::findNotReadyReason);
   }
 
   /** A replica has no gate, so the voters' status names the remedy. */

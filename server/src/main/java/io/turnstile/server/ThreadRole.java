@@ -21,8 +21,8 @@ enum ThreadRole {
   /** Below the priority of statements, compaction falls behind on a saturated node. */
   MAINTENANCE(5, 8, 12, "ForkJoinPool-", "store-f", "store-delete", "shard-", "rocksdb:"),
 
-  /** A method that waits for this compiler is interpreted, which costs more than compiling it. */
-  BASELINE_COMPILER(5, 8, 10, "C1 Compiler"),
+  /** Must not wait behind a new replica's statements, which are interpreted until it has run. */
+  BASELINE_COMPILER(-5, 5, 8, "C1 Compiler"),
 
   /** Takes a third of a joiner's processor time, and repays it only under load. */
   OPTIMIZING_COMPILER(5, ThreadRole.IDLE, ThreadRole.IDLE, "C2 Compiler"),

@@ -28,8 +28,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /**
- * {@code turnstile prepare}: records a replica that joins, serves a sale and then sequences one,
- * and saves its loaded classes and method profiles as the JVM's AOT cache. See
+ * {@code turnstile prepare}: records a replica that joins during a sale, warms up, serves and then
+ * sequences, and saves its loaded classes and method profiles as the JVM's AOT cache. See
  * journal/process-start.md.
  */
 @Command(
@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class PrepareCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 4;
+  private static final long DATA_BYTES = 32 << 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration SALE_DURATION = Duration.ofSeconds(4);
   private static final SaleOptions SALE = SaleOptions.createSale(500, 8);
@@ -81,13 +82,17 @@ public final class PrepareCommand implements Callable<Integer> {
   private static LocalNode runTraining(LocalCluster cluster, Path recordedFile)
       throws IOException, InterruptedException {
     cluster.waitUntilServing(cluster.addNodes(1, NodeOptions.NONE), TIMEOUT);
-    List<LocalNode> joiners =
-        cluster.addNodes(
-            1, new NodeOptions(List.of(), List.of("-XX:AOTCacheOutput=" + recordedFile)));
-    cluster.waitUntilServing(joiners, TIMEOUT);
-    List<SqlEndpoint> endpoints = LocalDeployment.getEndpoints(cluster, joiners);
-    new SaleLoader(new SaleLayout(4, 5000), 1 << 20).load(endpoints, 2);
-    runSale(endpoints);
+    List<SqlEndpoint> sources = LocalDeployment.getEndpoints(cluster, cluster.getNodes());
+    new SaleLoader(new SaleLayout(4, 5000), DATA_BYTES).load(sources, 2);
+    List<LocalNode> joiners;
+    try (var _ = startSale(sources)) {
+      List<String> javaOptions =
+          List.of("-XX:AOTCacheOutput=" + recordedFile, "-Dturnstile.warmUpMinDataBytes=0");
+      joiners = cluster.addNodes(1, new NodeOptions(List.of(), javaOptions));
+      cluster.waitUntilServing(joiners, TIMEOUT);
+      waitUntilReady(cluster, joiners.getFirst());
+    }
+    runSale(LocalDeployment.getEndpoints(cluster, joiners));
     // The removal of the first node makes the recorded one the sequencer.
     cluster
         .getClient()
@@ -102,13 +107,26 @@ public final class PrepareCommand implements Callable<Integer> {
     return joiners.getFirst();
   }
 
+  /** Clients would end the warm-up, whose classes belong in the cache too. */
+  private static void waitUntilReady(LocalCluster cluster, LocalNode node)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!cluster.getClient().getStatus(node.getHttpAddress()).waitReason().isEmpty()
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(100);
+    }
+  }
+
   private static void runSale(List<SqlEndpoint> endpoints) throws InterruptedException {
-    try (var _ =
-        LoadGenerator.start(
-            endpoints,
-            SaleWorkload.create(endpoints.getFirst(), SALE).clientGroups(),
-            EpochClock.getSeconds())) {
+    try (var _ = startSale(endpoints)) {
       Thread.sleep(SALE_DURATION);
     }
+  }
+
+  private static LoadGenerator startSale(List<SqlEndpoint> endpoints) {
+    return LoadGenerator.start(
+        endpoints,
+        SaleWorkload.create(endpoints.getFirst(), SALE).clientGroups(),
+        EpochClock.getSeconds());
   }
 }

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Until a node has clients, runs a {@link SyntheticClient} against a {@link ScratchNode}, so that
- * its first real clients find the protocol, SQL and transaction code compiled. The node never waits
- * for it. See journal/warm-up.md.
+ * its first real clients find the protocol, SQL and transaction code compiled. Only readiness waits
+ * for it, briefly. See journal/warm-up.md.
  */
 public final class CodeWarmer {
   /**
@@ -39,8 +39,8 @@ public final class CodeWarmer {
   /** A UUID follows, so that the name cannot be that of an operator's directory. */
   private static final String DIRECTORY_PREFIX = "warm-up-";
 
-  /** Enough for the first compiler tier, whose threshold is 200 calls, on the rarest path. */
-  private static final int ROUND_COUNT = 1000;
+  /** A method with a profile in the AOT cache is compiled at 128 calls; some run every 2 rounds. */
+  private static final int ROUND_COUNT = 300;
 
   /** Other local users can reach the scratch node's port, so it has a password of its own. */
   private record ScratchSecurity(PgSecurity nodeSecurity, PgUser user) implements PgSecurity {
@@ -77,6 +77,8 @@ public final class CodeWarmer {
   public void start() {
     if (Boolean.parseBoolean(System.getProperty("turnstile.warmUp", "true"))) {
       Thread.ofPlatform().name(THREAD_NAME).daemon().start(this::warmUp);
+    } else {
+      gate.recordEnd();
     }
   }
 
@@ -91,6 +93,8 @@ public final class CodeWarmer {
       }
     } catch (IOException | SQLException | InterruptedException | RuntimeException e) {
       logger.info("The warm-up has failed, so the first statements will be slower", e);
+    } finally {
+      gate.recordEnd();
     }
   }
 

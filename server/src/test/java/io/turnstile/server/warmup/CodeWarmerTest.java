@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,14 +29,21 @@ final class CodeWarmerTest {
     var secrets = new NodeSecrets(new SecretsDirectory(directory.resolve("secrets")));
     secrets.start(environment, () -> {});
     var warmer =
-        new CodeWarmer(
-            environment,
-            directory,
-            Optional.<PgSecurity>of(secrets),
-            new WarmUpGate(() -> new WarmUpGate.Sample(1000 * MIB, false)));
+        new CodeWarmer(environment, directory, Optional.<PgSecurity>of(secrets), createGate(false));
 
     assertThat(warmer.runRounds(12)).isEqualTo(12);
     assertThat(environment.getDisk().listDirectory(directory, "warm-up.*")).isEmpty();
+  }
+
+  @Test
+  void failedWarmUpDoesNotDelayReadiness() throws IOException {
+    Path regularFile = Files.createFile(directory.resolve("file"));
+    var gate = new WarmUpGate(() -> new WarmUpGate.Sample(1000 * MIB, false), () -> 0);
+    assertThat(gate.findNotReadyReason()).isPresent();
+
+    new CodeWarmer(environment, regularFile, Optional.empty(), gate).warmUp();
+
+    assertThat(gate.findNotReadyReason()).isEmpty();
   }
 
   @Test
@@ -45,30 +51,13 @@ final class CodeWarmerTest {
     Path operatorFile =
         Files.createFile(Files.createDirectory(directory.resolve("warm-up")).resolve("notes"));
     Path scratchDirectory = Files.createDirectory(directory.resolve("warm-up-" + new UUID(1, 1)));
-    new CodeWarmer(
-            environment,
-            directory,
-            Optional.empty(),
-            new WarmUpGate(() -> new WarmUpGate.Sample(1000 * MIB, true)))
-        .warmUp();
+    new CodeWarmer(environment, directory, Optional.empty(), createGate(true)).warmUp();
 
     assertThat(operatorFile).exists();
     assertThat(scratchDirectory).doesNotExist();
   }
 
-  @Test
-  void stopsWhenTheNodeServesClients() throws InterruptedException {
-    assertThat(new WarmUpGate(() -> new WarmUpGate.Sample(1000 * MIB, true)).waitUntilOpen())
-        .isFalse();
-  }
-
-  @Test
-  void waitsUntilTheNodeHasEnoughData() throws InterruptedException {
-    var mebibytes = new AtomicLong(126);
-    var gate =
-        new WarmUpGate(() -> new WarmUpGate.Sample(mebibytes.incrementAndGet() * MIB, false));
-
-    assertThat(gate.waitUntilOpen()).isTrue();
-    assertThat(mebibytes).hasValue(128);
+  private static WarmUpGate createGate(boolean isObsolete) {
+    return new WarmUpGate(() -> new WarmUpGate.Sample(1000 * MIB, isObsolete), System::nanoTime);
   }
 }
