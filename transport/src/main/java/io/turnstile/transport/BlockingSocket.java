@@ -1,16 +1,11 @@
 package io.turnstile.transport;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import io.netty.channel.Channel;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
 import java.nio.channels.SocketChannel;
@@ -21,26 +16,12 @@ import java.nio.channels.SocketChannel;
  */
 abstract sealed class BlockingSocket {
   private static final class EpollSocket extends BlockingSocket {
-    private static final int F_SETFL = 4;
-    private static final MethodHandle FCNTL =
-        Linker.nativeLinker()
-            .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("fcntl"),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
-                Linker.Option.firstVariadicArg(2));
-
     private final Socket socket;
 
     EpollSocket(UnixChannel channel) throws IOException {
       super(channel);
       socket = (Socket) channel.fd();
-      int result;
-      try {
-        result = (int) FCNTL.invokeExact(socket.intValue(), F_SETFL, 0);
-      } catch (Throwable e) {
-        throw new IOException("cannot call fcntl", e);
-      }
-      if (result != 0) {
+      if (!LinuxCalls.tryMakeBlocking(socket.intValue())) {
         throw new IOException("cannot clear O_NONBLOCK of descriptor=" + socket.intValue());
       }
     }

@@ -21,6 +21,20 @@ class BufferPoolTest {
   }
 
   @Test
+  void halfOfAHugePageOutlivesTheOther() {
+    var pool = new BufferPool(1 << 20);
+    BufferPool.Buffer first = pool.acquireBuffer(1 << 20);
+    BufferPool.Buffer second = pool.acquireBuffer(1 << 20);
+    second.bytes.put(0, (byte) 1);
+    first.bytes.put(new byte[1 << 20]);
+    pool.close();
+    first.release();
+
+    assertThat(second.bytes.get(0)).isOne();
+    second.release();
+  }
+
+  @Test
   void keepsNoBufferAboveItsCapacity() {
     var pool = new BufferPool(100);
     BufferPool.Buffer large = pool.acquireBuffer(1 << 20);
