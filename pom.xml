@@ -21,6 +21,7 @@
     <module>join</module>
     <module>transaction</module>
     <module>sql</module>
+    <module>changefeed</module>
     <module>pgwire</module>
     <module>server</module>
     <module>backup</module>

@@ -82,6 +82,15 @@ groups:
         for: 30s
         annotations:
           summary: "The log archive is {{ $value | humanizeDuration }} behind. Start 'turnstile log archive', or run 'turnstile log release'."
+      - alert: TurnstileReplicationSlotLag
+        expr: max by (slot) (turnstile_replication_slot_lag_seconds) > 300 unless on (slot) turnstile_replication_slot_lost == 1
+        for: 30s
+        annotations:
+          summary: "Replication slot {{ $labels.slot }} is {{ $value | humanizeDuration }} behind. Start its consumer, or drop the slot."
+      - alert: TurnstileReplicationSlotLost
+        expr: max by (slot) (turnstile_replication_slot_lost) == 1
+        annotations:
+          summary: "Replication slot {{ $labels.slot }} is lost. Drop it, and repeat its consumer's initial copy."
       - alert: TurnstileCertificateExpiring
         expr: turnstile_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.turnstile</groupId>
-      <artifactId>turnstile-sql</artifactId>
+      <artifactId>turnstile-changefeed</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

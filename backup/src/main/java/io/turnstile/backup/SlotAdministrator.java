@@ -99,6 +99,11 @@ public final class SlotAdministrator implements AutoCloseable {
               + name
               + " ends when that voter has caught up; start the node, or run 'turnstile node remove'");
     }
+    if (slot.kind() == RetentionSlot.Kind.FEED) {
+      throw new BackupException(
+          Kind.FAILURE,
+          "slot " + name + " is a replication slot; drop it in SQL, with pg_drop_replication_slot");
+    }
     if (dropStoppedSlots(List.of(slot)).isEmpty()) {
       throw new BackupException(Kind.FAILURE, "slot " + name + " is in use; stop its owner first");
     }

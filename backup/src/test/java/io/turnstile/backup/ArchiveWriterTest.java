@@ -580,8 +580,7 @@ final class ArchiveWriterTest {
                   case SlotChange.Acquire acquire -> acquire.slot();
                   case SlotChange.Advance(String name, UUID ownerEpoch, SlotCursor cursor) ->
                       new RetentionSlot(name, RetentionSlot.Kind.ARCHIVE, ownerEpoch, cursor);
-                  case SlotChange.Drop _, SlotChange.ImportArchive _ ->
-                      throw new AssertionError(request);
+                  default -> throw new AssertionError(request);
                 };
             requestedSlotNames.add(slot.name());
             if (hasClone

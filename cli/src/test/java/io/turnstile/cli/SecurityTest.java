@@ -67,6 +67,7 @@ final class SecurityTest {
     try (Connection connection = testCluster.connect(cluster.getNode(0))) {
       assertThatThrownBy(() -> Queries.execute(connection, "SELECT 1 / 0"))
           .hasMessageContaining("zero");
+      Queries.execute(connection, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
     }
     String metrics = testCluster.sendRequest(createRequest(url + "/metrics", reader)).body();
     String alerts = Files.readString(TestCluster.DEPLOY_DIRECTORY.resolve("alerts.yml"));

@@ -17,9 +17,16 @@ import java.util.UUID;
  * @param ownerEpoch identifies the one process that may advance the slot. It is random, because two
  *     clones of an owner would count to the same number.
  * @param holderNodeIds the nodes that keep the log; empty for all
+ * @param confirmedPosition for a {@link Kind#FEED}: its consumer has every transaction through
+ *     here. The chunks of all later ones follow {@code cursor}. Otherwise zero.
  */
 public record RetentionSlot(
-    String name, Kind kind, UUID ownerEpoch, SlotCursor cursor, List<Integer> holderNodeIds) {
+    String name,
+    Kind kind,
+    UUID ownerEpoch,
+    SlotCursor cursor,
+    List<Integer> holderNodeIds,
+    LogPosition confirmedPosition) {
   /** Who reads the log. The order is part of the log format. */
   public enum Kind {
     /** A log archive. The slot lasts until an operator drops it. */
@@ -27,8 +34,13 @@ public record RetentionSlot(
     /** A member that is copying shards. The slot ends with its join. */
     JOINER,
     /** A voter that lags or is down. The slot ends when it has caught up or lost its vote. */
-    VOTER
+    VOTER,
+    /** A logical replication slot. It lasts until a user drops it. */
+    FEED
   }
+
+  /** Bounds a view's size. The members bound the number of their own slots. */
+  public static final int MAX_CONSUMER_SLOT_COUNT = 256;
 
   /** The epoch of a member's slot, and of an imported one that no process has acquired. */
   public static final UUID NO_OWNER = new UUID(0, 0);
@@ -39,6 +51,11 @@ public record RetentionSlot(
   public static final UUID UNKNOWN_ARCHIVE_ID = new UUID(0, 0);
 
   public static final String UNKNOWN_ARCHIVE_NAME = getArchiveSlotName(UNKNOWN_ARCHIVE_ID);
+
+  public RetentionSlot(
+      String name, Kind kind, UUID ownerEpoch, SlotCursor cursor, List<Integer> holderNodeIds) {
+    this(name, kind, ownerEpoch, cursor, holderNodeIds, LogPosition.ZERO);
+  }
 
   /** Creates a slot for which every node keeps the log. */
   public RetentionSlot(String name, Kind kind, UUID ownerEpoch, SlotCursor cursor) {
@@ -81,7 +98,23 @@ public record RetentionSlot(
   }
 
   public RetentionSlot withCursor(SlotCursor value) {
-    return new RetentionSlot(name, kind, ownerEpoch, value, holderNodeIds);
+    return new RetentionSlot(name, kind, ownerEpoch, value, holderNodeIds, confirmedPosition);
+  }
+
+  public RetentionSlot withOwnerEpoch(UUID value) {
+    return new RetentionSlot(name, kind, value, cursor, holderNodeIds, confirmedPosition);
+  }
+
+  public RetentionSlot withConfirmedPosition(LogPosition value) {
+    return new RetentionSlot(name, kind, ownerEpoch, cursor, holderNodeIds, value);
+  }
+
+  /**
+   * Returns whether this is a feed that can never continue: its log is purged, or a forced recovery
+   * may have discarded commits that its consumer has received, confirmed or not.
+   */
+  public boolean isLostFeed(Membership view) {
+    return kind == Kind.FEED && cursor.recoveryCount() != Terms.getRecoveryCount(view.term());
   }
 
   public boolean isHeldBy(int nodeId) {

@@ -38,6 +38,7 @@ final class MessageWriter {
     EMPTY_QUERY_RESPONSE('I'),
     COPY_IN_RESPONSE('G'),
     COPY_OUT_RESPONSE('H'),
+    COPY_BOTH_RESPONSE('W'),
     COPY_DATA('d'),
     COPY_DONE('c'),
     ERROR_RESPONSE('E'),

@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.changefeed.slot.ClusterSlots;
 import io.turnstile.runtime.MemoryBudget;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -14,4 +15,14 @@ public record PgServerConfiguration(
     InetSocketAddress address,
     Optional<PgSecurity> security,
     int maxConnectionCount,
-    MemoryBudget memoryBudget) {}
+    MemoryBudget memoryBudget,
+    Optional<ClusterSlots> replicationSlots) {
+  /** Configures a listener that refuses replication connections. */
+  public PgServerConfiguration(
+      InetSocketAddress listenAddress,
+      Optional<PgSecurity> security,
+      int maxConnectionCount,
+      MemoryBudget memoryBudget) {
+    this(listenAddress, security, maxConnectionCount, memoryBudget, Optional.empty());
+  }
+}

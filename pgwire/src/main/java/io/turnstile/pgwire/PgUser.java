@@ -60,7 +60,7 @@ public record PgUser(String name, Role role, ScramVerifier verifier) {
                 () ->
                     new IllegalArgumentException(
                         describeField("role", fields[1])
-                            + " is not admin, read-write or read-only"));
+                            + " is not admin, read-write, read-only or replication"));
     return new PgUser(fields[0], role, ScramVerifier.parse(fields[2]));
   }
 

@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.changefeed.slot.ClusterSlots;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -59,6 +61,10 @@ final class ServerContext {
 
   SessionFactory getSessions() {
     return sessions;
+  }
+
+  Optional<ClusterSlots> findReplicationSlots() {
+    return configuration.replicationSlots();
   }
 
   MemoryBudget getBudget() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Handles the startup message and authentication. Every error ends the connection. */
 final class StartupProtocol {
   /** An authenticated client and the settings that it asked for. */
-  record Login(String userName, Role role, Map<String, String> settings) {}
+  record Login(String userName, Role role, Map<String, String> settings, boolean isReplication) {}
 
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int AUTHENTICATION_OK = 0;
@@ -35,6 +35,7 @@ final class StartupProtocol {
   private final Map<String, String> settings = new LinkedHashMap<>();
   private String userName = "";
   private String databaseName = "";
+  private boolean isReplication;
   private @Nullable ScramExchange exchange;
 
   /** Read together with the exchange's verifier, because the users can change in between. */
@@ -86,8 +87,11 @@ final class StartupProtocol {
         case "database" -> databaseName = value;
         case "options" -> readCommandLineOptions(value);
         case "replication" -> {
-          if (!value.matches("(?i)false|off|no|0")) {
-            throw SqlException.createUnsupported("the replication protocol");
+          isReplication = !value.matches("(?i)false|off|no|0");
+          if (isReplication
+              && (!value.equals("database") || server.findReplicationSlots().isEmpty())) {
+            throw SqlException.createUnsupported("replication=" + value)
+                .withHint("Logical replication uses replication=database.");
           }
         }
         default -> {
@@ -154,6 +158,12 @@ final class StartupProtocol {
               SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist")
           .withHint("The only database is \"" + SystemFunctions.DATABASE_NAME + "\".");
     }
-    return new Login(userName, role, settings);
+    if (isReplication && !role.includes(Role.REPLICATION)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: user \"%s\" has role %s, and a replication connection requires replication or admin"
+              .formatted(userName, role.getDisplayName()));
+    }
+    return new Login(userName, role, settings, isReplication);
   }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.sequencer;
 
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.log.SlotCursor;
 import java.util.List;
@@ -30,4 +31,14 @@ public sealed interface SlotChange {
    * the slot, that has the earliest such position.
    */
   record ImportArchive(String name, SlotCursor cursor) implements SlotChange {}
+
+  /** Changes only the owner of a slot that still has {@code previousOwnerEpoch}. */
+  record TakeOver(String name, UUID previousOwnerEpoch, UUID ownerEpoch) implements SlotChange {}
+
+  /** Moves the owner's feed forward, unless it is lost. Neither position ever decreases. */
+  record Confirm(String name, UUID ownerEpoch, SlotCursor cursor, LogPosition confirmedPosition)
+      implements SlotChange {}
+
+  /** Gives {@code slot}, if it is unchanged, the cursor {@link SlotCursor#UNKNOWN}. */
+  record MarkPurged(RetentionSlot slot) implements SlotChange {}
 }

@@ -15,8 +15,6 @@ import java.util.function.Predicate;
 
 /** The retention slots of the sequencer's next view. Owned by the sequencer's event loop. */
 final class SlotTable {
-  /** Bounds a view's size. The members bound the number of their own slots. */
-  static final int MAX_CONSUMER_SLOT_COUNT = 256;
 
   private final NavigableMap<String, RetentionSlot> slotsByName = new TreeMap<>();
 
@@ -55,6 +53,15 @@ final class SlotTable {
             && slotsByName.remove(name, slot);
       }
       case SlotChange.ImportArchive archive -> importArchive(archive);
+      case SlotChange.TakeOver(String name, UUID previousOwnerEpoch, UUID ownerEpoch) -> {
+        RetentionSlot slot = slotsByName.get(name);
+        yield slot != null
+            && slot.ownerEpoch().equals(previousOwnerEpoch)
+            && putSlot(slot.withOwnerEpoch(ownerEpoch));
+      }
+      case SlotChange.Confirm confirm -> confirmFeed(confirm, view, idlePosition);
+      case SlotChange.MarkPurged(RetentionSlot slot) ->
+          slot.equals(slotsByName.get(slot.name())) && putSlot(slot.withCursor(SlotCursor.UNKNOWN));
     };
   }
 
@@ -73,13 +80,27 @@ final class SlotTable {
     boolean isAllowed =
         previous == null
             ? slot.isForMember()
-                || countSlots(other -> !other.isForMember()) < MAX_CONSUMER_SLOT_COUNT
+                || countSlots(other -> !other.isForMember()) < RetentionSlot.MAX_CONSUMER_SLOT_COUNT
             : previous.ownerEpoch().equals(RetentionSlot.NO_OWNER)
                 || acquire.previousOwnerEpochs().contains(previous.ownerEpoch());
     if (isAllowed && slot.kind() == RetentionSlot.Kind.ARCHIVE) {
       slotsByName.remove(RetentionSlot.UNKNOWN_ARCHIVE_NAME);
     }
     return isAllowed && putSlot(slot);
+  }
+
+  private boolean confirmFeed(
+      SlotChange.Confirm confirm, Membership view, LogPosition idlePosition) {
+    RetentionSlot slot = slotsByName.get(confirm.name());
+    return slot != null
+        && slot.ownerEpoch().equals(confirm.ownerEpoch())
+        && !slot.isLostFeed(view)
+        && confirm.confirmedPosition().isAfter(slot.confirmedPosition())
+        && slot.confirmedPosition().isBefore(idlePosition)
+        && putSlot(
+            slot.withConfirmedPosition(confirm.confirmedPosition())
+                .withCursor(
+                    confirm.cursor().isAfter(slot.cursor()) ? confirm.cursor() : slot.cursor()));
   }
 
   private boolean importArchive(SlotChange.ImportArchive archive) {

@@ -91,7 +91,7 @@ final class SlotTableTest {
 
   @Test
   void boundsTheNumberOfArchives() {
-    for (int index = 0; index < SlotTable.MAX_CONSUMER_SLOT_COUNT; index++) {
+    for (int index = 0; index < RetentionSlot.MAX_CONSUMER_SLOT_COUNT; index++) {
       assertThat(importArchive(RetentionSlot.getArchiveSlotName(new UUID(9, index)), 1)).isTrue();
     }
     assertThat(acquireSlot(FIRST_EPOCH, 1)).isFalse();
@@ -99,7 +99,9 @@ final class SlotTableTest {
         new RetentionSlot("joiner-9", Kind.JOINER, RetentionSlot.NO_OWNER, createCursor(0, 1));
     assertThat(applyChange(new SlotChange.Acquire(joiner, List.of()))).isTrue();
     table.retainMemberSlots(List.of());
-    assertThat(table.listSlots()).hasSize(SlotTable.MAX_CONSUMER_SLOT_COUNT).doesNotContain(joiner);
+    assertThat(table.listSlots())
+        .hasSize(RetentionSlot.MAX_CONSUMER_SLOT_COUNT)
+        .doesNotContain(joiner);
   }
 
   private boolean acquireSlot(UUID ownerEpoch, long position, UUID... previousEpochs) {

@@ -1,5 +1,7 @@
 package io.turnstile.server;
 
+import io.turnstile.changefeed.slot.ClusterSlots;
+import io.turnstile.changefeed.slot.FeedContext;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Member;
@@ -69,6 +71,7 @@ public final class Node {
   private final ClientActivity clientActivity;
   private final ArchiveMonitor archives;
   private final RemovalGuard removalGuard;
+  private final ClusterSlots replicationSlots;
   private volatile @Nullable PgServer sqlServer;
   private volatile boolean isShuttingDown;
 
@@ -94,6 +97,17 @@ public final class Node {
         new ClientActivity(System::nanoTime, core.getOrigin().getStatistics()::getTransactionCount);
     ClusterVersionQuery.registerHandler(network, core);
     archives = BackupSource.registerHandlers(environment, network, core);
+    replicationSlots =
+        new ClusterSlots(
+            new FeedContext(
+                environment,
+                network,
+                core.getChangeLog(),
+                core.getStore(),
+                core.getMembershipView(),
+                core.getSequencerClient(),
+                core.getOrigin(),
+                () -> core.getLifecycle().getStatus().nodeId()));
     removalGuard =
         new RemovalGuard(
             environment,
@@ -226,7 +240,8 @@ public final class Node {
         new SqlEngine(
             core.getOrigin(),
             budgets.queries(),
-            new TemporaryFiles(environment.getDisk(), configuration.dataDirectory()));
+            new TemporaryFiles(environment.getDisk(), configuration.dataDirectory()),
+            replicationSlots);
     sqlEngine.getIndexBuilds().start();
     var verifyService =
         new VerifyService(environment, network, core, sqlEngine.createIndexChecker());
@@ -253,6 +268,7 @@ public final class Node {
             verifyService,
             writeStatistics,
             archives,
+            replicationSlots.getMonitor(),
             removalGuard,
             security,
             server::getConnectionCount);
@@ -279,7 +295,8 @@ public final class Node {
               resolve(configuration.sqlListenAddress()),
               security.map(PgSecurity.class::cast),
               maxSqlConnectionCount,
-              budgets.messages()),
+              budgets.messages(),
+              Optional.of(replicationSlots)),
           new SessionFactory(
               sqlEngine,
               core.getOrigin(),

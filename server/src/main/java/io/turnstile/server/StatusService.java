@@ -9,6 +9,7 @@ import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
+import io.turnstile.runtime.LagTracker;
 import io.turnstile.runtime.Release;
 import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.verify.VerifyService;

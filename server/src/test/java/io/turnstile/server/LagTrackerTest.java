@@ -3,6 +3,7 @@ package io.turnstile.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.LagTracker;
 import org.junit.jupiter.api.Test;
 
 final class LagTrackerTest {

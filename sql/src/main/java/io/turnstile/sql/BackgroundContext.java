@@ -101,6 +101,9 @@ public final class BackgroundContext implements ExecutionContext {
   }
 
   @Override
+  public void preventRetry() {}
+
+  @Override
   public void sendNotice(String message) {}
 
   @Override

@@ -18,6 +18,14 @@ public interface ExecutionContext extends FunctionContext {
 
   void sendNotice(String message);
 
+  /** Declares that the transaction has effects that a retry must not repeat. */
+  void preventRetry();
+
+  /** Returns whether the user may create, read and drop replication slots. */
+  default boolean canReplicate() {
+    return false;
+  }
+
   /** Records that the transaction has a change that other sessions see only after its commit. */
   default void markDataModified() {}
 

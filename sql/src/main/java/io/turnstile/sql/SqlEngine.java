@@ -15,6 +15,7 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
@@ -32,20 +33,26 @@ public final class SqlEngine {
 
   /** Creates an engine whose statements plan, sort and buffer within {@code memoryBudget}. */
   public SqlEngine(TransactionManager transactionManager, MemoryBudget memoryBudget) {
-    this(transactionManager, memoryBudget, TemporaryFiles.inSystemDirectory());
+    this(
+        transactionManager,
+        memoryBudget,
+        TemporaryFiles.inSystemDirectory(),
+        ReplicationSlots.NONE);
   }
 
   /** Index builds sort in {@code temporaryFiles} what exceeds their share of the budget. */
   public SqlEngine(
       TransactionManager transactionManager,
       MemoryBudget memoryBudget,
-      TemporaryFiles temporaryFiles) {
+      TemporaryFiles temporaryFiles,
+      ReplicationSlots replicationSlots) {
     services =
         new EngineServices(
             transactionManager,
             new CounterAllocator(transactionManager),
             new ClusterTimeZones(transactionManager),
             new MemoryPool(memoryBudget),
+            replicationSlots,
             this::runNested);
     indexBuilds = new IndexBuildService(services, temporaryFiles);
   }
@@ -60,6 +67,10 @@ public final class SqlEngine {
 
   public IndexChecker createIndexChecker() {
     return new IndexChecker(services);
+  }
+
+  public ReplicationSlots getReplicationSlots() {
+    return services.replicationSlots();
   }
 
   public MemoryPool getMemoryPool() {

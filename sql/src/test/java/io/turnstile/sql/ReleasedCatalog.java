@@ -17,6 +17,7 @@ import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.planner.TablePlanner;
+import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.util.List;
@@ -64,6 +65,7 @@ final class ReleasedCatalog {
             new CounterAllocator(database.getTransactionManager()),
             database.getEngine().getTimeZones(),
             database.getMemoryPool(),
+            ReplicationSlots.NONE,
             (_, _, _, _) -> false);
     var codec = new RowCodec(table);
     transaction.deleteRange(index.getKeyRange());

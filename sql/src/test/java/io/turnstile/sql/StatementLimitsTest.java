@@ -192,7 +192,7 @@ class StatementLimitsTest {
   void limitsTheWritesOfAStatementExceptCopyAndSchemaChanges() {
     var services =
         new EngineServices(
-            database.getTransactionManager(), null, null, database.getMemoryPool(), null);
+            database.getTransactionManager(), null, null, database.getMemoryPool(), null, null);
     byte[] value = new byte[1 << 20];
     Consumer<Frame> writeNineGibibytes =
         frame ->

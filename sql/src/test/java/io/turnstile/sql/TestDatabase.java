@@ -120,6 +120,9 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
   }
 
   @Override
+  public void preventRetry() {}
+
+  @Override
   public void sendNotice(String message) {}
 
   @Override

@@ -1,6 +1,7 @@
 package io.turnstile.transaction;
 
 import io.turnstile.log.LogPosition;
+import io.turnstile.storage.ReadView;
 import java.time.Duration;
 
 /** How recent a transaction's first snapshot must be. */
@@ -17,4 +18,10 @@ public sealed interface Freshness {
 
   /** At or after a read index obtained at most {@code maxStaleness} ago. */
   record Bounded(Duration maxStaleness) implements Freshness {}
+
+  /**
+   * Exactly {@code view}, for a transaction that neither writes nor locks. The manager takes
+   * ownership of the view, also if it fails.
+   */
+  record Fixed(ReadView view) implements Freshness {}
 }

@@ -214,6 +214,9 @@ public final class Origin implements TransactionManager {
   public CompletableFuture<Transaction> begin(Freshness freshness, ClientHistory history) {
     Optional<String> reason = getNotServingReason();
     if (reason.isPresent()) {
+      if (freshness instanceof Freshness.Fixed fixed) {
+        fixed.view().close();
+      }
       return CompletableFuture.failedFuture(
           new TransactionException(Reason.NOT_SERVING, reason.get()));
     }
@@ -254,6 +257,8 @@ public final class Origin implements TransactionManager {
     SnapshotSource snapshots = current.snapshots();
     CompletableFuture<Snapshot> view =
         switch (freshness) {
+          case Freshness.Fixed fixed ->
+              CompletableFuture.completedFuture(snapshots.createSnapshot(fixed.view()));
           case Freshness.Strict _ -> requestReadIndex().thenCompose(snapshots::acquireSnapshot);
           case Freshness.Validated validated ->
               snapshots.acquireSnapshot(validated.minimumPosition().value());

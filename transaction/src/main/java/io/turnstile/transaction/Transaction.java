@@ -27,6 +27,9 @@ public interface Transaction
 
   LogKey getLogKey();
 
+  /** Returns the position of the last record that the present snapshot has applied. */
+  long getSnapshotPosition();
+
   /**
    * Like {@link #get}, for a read that only guards the writes that follow it. A rollback to an
    * earlier savepoint discards this read together with those writes.

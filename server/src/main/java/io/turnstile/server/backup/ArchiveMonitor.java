@@ -4,7 +4,7 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.log.SlotCursor;
 import io.turnstile.runtime.Clock;
-import io.turnstile.server.LagTracker;
+import io.turnstile.runtime.LagTracker;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
 import io.turnstile.server.retention.RetentionService;
 import java.time.Duration;

@@ -115,7 +115,9 @@ public final class BackupSource {
             .map(
                 slot ->
                     new BackupProtocol.SlotDescription(
-                        slot, slot.cursor().isInDoubt(view), archives.findSilenceMillis(slot)))
+                        slot,
+                        slot.cursor().isInDoubt(view) || slot.isLostFeed(view),
+                        archives.findSilenceMillis(slot)))
             .toList());
   }
 

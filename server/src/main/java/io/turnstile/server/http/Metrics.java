@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.turnstile.changefeed.slot.SlotMonitor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member.Liveness;
 import io.turnstile.log.Terms;
@@ -27,8 +28,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
 
 /** Renders one scrape of {@code /metrics}. */
@@ -47,6 +50,7 @@ final class Metrics {
       NodeCore core,
       Histogram commitLatencyMicros,
       long archiveLagMillis,
+      List<SlotMonitor.SlotLag> slots,
       Optional<NodeSecrets> secrets,
       int sqlConnectionCount) {
     var metrics = new Metrics();
@@ -67,6 +71,7 @@ final class Metrics {
         "storage_pending_compaction_bytes",
         "Estimated input of the compactions that are due.",
         core.getStore().getPendingCompactionBytes());
+    metrics.addSlotMetrics(slots);
     secrets.ifPresent(metrics::addSecurityMetrics);
     var output = new ByteArrayOutputStream();
     try {
@@ -76,6 +81,40 @@ final class Metrics {
     }
     return new Response(
         HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+  }
+
+  private void addSlotMetrics(List<SlotMonitor.SlotLag> slots) {
+    addSlotGauge(
+        "replication_slot_lag_seconds",
+        "Age of the oldest commit that the slot's consumer has not confirmed.",
+        slots,
+        slot -> slot.lagMillis() / 1e3);
+    addSlotGauge(
+        "replication_slot_retained_bytes",
+        "This node's log that the slot keeps.",
+        slots,
+        slot -> (double) slot.retainedBytes());
+    addSlotGauge(
+        "replication_slot_lost",
+        "1 if the slot can never continue.",
+        slots,
+        slot -> slot.lost() ? 1 : 0);
+  }
+
+  private void addSlotGauge(
+      String name,
+      String help,
+      List<SlotMonitor.SlotLag> slots,
+      ToDoubleFunction<SlotMonitor.SlotLag> getter) {
+    var gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    for (SlotMonitor.SlotLag slot : slots) {
+      gauge.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(Labels.of("slot", slot.name()))
+              .value(getter.applyAsDouble(slot))
+              .build());
+    }
+    snapshots.metricSnapshot(gauge.build());
   }
 
   private void addNodeMetrics(NodeStatus status) {

@@ -1,6 +1,7 @@
 package io.turnstile.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.turnstile.changefeed.slot.SlotMonitor;
 import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
@@ -40,6 +41,7 @@ public record NodeRoutes(
     VerifyService verifyService,
     WriteStatistics writeStatistics,
     ArchiveMonitor archives,
+    SlotMonitor replicationSlots,
     RemovalGuard removalGuard,
     Optional<NodeSecrets> secrets,
     IntSupplier sqlConnectionCount) {
@@ -106,6 +108,10 @@ public record NodeRoutes(
     routes.put(
         "/archives",
         Route.createImmediate(Access.USER, () -> Response.createJson(archives.getRetainedLog())));
+    routes.put(
+        "/replication-slots",
+        Route.createImmediate(
+            Access.USER, () -> Response.createJson(replicationSlots.measureLags())));
     routes.put("/metrics", Route.createImmediate(Access.USER, this::renderMetrics));
     routes.put("/prometheus-targets", Route.createImmediate(Access.USER, this::listScrapeTargets));
     routes.put("/", createResourceRoute("dashboard.html", "text/html"));
@@ -174,6 +180,7 @@ public record NodeRoutes(
         core,
         writeStatistics.getTotalLatencyMicros(),
         archives.getLagMillis(),
+        replicationSlots.measureLags(),
         secrets,
         sqlConnectionCount.getAsInt());
   }

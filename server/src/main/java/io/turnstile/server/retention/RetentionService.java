@@ -71,7 +71,7 @@ public final class RetentionService {
           kind,
           switch (kind) {
             case ARCHIVE -> changeLog.createArchivePin(LogPosition.MAX);
-            case JOINER -> changeLog.createRevocablePin(LogPosition.MAX);
+            case JOINER, FEED -> changeLog.createRevocablePin(LogPosition.MAX);
             case VOTER -> changeLog.createVoterPin(LogPosition.MAX);
           });
     }
@@ -161,6 +161,7 @@ public final class RetentionService {
             .filter(
                 slot ->
                     !commitsByDrop.containsKey(new SlotChange.Drop(slot.name(), slot.ownerEpoch())))
+            .filter(slot -> membershipView.getMembership().filter(slot::isLostFeed).isEmpty())
             .toList();
     pinsByKind.forEach(
         (kind, pin) ->

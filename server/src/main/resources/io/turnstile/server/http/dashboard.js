@@ -121,6 +121,14 @@ const JOIN_COLUMNS = [
   ["Note", "", createJoinNote],
 ];
 
+const SLOT_COLUMNS = [
+  ["Slot", "", ({ name }) => name],
+  ["Confirmed", "number", ({ confirmedPosition }) => formatCount(confirmedPosition)],
+  ["Lag", "number", ({ lagMillis }) => formatMillis(lagMillis)],
+  ["Retained log", "number", ({ retainedBytes }) => formatSize(retainedBytes)],
+  ["Note", "", ({ lost }) => (lost ? createElement("span", "mismatch", "lost: drop it and copy again") : "")],
+];
+
 function renderTable(sectionId, columns, rows) {
   const createCell = (row, [heading, className, format]) => {
     const content = format(row);
@@ -163,7 +171,7 @@ function assessHealth(problems, nodes, ownStatus) {
   return [joining.length > 0 ? "joining" : "healthy", [...joining, ...departing, "Writes commit."]];
 }
 
-function renderCluster({ clusterId, problems, nodes: members }, ownStatus) {
+function renderCluster({ clusterId, problems, nodes: members }, ownStatus, slots) {
   // A node that is still registering is in no view, so only its own page can show it.
   const isMember = members.some(({ member, status }) => status && member.nodeId === ownStatus.nodeId);
   const ownNode = { member: { nodeId: "this node", sqlAddress: "", zone: "", joining: true }, status: ownStatus };
@@ -188,6 +196,8 @@ function renderCluster({ clusterId, problems, nodes: members }, ownStatus) {
   );
   document.getElementById("joins").hidden = joins.length === 0;
   renderTable("joins", JOIN_COLUMNS, joins);
+  document.getElementById("slots").hidden = slots.length === 0;
+  renderTable("slots", SLOT_COLUMNS, slots);
   renderTable("nodes", NODE_COLUMNS, nodes);
   lastHealth = assessHealth(problems, nodes, ownStatus);
 }
@@ -215,7 +225,7 @@ async function fetchJson(path) {
 async function pollCluster() {
   const startTime = Date.now();
   try {
-    renderCluster(...(await Promise.all([fetchJson("cluster"), fetchJson("status")])));
+    renderCluster(...(await Promise.all([fetchJson("cluster"), fetchJson("status"), fetchJson("replication-slots")])));
     lastUpdateTime = startTime;
     lastFailure = null;
   } catch (failure) {

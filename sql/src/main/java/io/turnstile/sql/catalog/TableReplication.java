@@ -65,11 +65,6 @@ public record TableReplication(
     return publications.stream().anyMatch(publication -> publication.id() == publicationId);
   }
 
-  public boolean publishes(Publication.Operation operation) {
-    return publications.stream()
-        .anyMatch(publication -> publication.operations().contains(operation));
-  }
-
   public TableReplication withIdentity(Identity newIdentity, String indexName) {
     return new TableReplication(newIdentity, indexName, publications);
   }

@@ -9,6 +9,7 @@ import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.SchemaStatement.Rename;
@@ -106,6 +107,11 @@ final class Renaming {
       ConstraintChanges.requireFreeName(table, newName);
     }
     catalog.putEntry(new CatalogEntry.IndexName(newName, table.name()));
+    if (table.replication().identityIndexName().equals(index.name())) {
+      catalog.putEntry(
+          table.withReplication(
+              table.replication().withIdentity(TableReplication.Identity.INDEX, newName)));
+    }
     editor.modifyTable(
         table.name(),
         builder -> {

@@ -48,6 +48,8 @@ public final class SchemaChanges {
       case CommentOnObject comment -> new CommentChanges(editor).commentOnObject(comment);
       case CommentOnPart comment -> new CommentChanges(editor).commentOnPart(comment);
       case Drop drop -> dropObjects(drop, editor);
+      case SchemaStatement.PublicationStatement change ->
+          new PublicationChanges(editor).executeStatement(change);
       case SchemaStatement.RefreshTimeZoneRules _ -> TimeZoneRefresh.refreshRules(editor);
     }
     return getCommandTag(statement);
@@ -69,6 +71,9 @@ public final class SchemaChanges {
       case ChangeOwner change -> "ALTER " + change.objectType();
       case CommentOnObject _, CommentOnPart _ -> "COMMENT";
       case Drop drop -> "DROP " + drop.objectType();
+      case SchemaStatement.CreatePublication _ -> "CREATE PUBLICATION";
+      case SchemaStatement.DropPublications _ -> "DROP PUBLICATION";
+      case SchemaStatement.PublicationStatement _ -> "ALTER PUBLICATION";
       case SchemaStatement.RefreshTimeZoneRules _ -> "ALTER SYSTEM";
     };
   }

@@ -59,7 +59,9 @@ final class TableChanges {
       return;
     }
 
-    TableDefinition emptyTable = TableDefinition.createEmpty(name, editor.allocateId());
+    TableDefinition emptyTable =
+        TableDefinition.createEmpty(name, editor.allocateId())
+            .withReplication(new PublicationChanges(editor).createInitialReplication());
     List<TableAction> actions = new ArrayList<>();
     List<ColumnDefinition> definitions = new ArrayList<>();
     for (TableAction element : create.elements()) {
@@ -195,7 +197,7 @@ final class TableChanges {
   private static int getPhase(TableAction action) {
     return switch (action) {
       case AddCheck _, AddForeignKey _, SchemaStatement.AddUnvalidated _ -> 1;
-      case SchemaStatement.ValidateConstraint _ -> 2;
+      case SchemaStatement.ValidateConstraint _, SchemaStatement.SetReplicaIdentity _ -> 2;
       default -> 0;
     };
   }
@@ -219,6 +221,8 @@ final class TableChanges {
       case SchemaStatement.ValidateConstraint validate ->
           constraints.validateConstraint(tableName, validate.name());
       case DropConstraint drop -> constraints.dropConstraint(table, drop);
+      case SchemaStatement.SetReplicaIdentity set ->
+          new PublicationChanges(editor).setReplicaIdentity(table, set);
       case AddColumn _, CopyColumns _, SetType _ ->
           throw new IllegalArgumentException("action=" + action + " cannot be applied on its own");
     }
@@ -244,6 +248,7 @@ final class TableChanges {
       // New relation IDs make every concurrent user of the table conflict on its definition.
       table.indexes().forEach(catalog::deleteIndexEntries);
       editor.assignNewRelationIds(table);
+      new PublicationChanges(editor).logTruncation(table, truncate);
       if (truncate.shouldRestartIdentity()) {
         table
             .columns()

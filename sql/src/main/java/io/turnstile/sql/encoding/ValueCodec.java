@@ -56,7 +56,8 @@ public final class ValueCodec {
 
   public static Object readValue(BinaryReader input, SqlType type) {
     return switch (type.getKind()) {
-      case INT2, INT4, INT8, OID, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> readSigned(input);
+      case INT2, INT4, INT8, OID, PG_LSN, XID8, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          readSigned(input);
       case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, JSON, JSONB ->
           new String(input.readBytes(), StandardCharsets.UTF_8);
       case UUID -> new UUID(input.readLong(), input.readLong());
@@ -76,7 +77,8 @@ public final class ValueCodec {
 
   static void skipValue(BinaryReader input, SqlType type) {
     switch (type.getKind()) {
-      case INT2, INT4, INT8, OID, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> input.readVarLong();
+      case INT2, INT4, INT8, OID, PG_LSN, XID8, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          input.readVarLong();
       case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, JSON, JSONB, BYTEA ->
           input.skipBytes(input.readLength());
       case UUID -> input.skipBytes(2 * Long.BYTES);

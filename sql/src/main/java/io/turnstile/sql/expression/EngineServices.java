@@ -2,6 +2,7 @@ package io.turnstile.sql.expression;
 
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
+import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.TransactionManager;
 import java.util.List;
@@ -13,6 +14,7 @@ public record EngineServices(
     CounterAllocator counters,
     ClusterTimeZones timeZones,
     MemoryPool memoryPool,
+    ReplicationSlots replicationSlots,
     NestedStatementRunner nestedStatements) {
   /** Runs the statements that enforce foreign keys. */
   public interface NestedStatementRunner {

@@ -6,9 +6,11 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.sql.type.UnsignedValues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +57,13 @@ public final class Functions {
     QuotingFunctions.register(REGISTRY);
     SessionFunctions.register(REGISTRY);
     SystemFunctions.register(REGISTRY);
+    REGISTRY.add("-", SqlType.PG_LSN, SqlType.PG_LSN, SqlType.NUMERIC, Functions::subtractLsns);
+    REGISTRY.add(
+        "pg_wal_lsn_diff",
+        SqlType.PG_LSN,
+        SqlType.PG_LSN,
+        SqlType.NUMERIC,
+        Functions::subtractLsns);
     REGISTRY.addAlias("ceiling", "ceil");
     REGISTRY.addAlias("power", "^");
     REGISTRY.addAlias("pow", "^");
@@ -84,6 +93,10 @@ public final class Functions {
   }
 
   private Functions() {}
+
+  private static BigDecimal subtractLsns(Long minuend, Long subtrahend) {
+    return UnsignedValues.toNumeric(minuend).subtract(UnsignedValues.toNumeric(subtrahend));
+  }
 
   /** Returns the fixed overloads of {@code name}, and those for the enums and arrays in a call. */
   private static List<ScalarFunction> listOverloads(String name, List<SqlType> argumentTypes) {

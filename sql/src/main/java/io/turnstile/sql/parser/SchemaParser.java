@@ -32,6 +32,13 @@ final class SchemaParser {
   }
 
   SchemaStatement parseSchemaStatement() {
+    if (tokens.accept("create", "publication")) {
+      return new PublicationParser(tokens).parseCreate();
+    } else if (tokens.accept("alter", "publication")) {
+      return new PublicationParser(tokens).parseAlter();
+    } else if (tokens.accept("drop", "publication")) {
+      return new PublicationParser(tokens).parseDrop();
+    }
     return switch (tokens.next().text()) {
       case "create" -> parseCreate();
       case "alter" ->

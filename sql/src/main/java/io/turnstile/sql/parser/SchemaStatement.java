@@ -1,5 +1,7 @@
 package io.turnstile.sql.parser;
 
+import io.turnstile.sql.catalog.Publication;
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.parser.ExpressionSyntax.TypeName;
 import java.util.List;
 import java.util.Locale;
@@ -82,6 +84,36 @@ public sealed interface SchemaStatement extends Statement {
 
   record Truncate(List<String> tableNames, boolean shouldRestartIdentity, boolean isCascade)
       implements SchemaStatement {}
+
+  /** A statement on publications. */
+  sealed interface PublicationStatement extends SchemaStatement {}
+
+  record CreatePublication(
+      String name,
+      boolean hasAllTables,
+      List<String> tableNames,
+      List<Publication.Operation> operations)
+      implements PublicationStatement {}
+
+  /** {@code ALTER PUBLICATION ... ADD}, {@code SET} or {@code DROP TABLE}. */
+  record AlterPublicationTables(String name, TableListChange change, List<String> tableNames)
+      implements PublicationStatement {}
+
+  record AlterPublicationOperations(String name, List<Publication.Operation> operations)
+      implements PublicationStatement {}
+
+  record RenamePublication(String name, String newName) implements PublicationStatement {}
+
+  record ChangePublicationOwner(String name) implements PublicationStatement {}
+
+  record DropPublications(List<String> names, boolean isIfExists) implements PublicationStatement {}
+
+  /** How a statement changes the tables of a publication. */
+  enum TableListChange {
+    ADD,
+    SET,
+    DROP
+  }
 
   /** The keyword that names an object's type. */
   enum ObjectType {
@@ -184,6 +216,10 @@ public sealed interface SchemaStatement extends Statement {
   record AddIdentity(String columnName, Identity identity) implements TableAction {}
 
   record DropIdentity(String columnName, boolean isIfExists) implements TableAction {}
+
+  /** {@code indexName} is empty except for {@code USING INDEX}. */
+  record SetReplicaIdentity(TableReplication.Identity identity, String indexName)
+      implements TableAction {}
 
   record RenameColumn(String name, String newName) implements TableAction {}
 

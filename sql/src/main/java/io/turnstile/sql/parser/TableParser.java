@@ -2,6 +2,7 @@ package io.turnstile.sql.parser;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
 import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
@@ -335,6 +336,18 @@ final class TableParser {
         isConstraint ? new RenameConstraint(name, newName) : new RenameColumn(name, newName));
   }
 
+  private TableAction parseReplicaIdentity() {
+    if (tokens.accept("using", "index")) {
+      return new SchemaStatement.SetReplicaIdentity(
+          TableReplication.Identity.INDEX, tokens.parseIdentifier());
+    }
+    if (!tokens.isAtAny("default", "full", "nothing")) {
+      throw tokens.createSyntaxError();
+    }
+    return new SchemaStatement.SetReplicaIdentity(
+        TableReplication.Identity.valueOf(tokens.next().text().toUpperCase(Locale.ROOT)), "");
+  }
+
   private TableAction parseAlterAction() {
     if (tokens.accept("add")) {
       tokens.accept("column");
@@ -348,6 +361,8 @@ final class TableParser {
       return new DropColumn(tokens.parseIdentifier(), isIfExists, tokens.parseCascade());
     } else if (tokens.accept("validate", "constraint")) {
       return new SchemaStatement.ValidateConstraint(tokens.parseIdentifier());
+    } else if (tokens.accept("replica", "identity")) {
+      return parseReplicaIdentity();
     } else if (!tokens.accept("alter")) {
       throw tokens.createUnsupportedKeyword("ALTER TABLE");
     }

@@ -29,7 +29,7 @@ public final class TypeNameParser {
           """
           timetz jsonpath xml money inet cidr macaddr macaddr8 bit varbit point line lseg box path
           polygon circle tsvector tsquery record int4range int8range numrange tsrange tstzrange
-          daterange pg_lsn xid cid tid aclitem refcursor regoper regoperator regconfig
+          daterange xid cid tid aclitem refcursor regoper regoperator regconfig
           regdictionary regcollation national nchar
           """
               .split("\\s+"));

@@ -11,6 +11,10 @@ import io.turnstile.sql.function.Functions;
 import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.function.SetFunctions;
 import io.turnstile.sql.parser.ExpressionSyntax.FunctionCall;
+import io.turnstile.sql.systemcatalog.CatalogCall;
+import io.turnstile.sql.systemcatalog.CatalogFunction;
+import io.turnstile.sql.systemcatalog.CatalogFunctions;
+import io.turnstile.sql.systemcatalog.ReplicationFunctions;
 import io.turnstile.sql.type.Interval;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -34,6 +38,7 @@ final class SetFunctionBinder {
   static boolean isSetFunction(String name) {
     return name.equals("generate_series")
         || name.equals("unnest")
+        || ReplicationFunctions.isSetFunction(name)
         || SetFunctions.isSetFunction(name);
   }
 
@@ -77,6 +82,17 @@ final class SetFunctionBinder {
         binder.withoutSetFunctions("a function's arguments").bindAll(call.arguments());
     if (call.name().equals("generate_series")) {
       return List.of(bindSeries(arguments));
+    }
+    if (ReplicationFunctions.isSetFunction(call.name())) {
+      CatalogFunction function =
+          CatalogFunctions.resolve(call.name(), Coercions.getTypes(arguments));
+      return List.of(
+          new FunctionScan.ListScan(
+              new CatalogCall(
+                  function,
+                  coercions.coerceArguments(arguments, function.parameterTypes()),
+                  state.getSystemCatalogSlot()),
+              function.resultType()));
     }
     if (!call.name().equals("unnest")) {
       ScalarFunction function = SetFunctions.resolve(call.name(), Coercions.getTypes(arguments));

@@ -59,6 +59,9 @@ sealed interface Command {
 
   record ResetAll() implements Command {}
 
+  /** {@code SET TRANSACTION SNAPSHOT}. */
+  record ImportSnapshot(String name) implements Command {}
+
   record Show(String name) implements Command {}
 
   record ShowAll() implements Command {}

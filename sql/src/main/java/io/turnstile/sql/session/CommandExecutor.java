@@ -164,6 +164,13 @@ final class CommandExecutor {
               });
       case Command.ChangeSettings change ->
           runCommand(change.tag(), () -> changeSettings(change, isInImplicitBlock));
+      case Command.ImportSnapshot(String name) ->
+          runCommand(
+              "SET",
+              () ->
+                  block.useSnapshot(
+                      "SET TRANSACTION SNAPSHOT",
+                      () -> engine.getReplicationSlots().importSnapshot(name, context)));
       case Command.ResetAll _ -> runCommand("RESET", settings::resetAll);
       case Command.Show(String name) ->
           new FixedResult(

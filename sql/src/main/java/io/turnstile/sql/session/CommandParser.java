@@ -214,7 +214,9 @@ final class CommandParser {
         !stream.isAt("session", "authorization")
             && !stream.accept("session")
             && stream.accept("local");
-    stream.refuse("SET", "transaction snapshot");
+    if (stream.accept("transaction", "snapshot")) {
+      return new Command.ImportSnapshot(stream.parseString());
+    }
     if (stream.accept("time", "zone", "interval")) {
       return new Command.ChangeSettings(
           "SET",

@@ -3,13 +3,15 @@ package io.turnstile.sql.session;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** What a user may do. Each role includes the later ones. */
+/** What a user may do. An administrator has every role, and every role can read. */
 public enum Role {
   /** Also changes the schema. */
   ADMIN("admin"),
   /** Also writes and locks rows, and advances sequences. */
   READ_WRITE("read-write"),
-  READ_ONLY("read-only");
+  READ_ONLY("read-only"),
+  /** Also uses replication slots, which read every published change and keep log. */
+  REPLICATION("replication");
 
   private final String displayName;
 
@@ -26,6 +28,6 @@ public enum Role {
   }
 
   public boolean includes(Role other) {
-    return compareTo(other) <= 0;
+    return this == other || this == ADMIN || other == READ_ONLY;
   }
 }

@@ -1,8 +1,10 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.log.RetentionSlot;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.SystemFunctions;
+import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
@@ -58,6 +60,13 @@ final class SettingDefinitions {
     add("session_authorization", "", true, value -> value);
     add("role", "none", false, value -> value);
     addConstant("max_index_keys", "32", false);
+    addConstant("wal_level", "logical", false);
+    addConstant(
+        "max_replication_slots", Integer.toString(RetentionSlot.MAX_CONSUMER_SLOT_COUNT), false);
+    addConstant("max_wal_senders", Integer.toString(RetentionSlot.MAX_CONSUMER_SLOT_COUNT), false);
+    addConstant("wal_sender_timeout", ReplicationSlots.CONSUMER_TIMEOUT.toMinutes() + "min", false);
+    // pg_recvlogical derives the permissions of its output from it.
+    addConstant("data_directory_mode", "0700", false);
     addConstant("lc_collate", "C.UTF-8", false);
     addConstant("lc_ctype", "C.UTF-8", false);
     addConstant("max_identifier_length", "63", false);

@@ -22,13 +22,19 @@ public record CatalogCall(CatalogFunction function, List<Expression> operands, i
   @Override
   public @Nullable Object evaluate(Frame frame) {
     @Nullable Object[] values = frame.evaluateAll(operands);
-    if (values[0] == null || (function.isStrict() && Arrays.asList(values).contains(null))) {
+    if ((values.length > 0 && values[0] == null)
+        || (function.isStrict() && Arrays.asList(values).contains(null))) {
       return null;
     }
     return function
         .body()
         .apply(SystemCatalog.getInstance(frame, catalogSlot), new CatalogFunction.Arguments(values))
         .orElse(null);
+  }
+
+  @Override
+  public boolean isVolatile() {
+    return ReplicationFunctions.hasEffect(function.name()) || Expression.super.isVolatile();
   }
 
   @Override

@@ -44,6 +44,7 @@ public final class CatalogFunctions {
     addDefinitionFunctions();
     addDescriptionFunctions();
     addAbsentObjectFunctions();
+    ReplicationFunctions.addFunctions();
     add(
         "pg_blocking_pids",
         List.of(INT4),
@@ -254,7 +255,7 @@ public final class CatalogFunctions {
     add("pg_get_ruledef", List.of(OID, BOOL), TEXT, absent);
     add("shobj_description", List.of(OID, NAME), TEXT, absent);
     add("pg_function_is_visible", List.of(OID), BOOL, absent);
-    add("pg_relation_is_publishable", List.of(REGCLASS), BOOL, (_, _) -> Optional.of(false));
+
     add("pg_is_other_temp_schema", List.of(OID), BOOL, (_, _) -> Optional.of(false));
     // The store does not know the size of one relation.
     List.of("pg_table_size", "pg_relation_size", "pg_indexes_size", "pg_total_relation_size")
@@ -330,7 +331,7 @@ public final class CatalogFunctions {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  private static void add(
+  static void add(
       String name, List<SqlType> parameterTypes, SqlType resultType, CatalogFunction.Body body) {
     OVERLOADS
         .computeIfAbsent(name, _ -> new ArrayList<>())

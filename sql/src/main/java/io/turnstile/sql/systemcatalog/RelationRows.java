@@ -44,6 +44,7 @@ final class RelationRows {
         // PostgreSQL enforces foreign keys with triggers, and clients look for them only if there
         // are any.
         row.set("relchecks", table.checks().size())
+            .set("relreplident", String.valueOf(table.replication().identity().getCode()))
             .set(
                 "relhasindex",
                 !table.pendingIndexes().isEmpty()
@@ -150,6 +151,7 @@ final class RelationRows {
             .set("indisvalid", index.isPublished())
             .set("indisready", true)
             .set("indislive", true)
+            .set("indisreplident", table.replication().identityIndexName().equals(index.name()))
             .set("indkey", RelationEntry.getAttributeNumbers(table, index.listAllColumnIndexes()))
             .set(
                 "indcollation",

@@ -65,8 +65,12 @@ final class ServerRows {
                   name.equals(catalog.getContext().getUserName())
                       ? "on".equals(catalog.getContext().getSetting("is_superuser"))
                       : oid == OWNER_OID);
+              row.set(
+                  "rolreplication",
+                  name.equals(catalog.getContext().getUserName())
+                      && catalog.getContext().canReplicate());
               row.set("rolinherit", true).set("rolcanlogin", oid != SCHEMA_OWNER_OID);
-              List.of("rolcreaterole", "rolcreatedb", "rolreplication", "rolbypassrls")
+              List.of("rolcreaterole", "rolcreatedb", "rolbypassrls")
                   .forEach(column -> row.set(column, false));
             });
   }

@@ -37,6 +37,10 @@ public record SystemTableScan(SystemRelation.Table table, int[] slots, int catal
       case "pg_settings" -> ServerRows.addSettings(catalog, rows);
       case "pg_stat_activity" -> ActivityRows.addSessions(catalog, rows);
       case "pg_locks" -> ActivityRows.addLocks(catalog, rows);
+      case "pg_publication" -> ReplicationRows.addPublications(catalog, rows);
+      case "pg_publication_rel" -> ReplicationRows.addPublicationTables(catalog, rows);
+      case "pg_replication_slots" -> ReplicationRows.addSlots(catalog, rows);
+      case "pg_stat_replication" -> ReplicationRows.addSenders(catalog, rows);
       case "pg_am" -> ServerRows.addAccessMethods(rows);
       case "pg_collation" -> ServerRows.addCollations(rows);
       case "pg_tablespace" -> ServerRows.addTablespace(rows);

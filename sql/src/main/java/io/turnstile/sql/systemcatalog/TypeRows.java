@@ -18,7 +18,7 @@ final class TypeRows {
   private static final List<SqlType> PATTERN_CLASS_TYPES =
       List.of(SqlType.TEXT, SqlType.VARCHAR, SqlType.CHAR);
   private static final Pattern UNDERSCORED_INPUT =
-      Pattern.compile("numeric|uuid|date|time.*|interval|jsonb?|void");
+      Pattern.compile("numeric|uuid|date|time.*|interval|jsonb?|void|pg_lsn");
 
   /** The only functions that the catalogs name. */
   static final List<String> INPUT_FUNCTIONS =

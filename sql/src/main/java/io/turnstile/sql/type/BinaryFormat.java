@@ -32,6 +32,7 @@ public final class BinaryFormat {
               .putInt(Math.clamp((Long) value, Integer.MIN_VALUE, Integer.MAX_VALUE))
               .array();
       case OID -> ByteBuffer.allocate(4).putInt(((Long) value).intValue()).array();
+      case PG_LSN, XID8 -> encode(SqlType.INT8, UnsignedValues.toBits((Long) value));
       case OBJECT_REFERENCE -> encode(SqlType.OID, ((ObjectReference) value).oid());
       case FLOAT4 -> ByteBuffer.allocate(4).putFloat(((Double) value).floatValue()).array();
       case INT8, TIME, TIMESTAMP, TIMESTAMPTZ ->
@@ -85,6 +86,7 @@ public final class BinaryFormat {
       case CHAR_CODE ->
           type.parseText(Character.toString(input.get() & 0xFF).replace("\0", ""), SqlTimeZone.UTC);
       case OID -> Integer.toUnsignedLong(input.getInt());
+      case PG_LSN, XID8 -> UnsignedValues.fromBits(input.getLong());
       case FLOAT4 -> (double) input.getFloat();
       case TIME -> {
         long time = input.getLong();

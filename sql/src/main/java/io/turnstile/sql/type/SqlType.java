@@ -64,6 +64,10 @@ public final class SqlType {
     JSONB,
     /** {@link Long}, an unsigned 32-bit number. */
     OID,
+    /** {@link Long}; see {@link UnsignedValues}. */
+    PG_LSN,
+    /** {@link Long}; see {@link UnsignedValues}. */
+    XID8,
     /** The empty {@link String}. */
     VOID,
     /** {@link String}: a literal or parameter whose type is not yet inferred. */
@@ -149,6 +153,8 @@ public final class SqlType {
   public static final SqlType JSON = define(Kind.JSON, 114, 199, "json", "json", -1);
   public static final SqlType JSONB = define(Kind.JSONB, 3802, 3807, "jsonb", "jsonb", -1);
   public static final SqlType OID = define(Kind.OID, 26, 1028, "oid", "oid", 4);
+  public static final SqlType PG_LSN = define(Kind.PG_LSN, 3220, 3221, "pg_lsn", "pg_lsn", 8);
+  public static final SqlType XID8 = define(Kind.XID8, 5069, 271, "xid8", "xid8", 8);
   public static final SqlType REGCLASS = defineReference(2205, 2210, "regclass");
   public static final SqlType REGTYPE = defineReference(2206, 2211, "regtype");
   public static final SqlType REGPROC = defineReference(24, 1008, "regproc");
@@ -394,7 +400,7 @@ public final class SqlType {
       case ENUM, ENUM_LABEL -> Category.ENUM;
       case VOID, RECORD -> Category.PSEUDO;
       case CHAR_CODE -> Category.INTERNAL;
-      case BYTEA, UUID, JSON, JSONB -> Category.OTHER;
+      case BYTEA, UUID, JSON, JSONB, PG_LSN, XID8 -> Category.OTHER;
       case UNKNOWN -> Category.UNKNOWN;
     };
   }

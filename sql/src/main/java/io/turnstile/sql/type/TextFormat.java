@@ -35,6 +35,8 @@ final class TextFormat {
       case JSON -> JsonText.validate(text);
       case JSONB -> Json.format(Json.parse(text));
       case OID -> Numbers.parseOid(text);
+      case PG_LSN -> UnsignedValues.fromBits(UnsignedValues.parseLsn(text));
+      case XID8 -> UnsignedValues.fromBits(UnsignedValues.parseTransactionId(text));
       case VOID -> "";
       case ENUM -> type.getEnumType().parseLabel(text);
       case OBJECT_REFERENCE, RECORD ->
@@ -51,6 +53,8 @@ final class TextFormat {
       case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, UNKNOWN, VOID, ENUM_LABEL, JSON, JSONB ->
           (String) value;
       case INT2, INT4, INT8, OID, UUID -> value.toString();
+      case PG_LSN -> UnsignedValues.formatLsn(UnsignedValues.toBits((Long) value));
+      case XID8 -> Long.toUnsignedString(UnsignedValues.toBits((Long) value));
       case BOOL -> (Boolean) value ? "t" : "f";
       case FLOAT4, FLOAT8 -> Numbers.formatFloat(type, (Double) value);
       case NUMERIC -> ((BigDecimal) value).toPlainString();

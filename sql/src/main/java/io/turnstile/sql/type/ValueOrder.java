@@ -14,7 +14,7 @@ final class ValueOrder {
     CancellationChecks.checkIfLarge(left);
     CancellationChecks.checkIfLarge(right);
     return switch (type.getKind()) {
-      case INT2, INT4, INT8, OID, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+      case INT2, INT4, INT8, OID, ENUM, PG_LSN, XID8, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           Long.compare((Long) left, (Long) right);
       case BOOL -> Boolean.compare((Boolean) left, (Boolean) right);
       // Adding 0.0 turns -0.0 into 0.0.

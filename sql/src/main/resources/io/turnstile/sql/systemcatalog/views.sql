@@ -7,6 +7,14 @@ SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relown
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'r';
 
+pg_catalog.pg_publication_tables
+SELECT p.pubname, 'public'::name AS schemaname, c.relname AS tablename,
+  ARRAY(SELECT a.attname FROM pg_attribute a
+    WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum) AS attnames,
+  NULL::text AS rowfilter
+FROM pg_publication p, pg_get_publication_tables(p.pubname) t, pg_class c
+WHERE c.oid = t.relid;
+
 pg_catalog.pg_views
 SELECT n.nspname AS schemaname, c.relname AS viewname, pg_get_userbyid(c.relowner) AS viewowner,
   pg_get_viewdef(c.oid) AS definition

@@ -78,7 +78,9 @@ public final class OriginTransaction implements Transaction {
     attempt = new Attempt(services, remote, history, contention, lifecycle, reads, writes);
     refresher =
         new SnapshotRefresher(
-            attempt, origin::requestReadIndex, freshness instanceof Freshness.Strict);
+            attempt,
+            origin::requestReadIndex,
+            freshness instanceof Freshness.Strict || freshness instanceof Freshness.Fixed);
     locks = new AttemptLocks(attempt, refresher);
     reader =
         new AttemptReader(attempt, refresher, memory, this::tryReserveMemory, this::lockAvailable);
@@ -347,6 +349,9 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Void> moveToCurrentSnapshot() {
+    if (freshness instanceof Freshness.Fixed) {
+      return DONE;
+    }
     return runWhileActive(
         () -> locks.takePostponedLocks().thenCompose(_ -> refresher.refreshToNewReadIndex()));
   }
@@ -363,6 +368,9 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Boolean> hasChangedReads(Savepoint savepoint, long relationId) {
+    if (freshness instanceof Freshness.Fixed) {
+      return CompletableFuture.completedFuture(false);
+    }
     return runWhileActive(
         () -> refresher.hasChangedReads(((WriteSet.Mark) savepoint).getReadCount(), relationId));
   }
@@ -474,7 +482,8 @@ public final class OriginTransaction implements Transaction {
     origin.removeTransaction(remote.getId(), this);
   }
 
-  private long getSnapshotPosition() {
+  @Override
+  public long getSnapshotPosition() {
     return lifecycle.getSnapshot().getPosition();
   }
 

@@ -62,7 +62,12 @@ public final class SnapshotSource {
       var _ = view.thenAccept(ReadView::close);
       return CompletableFuture.failedFuture(createRecoveryConflict());
     }
-    return view.thenApply(acquired -> new Snapshot(acquired, directoryCache, scanPages, disputes));
+    return view.thenApply(this::createSnapshot);
+  }
+
+  /** Takes ownership of {@code view}, which is of this history. */
+  public Snapshot createSnapshot(ReadView view) {
+    return new Snapshot(view, directoryCache, scanPages, disputes);
   }
 
   public static TransactionException createRecoveryConflict() {

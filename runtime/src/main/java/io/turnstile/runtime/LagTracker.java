@@ -1,6 +1,5 @@
-package io.turnstile.server;
+package io.turnstile.runtime;
 
-import io.turnstile.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;

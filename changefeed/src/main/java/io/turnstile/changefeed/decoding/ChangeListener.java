@@ -1,0 +1,21 @@
+package io.turnstile.changefeed.decoding;
+
+import io.turnstile.sql.replication.PublishedTable;
+import io.turnstile.sql.replication.RowChange;
+
+/** Receives committed changes in commit order, and within a transaction in statement order. */
+public interface ChangeListener {
+  /** Precedes the changes of the commit at {@code position}, of which there can be none. */
+  default void beginTransaction(long position, long commitEpochMicros) {}
+
+  /** Equal descriptions usually are the same {@code table} object. */
+  void acceptChange(PublishedTable table, RowChange change, long lsn);
+
+  default void commitTransaction(long position) {}
+
+  /** The commit at {@code position} has dropped or renamed the publication {@code name}. */
+  default void acceptRemovedPublication(String name, long position) {}
+
+  /** The decoder began after the first chunks of this transaction, whose changes it omits. */
+  void acceptMissingChunks(long position, long missingChunkCount);
+}

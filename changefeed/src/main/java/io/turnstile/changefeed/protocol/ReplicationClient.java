@@ -1,0 +1,34 @@
+package io.turnstile.changefeed.protocol;
+
+import io.turnstile.sql.ResultColumn;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link ReplicationSession} needs from its connection. Called on the connection's thread.
+ */
+public interface ReplicationClient {
+  void sendRow(List<ResultColumn> columns, @Nullable Object[] row);
+
+  void sendCommandComplete(String commandTag);
+
+  /** Sends {@code CopyBothResponse}. */
+  void startStream();
+
+  /** Sends complete {@code CopyData} messages, and waits while the client is not reading. */
+  void sendMessages(ByteBuffer messages);
+
+  /**
+   * Passes the bodies of the {@code CopyData} messages that have arrived to {@code receiver}.
+   * Returns false after {@code CopyDone}, and fails if the connection is ending.
+   */
+  boolean receiveMessages(Consumer<ByteBuffer> receiver);
+
+  /** Sends {@code CopyDone}. */
+  void endStream();
+
+  /** Any thread may call this. */
+  void terminateConnection();
+}

@@ -1,0 +1,553 @@
+package io.turnstile.cli;
+
+import static io.turnstile.cli.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.turnstile.cli.FeedClient.Event;
+import io.turnstile.server.SecretsDirectory;
+import io.turnstile.server.SecretsGenerator;
+import io.turnstile.sql.session.Role;
+import io.turnstile.workload.Queries;
+import io.turnstile.workload.Tasks;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The replication protocol and its catalogs, on one cluster. Node 0 takes the writes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Execution(ExecutionMode.SAME_THREAD)
+final class PublisherTest {
+  /** Above the staging threshold. */
+  private static final int LARGE_ROW_COUNT = 12_000;
+
+  private static final String LARGE_INSERT =
+      "INSERT INTO t SELECT n, repeat('x', 500) FROM generate_series(%d, %<d + "
+          + (LARGE_ROW_COUNT - 1)
+          + ") n";
+
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private ClientCluster clients;
+  private Connection admin;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    clients = new ClientCluster(directory, "--memory", "1GiB");
+    admin = clients.connect(0, SecretsDirectory.ADMIN_USER);
+  }
+
+  @AfterAll
+  void stopCluster() throws SQLException {
+    admin.close();
+    clients.getCluster().close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    execute("CREATE TABLE t (id int PRIMARY KEY, v text)");
+  }
+
+  @AfterEach
+  void dropObjects() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+    resources.clear();
+    try (var client = new FeedClient(getUrl(0))) {
+      for (String name : query("SELECT slot_name FROM pg_replication_slots")) {
+        Queries.execute(client.getConnection(), "DROP_REPLICATION_SLOT " + name + " WAIT");
+      }
+    }
+    execute(
+        "DROP PUBLICATION IF EXISTS p, q; DROP TABLE IF EXISTS t, u CASCADE; DROP TYPE IF EXISTS size");
+  }
+
+  @Test
+  void deliversEachOperationInStatementOrder() throws Exception {
+    execute("CREATE UNIQUE INDEX ON t (v)");
+    FeedClient feed = publishAndStream();
+    execute(
+        """
+        BEGIN;
+        INSERT INTO t VALUES (2, 'a'), (1, 'b');
+        UPDATE t SET v = 'c' WHERE id = 2;
+        UPDATE t SET v = 'a' WHERE id = 1;
+        SAVEPOINT s; DELETE FROM t; ROLLBACK TO s;
+        INSERT INTO t VALUES (1, 'd'), (3, NULL) ON CONFLICT (id) DO UPDATE SET v = excluded.v;
+        UPDATE t SET id = 4 WHERE id = 2;
+        DELETE FROM t WHERE id = 3;
+        COMMIT\
+        """);
+    assertThat(feed.readChanges())
+        .containsExactly(
+            "I t {id=2, v=a}",
+            "I t {id=1, v=b}",
+            "U t {id=2, v=c}",
+            "U t {id=1, v=a}",
+            "U t {id=1, v=d}",
+            "I t {id=3}",
+            "U t {id=2} {id=4, v=c}",
+            "D t {id=3}");
+  }
+
+  @Test
+  void replicaIdentitySelectsTheOldRow() throws Exception {
+    execute("CREATE TABLE u (a int NOT NULL, b text); CREATE UNIQUE INDEX u_a ON u (a)");
+    FeedClient feed = publishAndStream();
+    execute("INSERT INTO u VALUES (1, 'x')");
+    feed.readChanges();
+    assertFails("UPDATE u SET b = 'y'", "55000");
+    assertFails("DELETE FROM u", "55000");
+    execute("ALTER TABLE u REPLICA IDENTITY FULL; UPDATE u SET b = 'y'");
+    assertThat(feed.readChanges()).containsExactly("U u {a=1, b=x} {a=1, b=y}");
+    execute(
+        "ALTER TABLE u REPLICA IDENTITY USING INDEX u_a; ALTER INDEX u_a RENAME TO u_key;"
+            + " UPDATE u SET b = 'z'; UPDATE u SET a = 2; DELETE FROM u");
+    assertThat(feed.readChanges())
+        .containsExactly("U u {a=1, b=z}", "U u {a=1} {a=2, b=z}", "D u {a=2}");
+    assertThat(
+            query(
+                "SELECT relreplident, pg_get_replica_identity_index(oid) FROM pg_class WHERE relname = 'u'"))
+        .containsExactly("i|u_key");
+    execute("CREATE INDEX t_v ON t (v)");
+    assertFails("ALTER TABLE t REPLICA IDENTITY USING INDEX t_v", "42809");
+  }
+
+  @Test
+  void followsSchemaChangesAndOmitsTheirRewrites() throws Exception {
+    execute(
+        "CREATE TYPE size AS ENUM ('s', 'l'); CREATE TABLE u (id int REFERENCES t ON DELETE CASCADE, n int NOT NULL)");
+    FeedClient feed = publishAndStream();
+    execute("INSERT INTO t VALUES (1, 'a'), (2, 'b'); INSERT INTO u VALUES (1, 7)");
+    feed.readChanges();
+    execute("CREATE INDEX ON t (v)");
+    execute("ALTER TABLE u ADD PRIMARY KEY (n)");
+    execute("ALTER TABLE t ALTER v TYPE varchar(9) USING upper(v)");
+    execute(
+        "ALTER TABLE t ADD COLUMN token uuid DEFAULT gen_random_uuid(); ALTER TABLE t DROP token");
+    execute(
+        "INSERT INTO t VALUES (3, 'c'); ALTER TABLE t ADD s size[] DEFAULT '{l}';"
+            + " UPDATE t SET v = v WHERE id = 2; DELETE FROM t WHERE id = 1; TRUNCATE t CASCADE");
+    assertThat(feed.readChanges())
+        .containsExactly(
+            "I t {id=3, v=c}", "U t {id=2, v=B, s={l}}", "D t {id=1}", "D u {n=7}", "T t,u");
+  }
+
+  @Test
+  void streamsOnlyTheTablesAndOperationsOfItsPublications() throws Exception {
+    execute(
+        "CREATE PUBLICATION p FOR TABLE t WITH (publish = 'insert'); CREATE PUBLICATION q FOR ALL TABLES");
+    createSlot("s");
+    execute("CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)");
+    execute("INSERT INTO t VALUES (1, 'a'); DELETE FROM t");
+    execute(
+        "ALTER PUBLICATION p SET TABLE u; INSERT INTO t VALUES (2, 'b'); INSERT INTO u VALUES (2)");
+    FeedClient feed = connectFeed(1);
+    feed.startStream(
+        "START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '3', publication_names '\"p\"', binary 'true')");
+    assertThat(feed.readChanges()).containsExactly("I t {id=0x00000001, v=0x61}");
+    assertThat(feed.readChanges()).containsExactly("I u {id=0x00000002}");
+    assertThat(
+            query("SELECT pubname, tablename, attnames FROM pg_publication_tables ORDER BY 1, 2"))
+        .containsExactly("p|u|{id}", "q|t|{id,v}", "q|u|{id}");
+    assertThat(clients.runSuccessfully("pg_dump", "--schema-only"))
+        .contains(
+            "CREATE PUBLICATION p WITH (publish = 'insert');",
+            "ALTER PUBLICATION p ADD TABLE ONLY public.u;",
+            "CREATE PUBLICATION q FOR ALL TABLES");
+
+    execute("DROP PUBLICATION p");
+    assertFails(feed::readChanges, "42704");
+  }
+
+  @Test
+  void everyMessageHasItsOwnLsnAndEveryNodeTheSame() throws Exception {
+    FeedClient first = publishAndStream();
+    execute("INSERT INTO t VALUES (1, 'a'), (2, 'b')");
+    execute("INSERT INTO t VALUES (3, 'c')");
+    execute(LARGE_INSERT.formatted(10));
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      events.addAll(first.readTransaction());
+    }
+    first.endStream();
+    assertThat(events).hasSize(9 + LARGE_ROW_COUNT);
+    assertThat(events.stream().map(Event::lsn).distinct().count()).isEqualTo(events.size());
+
+    FeedClient second = startFeed(0, 0);
+    List<Event> repeatedEvents = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      repeatedEvents.addAll(second.readTransaction());
+    }
+    assertThat(repeatedEvents).isEqualTo(events);
+    second.endStream();
+
+    // A start at a row repeats its transaction, and one at a commit's end repeats nothing.
+    second.startStream("s", "p", events.get(2).lsn());
+    assertThat(second.readTransaction()).isEqualTo(events.subList(0, 4));
+    second.endStream();
+    second.startStream("s", "p", events.get(3).lsn());
+    assertThat(second.readTransaction()).isEqualTo(events.subList(4, 7));
+  }
+
+  @Test
+  void keepaliveOfLaggingNodeIsNeverAheadOfItsRows() throws Exception {
+    FeedClient feed = publishAndStream();
+    LocalNode replica = clients.getCluster().getNode(1);
+    replica.sendSignal("STOP");
+    try {
+      for (int id = 0; id < 200; id++) {
+        execute("INSERT INTO t VALUES (" + id + ")");
+      }
+      execute(LARGE_INSERT.formatted(1000));
+    } finally {
+      replica.sendSignal("CONT");
+    }
+    long endLsn = readCurrentLsn();
+    long keepaliveLsn = 0;
+    int commitCount = 0;
+    while (keepaliveLsn < endLsn) {
+      Event event = feed.readEvent();
+      if (event.text().equals("k")) {
+        keepaliveLsn = event.lsn();
+      } else if (event.text().equals("C")) {
+        assertThat(event.lsn()).isGreaterThan(keepaliveLsn);
+        commitCount++;
+      }
+    }
+    assertThat(commitCount).isEqualTo(201);
+  }
+
+  @Test
+  void transactionThatOverlapsNewPublicationCannotCommitUnlogged() throws Exception {
+    for (String insert : List.of("INSERT INTO t VALUES (1)", LARGE_INSERT.formatted(1))) {
+      Connection open = beginTransaction(insert);
+      execute("CREATE PUBLICATION p FOR TABLE t");
+      assertFails(open::commit, "40001");
+      execute("DROP PUBLICATION p");
+    }
+    Connection creator = beginTransaction("CREATE TABLE u (id int PRIMARY KEY)");
+    execute("CREATE PUBLICATION p FOR ALL TABLES");
+    assertFails(creator::commit, "40001");
+  }
+
+  @Test
+  void largeTransactionAppearsOnceAtItsCommitDespiteRestarts() throws Exception {
+    FeedClient feed = publishAndStream();
+    beginTransaction(LARGE_INSERT.formatted(100_000)).rollback();
+    Connection load =
+        beginTransaction("INSERT INTO t VALUES (-1, 'first'); " + LARGE_INSERT.formatted(1));
+    Queries.execute(
+        load,
+        "SAVEPOINT s; "
+            + LARGE_INSERT.formatted(200_000)
+            + "; ROLLBACK TO s; DELETE FROM t WHERE id = 1");
+    execute("INSERT INTO t VALUES (-2, 'small')");
+    List<Event> small = feed.readTransaction();
+    assertThat(small.get(1).text()).isEqualTo("I t {id=-2, v=small}");
+
+    // The slot is confirmed beyond the load's chunks, and another node continues it.
+    feed.confirmLsn(small.getLast().lsn());
+    feed.endStream();
+    load.commit();
+    execute("DELETE FROM t WHERE id = -2");
+    feed = startFeed(0, 0);
+    List<Event> events = feed.readTransaction();
+    List<String> expected = new ArrayList<>(List.of("B", "I t {id=-1, v=first}"));
+    IntStream.rangeClosed(1, LARGE_ROW_COUNT)
+        .forEach(id -> expected.add("I t {id=" + id + ", v=" + "x".repeat(500) + "}"));
+    expected.addAll(List.of("D t {id=1}", "C"));
+    assertThat(events.stream().map(Event::text).toList().equals(expected)).isTrue();
+    assertThat(feed.readChanges()).containsExactly("D t {id=-2}");
+  }
+
+  @Test
+  void newSlotWaitsForLargeTransactionThatHasLoggedChanges() throws Exception {
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    Connection load =
+        beginTransaction(LARGE_INSERT.formatted(1) + "; " + LARGE_INSERT.formatted(100_000));
+    FeedClient creator = connectFeed(1);
+    Future<List<String>> creation =
+        Tasks.start(
+            "creator",
+            () -> query(creator.getConnection(), "CREATE_REPLICATION_SLOT s LOGICAL pgoutput"));
+    waitUntil(
+        "the creation runs",
+        () ->
+            creation.isDone()
+                || !query(
+                        "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'CREATE_REPL%' AND query_start < clock_timestamp() - interval '0.3 s'")
+                    .isEmpty());
+    load.commit();
+    Connection reader =
+        beginTransaction(
+            "SET TRANSACTION SNAPSHOT '" + creation.get().getFirst().split("\\|", -1)[2] + "'");
+    assertThat(query(reader, "SELECT count(*) FROM t"))
+        .containsExactly(Integer.toString(2 * LARGE_ROW_COUNT));
+  }
+
+  @Test
+  void snapshotOnAnyNodeAndStreamMeetAtTheConsistentPoint() throws Exception {
+    execute("CREATE PUBLICATION p FOR TABLE t; INSERT INTO t VALUES (1, 'before')");
+    Connection earlierWriter = beginTransaction("INSERT INTO t VALUES (2, 'began before')");
+    FeedClient feed = connectFeed(0);
+    String[] slot =
+        query(feed.getConnection(), "CREATE_REPLICATION_SLOT \"s\" LOGICAL pgoutput")
+            .getFirst()
+            .split("\\|", -1);
+    FeedClient copier = connectFeed(1);
+    Queries.execute(copier.getConnection(), "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
+    Queries.execute(
+        copier.getConnection(), "CREATE_REPLICATION_SLOT other LOGICAL pgoutput (SNAPSHOT 'use')");
+    earlierWriter.commit();
+
+    Connection reader = beginTransaction("SET TRANSACTION SNAPSHOT '" + slot[2] + "'");
+    Queries.execute(reader, "SELECT pg_advisory_xact_lock(1)");
+    assertThat(query(reader, "SELECT v, pg_current_wal_lsn() FROM t"))
+        .containsExactly("before|" + slot[1]);
+    assertFails(() -> Queries.execute(reader, "DELETE FROM t"), "25006");
+    assertThat(query(copier.getConnection(), "SELECT v FROM t")).containsExactly("before");
+    feed.startStream("s", "p", 0);
+    assertThat(feed.readChanges()).containsExactly("I t {id=2, v=began before}");
+    assertFails(
+        () ->
+            beginTransaction("SELECT count(*) FROM t; SET TRANSACTION SNAPSHOT '" + slot[2] + "'"),
+        "25001");
+    assertFails(
+        () -> beginTransaction("SET TRANSACTION SNAPSHOT '7000000000000000-0000000000000000'"),
+        "42704");
+  }
+
+  /** A consumer whose copy was interrupted repeats it without the slot's snapshot. */
+  @Test
+  void repeatedCopyContinuesFromTheLsnOfItsTransaction() throws Exception {
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    createSlot("s");
+    execute("INSERT INTO t VALUES (1, 'copied')");
+    Connection reader = beginTransaction("SELECT count(*) FROM t");
+    execute("INSERT INTO t VALUES (2, 'streamed')");
+    long lsn = FeedClient.parseLsn(query(reader, "SELECT pg_current_wal_lsn()").getFirst());
+    assertThat(query(reader, "SELECT v FROM t")).containsExactly("copied");
+    assertThat(startFeed(1, lsn).readChanges()).containsExactly("I t {id=2, v=streamed}");
+  }
+
+  @Test
+  void confirmationNeitherMovesBackNorPassesWhatWasSent() throws Exception {
+    FeedClient feed = publishAndStream();
+    execute("INSERT INTO t VALUES (1)");
+    execute("INSERT INTO t VALUES (2)");
+    long firstLsn = feed.readTransaction().getLast().lsn();
+    List<Event> second = feed.readTransaction();
+    feed.confirmLsn(second.get(1).lsn());
+    feed.confirmLsn(firstLsn - 1);
+    feed.endStream();
+    feed = startFeed(0, firstLsn - 1);
+    assertThat(feed.readTransaction()).isEqualTo(second);
+    feed.confirmLsn(Long.MAX_VALUE);
+    feed.endStream();
+    execute("INSERT INTO t VALUES (3)");
+    assertFails(() -> startFeed(1, Long.MAX_VALUE), "22023");
+    assertThat(startFeed(1, 0).readChanges()).containsExactly("I t {id=3}");
+  }
+
+  @Test
+  void lagShowsUntilTheConsumerConfirms() throws Exception {
+    FeedClient feed = publishAndStream();
+    execute("INSERT INTO t VALUES (1)");
+    long lsn = feed.readTransaction().getLast().lsn();
+    waitUntil(
+        "the slot lags",
+        () -> query("SELECT lag > '0.2 s' FROM pg_replication_slots").equals(List.of("t")));
+    assertThat(
+            query(
+                "SELECT active, node_id, wal_status, confirmed_flush_lsn < pg_current_wal_lsn() FROM pg_replication_slots"))
+        .containsExactly("t|2|reserved|t");
+    assertFails(() -> startFeed(0, 0), "55006");
+    assertFails("SELECT pg_drop_replication_slot('s')", "55006");
+
+    feed.confirmLsn(lsn);
+    waitUntil(
+        "the lag ends",
+        () ->
+            query("SELECT flush_lag, state FROM pg_stat_replication")
+                .equals(List.of("00:00:00|streaming")));
+    assertThat(query("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots"))
+        .containsExactly("t");
+    execute("INSERT INTO t VALUES (2)");
+    execute("SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())");
+    execute("INSERT INTO t VALUES (3)");
+    assertThat(startFeed(0, 0).readChanges()).containsExactly("I t {id=3}");
+  }
+
+  @Test
+  void replicationNeedsItsOwnRole() throws Exception {
+    SecretsDirectory secrets = clients.getCluster().getSecrets().orElseThrow();
+    SecretsGenerator.setUser(secrets, "feed", Role.REPLICATION);
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    for (String user : List.of("writer", "reader")) {
+      assertFails(() -> new FeedClient(getUrl(0, user)).close(), "42501");
+      try (Connection connection = clients.connect(0, user)) {
+        assertFails(
+            () -> query(connection, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"),
+            "42501");
+      }
+    }
+    waitUntil("the node knows the user", () -> canLogIn("feed"));
+    try (var feed = new FeedClient(getUrl(0, "feed"))) {
+      Queries.execute(
+          feed.getConnection(), "CREATE_REPLICATION_SLOT s LOGICAL pgoutput NOEXPORT_SNAPSHOT");
+      assertFails(() -> Queries.execute(feed.getConnection(), "INSERT INTO t VALUES (1)"), "42501");
+      assertFails(() -> Queries.execute(feed.getConnection(), "DROP PUBLICATION p"), "42501");
+      execute("INSERT INTO t VALUES (2)");
+      feed.startStream("s", "p", 0);
+      assertThat(feed.readChanges()).containsExactly("I t {id=2}");
+    }
+  }
+
+  @Test
+  void invalidCommandsGetClearErrors() throws Exception {
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    createSlot("s");
+    Connection feed = connectFeed(0).getConnection();
+    String errors =
+        """
+        42710 CREATE_REPLICATION_SLOT s LOGICAL pgoutput
+        42602 CREATE_REPLICATION_SLOT "S-1" LOGICAL pgoutput
+        0A000 CREATE_REPLICATION_SLOT a LOGICAL wal2json
+        0A000 CREATE_REPLICATION_SLOT a PHYSICAL
+        25001 CREATE_REPLICATION_SLOT a LOGICAL pgoutput (SNAPSHOT 'use')
+        42601 CREATE_REPLICATION_SLOT a LOGICAL pgoutput (SNAPSHOT
+        42704 DROP_REPLICATION_SLOT a
+        0A000 START_REPLICATION 0/0
+        42704 START_REPLICATION SLOT a LOGICAL 0/0 (proto_version '1', publication_names 'p')
+        42704 START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p,x')
+        0A000 START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '9', publication_names 'p')
+        22023 START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1')
+        42710 CREATE PUBLICATION p
+        42710 ALTER PUBLICATION p ADD TABLE t
+        42P01 CREATE PUBLICATION q FOR TABLE missing
+        0A000 CREATE PUBLICATION q FOR TABLE t WHERE (id > 0)
+        0A000 CREATE PUBLICATION q FOR TABLE t (id)
+        42601 CREATE PUBLICATION q WITH (publish = 'select')
+        22P02 SELECT '1-2'::pg_lsn
+        """;
+    errors
+        .lines()
+        .forEach(
+            line ->
+                assertFails(() -> Queries.execute(feed, line.substring(6)), line.substring(0, 5)));
+  }
+
+  private boolean canLogIn(String user) throws IOException {
+    try (var _ = clients.connect(0, user)) {
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private FeedClient publishAndStream() throws Exception {
+    execute("CREATE PUBLICATION p FOR ALL TABLES");
+    createSlot("s");
+    return startFeed(1, 0);
+  }
+
+  private void createSlot(String name) throws SQLException {
+    execute("SELECT lsn FROM pg_create_logical_replication_slot('" + name + "', 'pgoutput')");
+  }
+
+  private FeedClient startFeed(int nodeIndex, long lsn) throws Exception {
+    FeedClient feed = connectFeed(nodeIndex);
+    feed.startStream("s", "p", lsn);
+    return feed;
+  }
+
+  private FeedClient connectFeed(int nodeIndex) throws Exception {
+    var feed = new FeedClient(getUrl(nodeIndex));
+    resources.add(feed);
+    return feed;
+  }
+
+  private String getUrl(int nodeIndex) throws IOException {
+    return getUrl(nodeIndex, SecretsDirectory.ADMIN_USER);
+  }
+
+  private String getUrl(int nodeIndex, String user) throws IOException {
+    LocalCluster cluster = clients.getCluster();
+    return "%s&user=%s&password=%s"
+        .formatted(
+            clients.formatUrl(cluster.getNode(nodeIndex).getSqlAddress().toString()),
+            user,
+            URLEncoder.encode(
+                cluster.getSecrets().orElseThrow().readPassword(user), StandardCharsets.UTF_8));
+  }
+
+  /** Begins on node 1. */
+  private Connection beginTransaction(String sql) throws Exception {
+    Connection connection = clients.connect(1, SecretsDirectory.ADMIN_USER);
+    resources.add(connection);
+    connection.setAutoCommit(false);
+    Queries.execute(connection, sql);
+    return connection;
+  }
+
+  private long readCurrentLsn() throws SQLException {
+    return FeedClient.parseLsn(query("SELECT pg_current_wal_lsn()").getFirst());
+  }
+
+  private void execute(String sql) throws SQLException {
+    Queries.execute(admin, sql);
+  }
+
+  private List<String> query(String sql) throws SQLException {
+    return query(admin, sql);
+  }
+
+  /** Joins the columns of each row with {@code |}. */
+  static List<String> query(Connection connection, String sql) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        var row = new StringJoiner("|");
+        for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+          row.add(result.getString(i));
+        }
+        rows.add(row.toString());
+      }
+    }
+    return rows;
+  }
+
+  private void assertFails(String sql, String expectedState) {
+    assertFails(() -> execute(sql), expectedState);
+  }
+
+  static void assertFails(ThrowingCallable action, String expectedState) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error ->
+                assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(expectedState));
+  }
+}
