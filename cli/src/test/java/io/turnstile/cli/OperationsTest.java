@@ -14,6 +14,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -63,6 +64,40 @@ final class OperationsTest {
   }
 
   @Test
+  void vacuumFullRemovesADeletedRowFromTheFilesOfEveryNode() throws Exception {
+    LocalCluster cluster = testCluster.start(2);
+    try (Connection connection = testCluster.connect(cluster.getNode(0))) {
+      Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY, owner text UNIQUE)");
+      Queries.execute(connection, "INSERT INTO seat VALUES (1, 'former buyer'), (2, 'buyer')");
+      // This flushes the row, which saves waiting for the flush interval.
+      Queries.execute(connection, "VACUUM FULL");
+      waitUntil("both nodes store the row and its index entry", () -> countEntries(cluster) == 4);
+      Queries.execute(connection, "DELETE FROM seat WHERE id = 1");
+      Queries.execute(connection, "VACUUM (FULL, ANALYZE) seat");
+      waitUntil("no table file holds the row", () -> countEntries(cluster) == 0);
+    }
+    assertThat(testCluster.runClientCommand("verify").exitCode()).isEqualTo(ExitCode.SUCCESS);
+  }
+
+  /** Counts the deleted buyer's entries in all table files; -1 if a file disappears meanwhile. */
+  private static int countEntries(LocalCluster cluster) {
+    int entryCount = 0;
+    for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+      Path shards = cluster.getNode(nodeIndex).getDataDirectory().resolve("shards");
+      for (Path shard : new SystemDisk().listDirectory(shards, "shard-\\d+")) {
+        for (Path table : new SystemDisk().listDirectory(shard, "\\d+\\.sst")) {
+          try {
+            entryCount += ShardFiles.countEntries(table, "former buyer");
+          } catch (RocksDBException _) {
+            return -1;
+          }
+        }
+      }
+    }
+    return entryCount;
+  }
+
+  @Test
   void verifyTakesNoStartingEndpointForAnotherCluster() throws Exception {
     LocalCluster cluster = testCluster.start(1);
     String unusedAddress = cluster.planNode(2).getPeerAddress().toString();
@@ -82,7 +117,7 @@ final class OperationsTest {
 
   /** Changes stored data without a checksum error, which no digest of applied writes detects. */
   private static void changeLastValue(Path shardDirectory) throws Exception {
-    try (RocksDB database = RocksDB.open(shardDirectory.toString());
+    try (RocksDB database = ShardFiles.openDatabase(shardDirectory);
         RocksIterator iterator = database.newIterator()) {
       iterator.seekToLast();
       byte[] value = iterator.value();

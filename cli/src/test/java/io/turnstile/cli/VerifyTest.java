@@ -226,7 +226,7 @@ final class VerifyTest {
     int matchCount = 0;
     for (Path shard :
         new SystemDisk().listDirectory(node.getDataDirectory().resolve("shards"), "shard-\\d+")) {
-      try (RocksDB database = RocksDB.open(shard.toString());
+      try (RocksDB database = ShardFiles.openDatabase(shard);
           RocksIterator entries = database.newIterator();
           var flushOptions = new FlushOptions()) {
         for (entries.seekToFirst(); entries.isValid(); entries.next()) {

@@ -2,6 +2,7 @@ package io.turnstile.log;
 
 import io.turnstile.runtime.BinaryWriter;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -23,6 +24,7 @@ public final class KeyLayout {
   private static final int BYTES_TAG = 0x01;
   private static final int UUID_TAG = 0x30;
   private static final int NULL_TAG = 0xFE;
+  private static final int COMPACTION_RELATION_ID = 13;
 
   private KeyLayout() {}
 
@@ -75,6 +77,26 @@ public final class KeyLayout {
   /** Returns the smallest key after {@code key}. */
   public static byte[] getSuccessor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /**
+   * Returns the range, without stored keys, whose deletion asks every shard to compact a relation.
+   */
+  public static KeyRange createCompactionRequest(long relationId) {
+    BinaryWriter prefix = startKey(COMPACTION_RELATION_ID);
+    writeInteger(prefix, relationId);
+    return KeyRange.ofPrefix(prefix.toByteArray());
+  }
+
+  /** Returns the relation's keys if {@code range} is from {@link #createCompactionRequest}. */
+  public static Optional<KeyRange> findRangeToCompact(KeyRange range) {
+    byte[] start = range.start();
+    return findPartitionEnd(start, 0, start.length) == start.length
+            && start[0] == ZERO_TAG + 1
+            && start[1] == COMPACTION_RELATION_ID
+            && Arrays.equals(range.end(), KeyRange.ofPrefix(start).end())
+        ? Optional.of(KeyRange.ofPrefix(Arrays.copyOfRange(start, 2, start.length)))
+        : Optional.empty();
   }
 
   /** Returns the offset after the component at {@code offset}, or -1 if none is complete there. */

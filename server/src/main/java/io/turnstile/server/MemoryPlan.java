@@ -31,6 +31,10 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   /** A larger heap would lose compressed pointers. */
   private static final long MAX_HEAP_BYTES = 30L << 30;
 
+  // Neither need grows with the data, so a large node gives the rest to filters and cached blocks.
+  private static final long MAX_DIRECT_BUFFER_BYTES = 4L << 30;
+  private static final long MAX_JVM_BYTES = 3L << 30;
+
   private static final long BYTES_PER_PROCESSOR = 512 << 20;
   private static final int MAX_SQL_CONNECTION_COUNT = 2000;
   private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
@@ -43,7 +47,7 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   }
 
   public long getDirectBufferBytes() {
-    return (long) (totalBytes * 0.15);
+    return Math.min((long) (totalBytes * 0.15), MAX_DIRECT_BUFFER_BYTES);
   }
 
   /** Returns the most processors for which GC, compiler and node thread pools are sized. */
@@ -58,7 +62,8 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
 
   /** Returns the memory of RocksDB, outside the heap. */
   long getStorageBytes() {
-    return Math.max(totalBytes / 4 * 3 - heapBytes, totalBytes / 8);
+    long otherBytes = Math.min(totalBytes / 4, MAX_DIRECT_BUFFER_BYTES + MAX_JVM_BYTES);
+    return Math.max(totalBytes - otherBytes - heapBytes, totalBytes / 8);
   }
 
   /** Returns the heap of the shards' write buffers, which use powers of two. */
@@ -96,7 +101,9 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   /** Chunks in flight take at most half of the direct buffers. */
   CopyLimits configureCopies(OptionalLong maxBytesPerSecond) {
     return new CopyLimits(
-        maxBytesPerSecond, totalBytes * 7 / 100, CopyLimits.DEFAULT_CHUNK_SIZE_BYTES);
+        maxBytesPerSecond,
+        Math.min(totalBytes * 7 / 100, MAX_DIRECT_BUFFER_BYTES / 2),
+        CopyLimits.DEFAULT_CHUNK_SIZE_BYTES);
   }
 
   SequencerConfiguration configureSequencer() {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,9 @@ final class Checkpoints {
   private static final long MAX_HASHED_BYTES = 256 << 20;
 
   private final FileContext context;
+
+  /** Includes those of all checkpoints that still exist. Their owners delete them. */
+  private final Set<Path> directories = new ConcurrentSkipListSet<>();
 
   Checkpoints(FileContext context) {
     this.context = context;
@@ -32,11 +37,22 @@ final class Checkpoints {
     try {
       disk.createDirectories(Objects.requireNonNull(directory.getParent()));
       ShardState state = ShardState.decode(shard.createCheckpoint(directory), directory);
+      directories.add(directory);
       return new Store.Checkpoint(state.cursor(), directory, describeFiles(shard, directory));
     } catch (ShardException | UncheckedIOException e) {
       disk.deleteRecursively(directory);
       throw e;
     }
+  }
+
+  /** Returns whether a checkpoint that this object has created still exists. */
+  boolean hasCheckpoint() {
+    try {
+      directories.removeIf(directory -> !context.disk().exists(directory));
+    } catch (UncheckedIOException e) {
+      logger.debug("Cannot check whether a checkpoint exists", e);
+    }
+    return !directories.isEmpty();
   }
 
   /** Reads the listed files and the engine's metadata, and throws {@link ShardException}. */

@@ -15,15 +15,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the table files of a serving node in the background: new and suspected files soon, so that
  * checkpoints find them hashed, and all others in turn, to find damage before a client or a joiner
- * does. One thread at a time calls {@link #runStep}.
+ * does. While another node copies a shard, only the first kind is read, at the lowest rate: the
+ * copy's next checkpoint would otherwise wait for those hashes. One thread at a time calls {@link
+ * #runStep}.
  */
 final class Scrubber {
   static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
   private static final Logger logger = LoggerFactory.getLogger(Scrubber.class);
 
-  /** About 0.1 cores, and more than a bulk load writes. */
+  /** About 0.1 cores. Each step has this much more for each step in a row that left new files. */
   private static final long NEW_BYTES_PER_STEP = 128 << 20;
+
+  /** More than all compaction threads write. */
+  private static final int MAX_NEW_RATE_FACTOR = 8;
 
   /** Each step lists a part of the shards, because a large node has 65,000 files. */
   private static final int STEP_COUNT_PER_ROUND = 4;
@@ -40,6 +45,8 @@ final class Scrubber {
 
   private final Map<Integer, Long> saveNanosByShard = new HashMap<>();
   private int nextShardIndex;
+  private int newRateFactor = 1;
+  private boolean hasSkippedNewFile;
 
   // What may still be read. Files are read whole, so both can be negative.
   private long newCreditBytes;
@@ -51,7 +58,7 @@ final class Scrubber {
   }
 
   /** Blocks for the reads of one {@link #STEP_INTERVAL}. */
-  void runStep(List<Shard> shards, long diskBytes) {
+  void runStep(List<Shard> shards, long diskBytes, boolean isSource) {
     long nowNanos = context.clock().getMonotonicNanos();
     reportNanosByPath.values().removeIf(nanos -> nowNanos - nanos > REPORT_INTERVAL.toNanos());
     // At this rate a round takes half the period, so files seldom wait once they are due.
@@ -59,8 +66,13 @@ final class Scrubber {
         Math.max(
             MIN_SCRUB_BYTES_PER_STEP,
             2 * diskBytes / Math.max(1, context.tuning().scrubPeriod().dividedBy(STEP_INTERVAL)));
-    newCreditBytes = Math.min(newCreditBytes, 0) + NEW_BYTES_PER_STEP;
-    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + scrubBytes;
+    newRateFactor =
+        isSource
+            ? 1
+            : Math.clamp(newRateFactor + (hasSkippedNewFile ? 1 : -1), 1, MAX_NEW_RATE_FACTOR);
+    hasSkippedNewFile = false;
+    newCreditBytes = Math.min(newCreditBytes, 0) + newRateFactor * NEW_BYTES_PER_STEP;
+    scrubCreditBytes = Math.min(scrubCreditBytes, 0) + (isSource ? 0 : scrubBytes);
     for (int i = Math.ceilDiv(shards.size(), STEP_COUNT_PER_ROUND); i > 0; i--) {
       nextShardIndex = (nextShardIndex + 1) % shards.size();
       Shard shard = shards.get(nextShardIndex);
@@ -82,6 +94,7 @@ final class Scrubber {
       if (entry == null
           || entry.state() == FileInventory.State.SUSPECTED
           || entry.state() == FileInventory.State.SYNC_FAILED) {
+        hasSkippedNewFile |= newCreditBytes <= 0;
         newCreditBytes -= newCreditBytes > 0 ? verifyFile(shard, name, nowNanos) : 0;
       } else if (entry.state() == FileInventory.State.VERIFIED
           && Math.abs(nowMicros - entry.readEpochMicros()) >= minAgeMicros) {

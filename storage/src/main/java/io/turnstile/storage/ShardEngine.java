@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * 0x00}.
  */
 public interface ShardEngine extends AutoCloseable {
+  /** The version of a shard's format. Version 1 had only one column family. */
+  int FORMAT_VERSION = 2;
+
   /** Creates and opens the engines of one node. */
   interface Factory {
     /** Creates an empty, closed engine in the new {@code directory}, with durable contents. */
@@ -44,6 +47,11 @@ public interface ShardEngine extends AutoCloseable {
 
     /** Verifies the checksums of all blocks of these table files. */
     void verifyTableFiles(List<Path> paths);
+
+    /** Returns the budget for the memtables and cached blocks of all engines, or 0 if unknown. */
+    default long getMemoryBytes() {
+      return 0;
+    }
 
     /** See {@link Store#getPendingCompactionBytes}. */
     default long getPendingCompactionBytes() {

@@ -39,8 +39,12 @@ final class ShardMaintenance {
     scrubber = new Scrubber(context, damageListener);
   }
 
-  /** Until the node serves, the scrub waits, and its thread warms the cache instead. */
-  void start(BooleanSupplier isServing) {
+  /**
+   * Until the node serves, the scrub waits, and its thread warms the cache instead.
+   *
+   * @param isSource whether another node may be copying a shard; it is called on a worker
+   */
+  void start(BooleanSupplier isServing, BooleanSupplier isSource) {
     eventLoop.scheduleRepeatedly(
         FLUSH_CHECK_INTERVAL,
         () -> {
@@ -54,7 +58,7 @@ final class ShardMaintenance {
         Scrubber.STEP_INTERVAL,
         () -> {
           if (isServing.getAsBoolean()) {
-            scrubber.runStep(applier.getShards(), diskBytes);
+            scrubber.runStep(applier.getShards(), diskBytes, isSource.getAsBoolean());
           } else {
             applier.getShards().forEach(shard -> runShardTask(shard, shard.getEngine()::warmCache));
           }
@@ -109,9 +113,20 @@ final class ShardMaintenance {
     if (Applier.isComplete(shards)) {
       changeLog.setDataBytes(totalBytes.get());
     }
-    for (Shard shard :
-        FlushSchedule.selectShards(
-            shards, nowNanos, FLUSH_CHECK_INTERVAL, context.tuning(), changeLog.getFreeBytes())) {
+    List<FlushSchedule.Lag<Shard>> lags =
+        shards.stream()
+            .map(
+                shard ->
+                    new FlushSchedule.Lag<>(
+                        shard, nowNanos - shard.getDurableNanos(), shard.getUnflushedLogBytes()))
+            .toList();
+    FlushSchedule schedule =
+        FlushSchedule.create(
+            context.tuning(),
+            context.engineFactory().getMemoryBytes(),
+            totalBytes.get(),
+            changeLog.getFreeBytes());
+    for (Shard shard : schedule.selectShards(lags, FLUSH_CHECK_INTERVAL)) {
       runShardTask(
           shard,
           () -> {

@@ -17,14 +17,14 @@ import java.util.UUID;
  * @param digest the chained hash of all mutations applied to the shard, through {@code cursor}
  */
 record ShardState(int shardIndex, int shardCount, Cursor cursor, long digest) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = ShardEngine.FORMAT_VERSION;
 
   /** Throws {@link ShardException} if {@code bytes}, read from {@code directory}, are malformed. */
   static ShardState decode(byte[] bytes, Path directory) {
     try {
       var reader = new BinaryReader(bytes);
       int version = reader.readInt();
-      if (version != FORMAT_VERSION) {
+      if (version < 1 || version > FORMAT_VERSION) {
         throw new StateFile.UnsupportedVersionException(directory, version, FORMAT_VERSION);
       }
       return new ShardState(

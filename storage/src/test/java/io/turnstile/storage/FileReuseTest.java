@@ -281,6 +281,35 @@ final class FileReuseTest {
   }
 
   @Test
+  void scrubReadsOnlyNewFilesWhileACheckpointExists() throws IOException {
+    Path table = findLargestTables(getShardDirectory()).getFirst();
+    Store.Checkpoint checkpoint = joiner.createCheckpoint(1, history.getEndCursor().position());
+    flipBitSilently(table);
+    Map<Integer, String> reasons = new ConcurrentHashMap<>();
+    joiner.store.addDamageListener(reasons::put);
+    var newFileCount = new AtomicInteger();
+    joiner.faults.setHook(
+        (path, method) -> {
+          if (method.equals("verifyTableFile") && path.startsWith(getShardDirectory())) {
+            newFileCount.incrementAndGet();
+          }
+        });
+    getResult(joiner.store.setServing(true));
+    // The second file is read in a later visit of the shard, so the first visit has ended.
+    for (int expectedCount : List.of(1, 2)) {
+      addRows();
+      joiner.appendBatches(history);
+      getResult(joiner.store.waitUntilApplied(history.getEndCursor().position()));
+      getResult(joiner.store.flushShards());
+      waitUntil(() -> newFileCount.get() >= expectedCount);
+    }
+    assertThat(reasons).isEmpty();
+
+    disk.deleteRecursively(checkpoint.directory());
+    waitUntil(() -> reasons.containsKey(0));
+  }
+
+  @Test
   void reopensWithoutCompactionAShardWhoseCompactionReadsADamagedBlock() throws IOException {
     flipBitSilently(findLargestTables(getShardDirectory()).getFirst());
     waitUntil(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
+import io.turnstile.cli.ShardFiles;
 import io.turnstile.cli.TestCluster;
 import io.turnstile.cli.fault.DataFiles.Damage;
 import io.turnstile.server.NodeStatus;
@@ -214,7 +215,7 @@ final class FileReuseJoinTest {
   /** Returns the last level's fraction of the table bytes, or 0 if the database fails to open. */
   private static double readLastLevelFraction(Path databaseDirectory) {
     try (var options = new Options();
-        RocksDB database = RocksDB.openReadOnly(options, databaseDirectory.toString())) {
+        RocksDB database = ShardFiles.openReadOnly(databaseDirectory)) {
       long lastLevelBytes = 0;
       long totalBytes = 0;
       for (LiveFileMetaData table : database.getLiveFilesMetaData()) {

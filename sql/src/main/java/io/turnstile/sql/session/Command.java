@@ -71,8 +71,10 @@ sealed interface Command {
   /** Without a name, removes all prepared statements. */
   record Deallocate(Optional<String> name) implements Command {}
 
-  /** {@code VACUUM} or {@code ANALYZE}, which only check that the tables exist. */
-  record Maintain(String tag, List<String> tableNames) implements Command {}
+  /**
+   * {@code VACUUM} or {@code ANALYZE}, which without {@code FULL} only check that the tables exist.
+   */
+  record Maintain(String tag, List<String> tableNames, boolean isFull) implements Command {}
 
   record CopyFrom(String tableName, List<String> columnNames, CopyOptions options)
       implements Command {}

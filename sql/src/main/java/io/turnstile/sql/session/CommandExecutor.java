@@ -1,5 +1,6 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.log.KeyLayout;
 import io.turnstile.sql.DeferredConstraints.ConstraintName;
 import io.turnstile.sql.FixedResult;
 import io.turnstile.sql.ResultColumn;
@@ -12,6 +13,7 @@ import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementRepeater;
 import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.copy.CopyFormatter;
 import io.turnstile.sql.copy.CopyLoader;
@@ -186,6 +188,8 @@ final class CommandExecutor {
       case Command.Deallocate(Optional<String> name) ->
           runCommand(
               name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL", () -> deallocateStatements(name));
+      case Command.Maintain maintain when maintain.isFull() ->
+          runCommand(maintain.tag(), () -> requestCompaction(maintain.tableNames()));
       case Command.Maintain maintain ->
           runCommand(
               maintain.tag(),
@@ -295,6 +299,23 @@ final class CommandExecutor {
       var loader = new CopyLoader(copy.tableName(), inserter, copy.options(), context);
       client.startCopyIn(inserter.getColumns().size(), copy.options().isBinary());
       return loader.loadRows(client::readCopyData, client::reserveMemory);
+    }
+  }
+
+  /** Asks all nodes to compact the tables and their indexes; all tables if none is named. */
+  private void requestCompaction(List<String> tableNames) {
+    prepareWrite(Role.ADMIN);
+    Transaction transaction = block.getWriteTransaction(false);
+    List<TableDefinition> tables =
+        readCatalog(
+            catalog ->
+                tableNames.isEmpty()
+                    ? catalog.listTables()
+                    : tableNames.stream().map(catalog::getTable).toList());
+    for (TableDefinition table : tables) {
+      for (IndexDefinition index : table.indexes()) {
+        transaction.deleteRange(KeyLayout.createCompactionRequest(index.relationId()));
+      }
     }
   }
 

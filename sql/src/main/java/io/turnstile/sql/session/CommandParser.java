@@ -10,8 +10,10 @@ import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -289,17 +291,25 @@ final class CommandParser {
     };
   }
 
-  /** The options are storage hints, and have no effect. */
+  /** All options but {@code FULL} are storage hints, and have no effect. */
   private Command parseMaintenance(String tag) {
+    Map<String, String> options = new HashMap<>();
     if (stream.isAt("(")) {
-      stream.parseParenthesizedList(
-          () -> stream.parseLabel() + (stream.isAtAny(",", ")") ? "" : parseOptionValue(stream)));
+      stream
+          .parseParenthesizedList(
+              () ->
+                  Map.entry(
+                      stream.parseLabel(),
+                      stream.isAtAny(",", ")") ? "true" : parseOptionValue(stream)))
+          .forEach(option -> options.put(option.getKey(), option.getValue()));
     }
     while (stream.isAtAny("full", "freeze", "verbose", "analyze", "analyse")) {
-      stream.next();
+      options.put(stream.next().text(), "true");
     }
     return new Command.Maintain(
-        tag, isAtEnd() ? List.of() : stream.parseList(stream::parseRelationName));
+        tag,
+        isAtEnd() ? List.of() : stream.parseList(stream::parseRelationName),
+        tag.equals("VACUUM") && !options.getOrDefault("full", "false").matches("(?i)false|off|0"));
   }
 
   private boolean isAtEnd() {

@@ -15,6 +15,9 @@ final class BufferRecords {
   private static final byte DELETE_TYPE = 0;
   private static final byte PUT_TYPE = 1;
 
+  /** Turns either type into the one that is followed by the ID of a column family. */
+  private static final byte FAMILY_TYPE_OFFSET = 4;
+
   /** The type and two lengths. */
   static final int MAX_HEADER_BYTES = 11;
 
@@ -55,6 +58,22 @@ final class BufferRecords {
             mutations.getValueStart(index),
             mutations.getValueLength(index))
         : keyEnd;
+  }
+
+  /**
+   * Copies a record into the column family {@code familyId}, which is below 128, and returns the
+   * offset after the copy. That is at most one byte longer.
+   */
+  static int copyRecord(byte[] records, int offset, int familyId, byte[] target, int targetOffset) {
+    int lengthBytes = findRecordEnd(records, offset) - offset;
+    if (familyId == 0) {
+      System.arraycopy(records, offset, target, targetOffset, lengthBytes);
+      return targetOffset + lengthBytes;
+    }
+    System.arraycopy(records, offset, target, targetOffset + 1, lengthBytes);
+    target[targetOffset] = (byte) (records[offset] + FAMILY_TYPE_OFFSET);
+    target[targetOffset + 1] = (byte) familyId;
+    return targetOffset + 1 + lengthBytes;
   }
 
   static boolean isPut(byte[] records, int offset) {

@@ -46,8 +46,6 @@ final class BufferedEngine implements ShardEngine {
   /** A queue's empty range is extended four times as often as another. */
   private static final int KEPT_QUEUE_RANGE_COUNT = 4;
 
-  private static final long WIDE_ROW_BYTES = 160;
-
   /** For 16 shards, once a second, this takes a joiner about 0.03 cores. */
   private static final int WARMED_KEY_COUNT = 48;
 
@@ -305,7 +303,7 @@ final class BufferedEngine implements ShardEngine {
   private static boolean shouldFlushAfter(BufferVersion drained) {
     return drained.endOffset() > 0
         && drained.buffer().getUsedPercent() > 50
-        && drained.endOffset() < drained.buffer().getKeyCount() * WIDE_ROW_BYTES;
+        && drained.buffer().getWideRecordBytes() < drained.endOffset() / 2;
   }
 
   private synchronized BaseSnapshot getBase() {

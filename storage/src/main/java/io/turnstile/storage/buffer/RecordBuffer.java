@@ -40,6 +40,8 @@ final class RecordBuffer {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 
+  private static final int MIN_WIDE_RECORD_BYTES = 160;
+
   /** The cache misses of this many insertions overlap. */
   private static final int PREFETCH_COUNT = 32;
 
@@ -59,6 +61,7 @@ final class RecordBuffer {
   private final int[] pendingHashes = new int[PREFETCH_COUNT];
   private int endOffset;
   private int keyCount;
+  private int wideRecordBytes;
 
   /** Only keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -94,8 +97,8 @@ final class RecordBuffer {
         Math.max(100L * endOffset / records.length, 100L * keyCount / getMaxKeyCount(slots.length));
   }
 
-  int getKeyCount() {
-    return keyCount;
+  int getWideRecordBytes() {
+    return wideRecordBytes;
   }
 
   boolean canAppend(EncodedMutations mutations) {
@@ -127,7 +130,9 @@ final class RecordBuffer {
       prefetchSlots(count);
       for (int i = 0; i < count; i++) {
         indexRecord(offset, pendingHashes[i], writeStartOffset);
-        offset = findNextRecord(offset);
+        int sizeBytes = findNextRecord(offset) - offset;
+        wideRecordBytes += sizeBytes >= MIN_WIDE_RECORD_BYTES ? sizeBytes : 0;
+        offset += sizeBytes;
       }
     }
     return endOffset;

@@ -4,6 +4,7 @@ import io.turnstile.log.Mutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 
 /** The puts and deletes of one drain: the newest record of each key, in key order. */
 public final class SortedRecords {
@@ -36,23 +37,46 @@ public final class SortedRecords {
     return run.getEntryCount();
   }
 
+  public byte[] copyKey(int index) {
+    return BufferRecords.copyKey(records, run.getRecordOffset(index));
+  }
+
+  /** Returns the index of the first record whose key is at least {@code key}. */
+  public int findLowerBound(byte[] key) {
+    return run.findLowerBound(key);
+  }
+
+  /** Returns about the size of a put's key and value, or 0 for a delete. */
+  public int getPutBytes(int index) {
+    int offset = run.getRecordOffset(index);
+    return BufferRecords.isPut(records, offset)
+        ? BufferRecords.findRecordEnd(records, offset) - offset
+        : 0;
+  }
+
   /**
    * Passes {@code firstRecord} and then these records to {@code consumer}, in the format of {@link
    * BufferRecords}. The array has {@code headerBytes} before them and at least {@code trailerBytes}
    * after them, and is valid only during the call.
+   *
+   * @param getFamilyId receives the indexes in ascending order, and returns the column family of
+   *     each record. Its byte takes the space of the record's prefix in the buffer.
    */
   public <T> T serialize(
-      int headerBytes, Mutation firstRecord, int trailerBytes, Function<Serialized, T> consumer) {
+      int headerBytes,
+      Mutation firstRecord,
+      IntUnaryOperator getFamilyId,
+      int trailerBytes,
+      Function<Serialized, T> consumer) {
     int maxBytes =
         headerBytes + BufferRecords.getSizeBytes(firstRecord) + maxSizeBytes + trailerBytes;
     boolean isPooled = maxBytes > MAX_TEMPORARY_BYTES && maxBytes <= records.length;
     byte[] bytes = isPooled ? pool.acquireArray(records.length) : new byte[maxBytes];
     int endOffset = BufferRecords.writeRecord(bytes, headerBytes, firstRecord);
     for (int i = 0; i < run.getEntryCount(); i++) {
-      int offset = run.getRecordOffset(i);
-      int lengthBytes = BufferRecords.findRecordEnd(records, offset) - offset;
-      System.arraycopy(records, offset, bytes, endOffset, lengthBytes);
-      endOffset += lengthBytes;
+      endOffset =
+          BufferRecords.copyRecord(
+              records, run.getRecordOffset(i), getFamilyId.applyAsInt(i), bytes, endOffset);
     }
     T result = consumer.apply(new Serialized(bytes, endOffset));
     if (isPooled) {

@@ -5,7 +5,6 @@ import io.turnstile.storage.ShardException;
 import java.io.IOException;
 import java.io.Serial;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Constructor;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,14 +12,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.MutableDBOptions;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -60,12 +57,12 @@ final class ManifestGuard {
   }
 
   private final Path directory;
-  private final RocksDB database;
+  private final ShardDatabase database;
   private @Nullable Path checkedPath;
   private @Nullable Object checkedFileKey;
   private boolean areDeletionsDisabled;
 
-  ManifestGuard(Path directory, RocksDB database) {
+  ManifestGuard(Path directory, ShardDatabase database) {
     this.directory = directory;
     this.database = database;
   }
@@ -87,7 +84,7 @@ final class ManifestGuard {
           directory);
     }
     if (areDeletionsDisabled) {
-      database.enableFileDeletions();
+      database.rocksDb().enableFileDeletions();
       areDeletionsDisabled = false;
     }
   }
@@ -132,16 +129,17 @@ final class ManifestGuard {
   }
 
   /**
-   * Opens a database. After an interrupted {@link #closeDatabase}, it first restores the saved
-   * CURRENT, unless the present one names a complete database.
+   * Precedes an open. After an interrupted {@link #closeDatabase}, it restores the saved CURRENT,
+   * unless the present one names a complete database.
    */
-  static RocksDB openDatabase(Options options, Path directory) throws RocksDBException {
+  static void restoreSavedCurrentFile(RocksDbSettings settings, Path directory)
+      throws RocksDBException {
     Path savedPath = directory.resolve(SAVED_CURRENT_NAME);
     try {
       if (!new SystemDisk().exists(savedPath)) {
-        return RocksDB.open(options, directory.toString());
+        return;
       }
-      if (isDamaged(options, directory)) {
+      if (isDamaged(settings, directory)) {
         writeCurrentFileIfValid(
             directory, Files.readString(savedPath, StandardCharsets.ISO_8859_1));
       }
@@ -153,12 +151,11 @@ final class ManifestGuard {
     } catch (UncheckedIOException e) {
       throw ShardException.translate(directory, e);
     }
-    return RocksDB.open(options, directory.toString());
   }
 
-  private static boolean isDamaged(Options options, Path directory)
+  private static boolean isDamaged(RocksDbSettings settings, Path directory)
       throws IOException, RocksDBException {
-    try (RocksDB database = RocksDB.openReadOnly(options, directory.toString())) {
+    try (ShardDatabase database = ShardDatabase.openReadOnly(settings, directory)) {
       return new ManifestGuard(directory, database).findMissingTableFile().isPresent();
     } catch (RocksDBException e) {
       if (RocksDbFailures.translate(directory, e).getKind() != ShardException.Kind.DAMAGED) {
@@ -261,7 +258,7 @@ final class ManifestGuard {
   }
 
   private Optional<Path> findMissingTableFile() throws IOException {
-    for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
+    for (LiveFileMetaData table : database.rocksDb().getLiveFilesMetaData()) {
       Path path = Path.of(table.path(), table.fileName());
       try {
         if (Files.size(path) != table.size()) {
@@ -276,13 +273,13 @@ final class ManifestGuard {
 
   private void disableDeletions() throws RocksDBException {
     if (!areDeletionsDisabled) {
-      database.disableFileDeletions();
+      database.rocksDb().disableFileDeletions();
       areDeletionsDisabled = true;
     }
   }
 
   private Manifest getOpenManifest() throws RocksDBException {
-    RocksDB.LiveFiles liveFiles = database.getLiveFiles(false);
+    RocksDB.LiveFiles liveFiles = database.rocksDb().getLiveFiles(false);
     String name =
         liveFiles.files.stream()
             .filter(file -> file.startsWith(NAME_PREFIX))
@@ -293,28 +290,21 @@ final class ManifestGuard {
 
   /** A flush that finds the MANIFEST above its size limit writes a complete new one. */
   private void forceRollover() throws RocksDBException {
-    try (var writeOptions = new WriteOptions().setDisableWAL(true);
-        var flushOptions = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+    try (var writeOptions = new WriteOptions().setDisableWAL(true)) {
       setSizeLimit(1, 0);
       // RocksDB does not flush an empty memtable.
-      database.delete(writeOptions, UNUSED_KEY);
-      database.flush(flushOptions);
+      database.rocksDb().delete(writeOptions, UNUSED_KEY);
+      database.flushMemtables(/* shouldWait= */ true);
     } finally {
       setSizeLimit(RocksDbSettings.MAX_MANIFEST_BYTES, DEFAULT_AMPLIFICATION_PERCENT);
     }
   }
 
-  /** Both options are mutable, but the Java builder has no setter for them. */
   private void setSizeLimit(long sizeBytes, int amplificationPercent) throws RocksDBException {
-    String[] names = {"max_manifest_file_size", "max_manifest_space_amp_pct"};
-    String[] values = {String.valueOf(sizeBytes), String.valueOf(amplificationPercent)};
-    try {
-      Constructor<MutableDBOptions> constructor =
-          MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
-      constructor.setAccessible(true);
-      database.setDBOptions(constructor.newInstance(names, values));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("MutableDBOptions has no constructor for names and values", e);
-    }
+    OptionChanges.setDatabaseOptions(
+        database,
+        Map.of(
+            "max_manifest_file_size", String.valueOf(sizeBytes),
+            "max_manifest_space_amp_pct", String.valueOf(amplificationPercent)));
   }
 }

@@ -15,6 +15,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
@@ -61,7 +63,13 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
    */
   public RocksDbEngineFactory(
       Path nativeLibraryDirectory, long memoryBytes, long writeBufferBytes) {
+    this(nativeLibraryDirectory, writeBufferBytes, () -> new RocksDbSettings(memoryBytes));
+  }
 
+  RocksDbEngineFactory(
+      Path nativeLibraryDirectory,
+      long writeBufferBytes,
+      Supplier<RocksDbSettings> createSettings) {
     buffers =
         new NodeBuffers(
             writeBufferBytes,
@@ -73,7 +81,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
         CompletableFuture.supplyAsync(
             () -> {
               NativeLibrary.load(nativeLibraryDirectory);
-              return new RocksDbSettings(memoryBytes);
+              return createSettings.get();
             },
             task -> Thread.ofPlatform().name("rocksdb-loader").daemon().start(task));
   }
@@ -102,7 +110,8 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
     return callWhileOpen(
         directory,
         () -> {
-          try (RocksDB database = RocksDB.openReadOnly(getOptions(), directory.toString())) {
+          try (Options options = createReadOptions();
+              RocksDB database = RocksDB.openReadOnly(options, directory.toString())) {
             return RocksDbEngine.readState(database, directory);
           }
         });
@@ -128,6 +137,11 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
   public void verifyTableFiles(List<Path> paths) {
     // In parallel, because a join waits for this pass over the files that have no digest.
     paths.parallelStream().forEach(this::verifyTableFile);
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return settings.thenApply(RocksDbSettings::getMemoryBytes).getNow(0L);
   }
 
   @Override
@@ -162,23 +176,29 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
     return callWhileOpen(
         directory,
         () -> {
-          OpenFileBudget openFiles = settings.join().getOpenFileBudget();
-          int openFileLimit = openFiles.getInitialLimit();
-          try (var options = new Options(getOptions())) {
+          RocksDbSettings loaded = settings.join();
+          int openFileLimit = loaded.getOpenFileBudget().getInitialLimit();
+          ShardDatabase database;
+          try (var options = new DBOptions(loaded.getDatabaseOptions())) {
             options.setCreateIfMissing(shouldCreate).setMaxOpenFiles(openFileLimit);
-            options.setDisableAutoCompactions(!isCompactionEnabled);
+            ManifestGuard.restoreSavedCurrentFile(loaded, directory);
+            database = ShardDatabase.open(options, loaded, isCompactionEnabled, directory);
+          }
+          try {
             var engine =
                 new RocksDbEngine(
                     directory,
-                    ManifestGuard.openDatabase(options, directory),
+                    database,
                     reclaimExecutor,
                     readAhead,
-                    settings.join().getPacer(),
-                    settings.join().getCacheAdmission(),
-                    new ShardOptions(directory, openFiles, openFileLimit, isCompactionEnabled),
+                    loaded,
+                    new ShardOptions(directory, loaded, openFileLimit, isCompactionEnabled),
                     openEngines::remove);
             openEngines.add(engine);
             return engine;
+          } catch (RocksDBException | RuntimeException e) {
+            database.close();
+            throw e;
           }
         });
   }
@@ -188,7 +208,8 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
         callWhileOpen(
             path,
             () -> {
-              try (var reader = new SstFileReader(getOptions())) {
+              try (Options options = createReadOptions();
+                  var reader = new SstFileReader(options)) {
                 reader.open(path.toString());
                 reader.verifyChecksum();
                 return true;
@@ -209,8 +230,9 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
         new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  private Options getOptions() {
-    return settings.join().getOptions();
+  private Options createReadOptions() {
+    RocksDbSettings loaded = settings.join();
+    return new Options(loaded.getDatabaseOptions(), loaded.getFamilyOptions(Family.DEFAULT));
   }
 
   private <T> T callWhileOpen(Path directory, NativeGuard.Call<T> call) {

@@ -50,18 +50,17 @@ final class RocksDbIterator implements KeyValueIterator {
   private byte[] key = EMPTY;
   private byte @Nullable [] value = EMPTY;
 
-  /** Runs inside {@code guard}. The iterator is in {@code openIterators} until it is freed. */
+  /** Runs inside the guard. The iterator is among the open ones until it is freed. */
   RocksDbIterator(
-      RocksDB database,
-      NativeGuard guard,
-      Set<RocksDbIterator> openIterators,
+      RocksDbSnapshot.Resources resources,
       Snapshot snapshot,
-      KeyRange range,
+      FamilyMap.Segment segment,
       boolean isReverse,
       CacheUse cacheUse) {
-    this.database = database;
-    this.guard = guard;
-    this.openIterators = openIterators;
+    database = resources.database().rocksDb();
+    guard = resources.guard();
+    openIterators = resources.openIterators();
+    KeyRange range = segment.range();
     this.isReverse = isReverse;
     lowerBound = new Slice(range.start());
     upperBound = new Slice(range.end());
@@ -78,7 +77,7 @@ final class RocksDbIterator implements KeyValueIterator {
             .setTotalOrderSeek(isReverse || !isWithinOnePrefix)
             .setIterateLowerBound(lowerBound)
             .setIterateUpperBound(upperBound);
-    iterator = database.newIterator(options);
+    iterator = database.newIterator(resources.database().getHandle(segment.family()), options);
     openIterators.add(this);
   }
 

@@ -1,22 +1,22 @@
 package io.turnstile.storage.rocksdb;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Function;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.WriteBufferManager;
 
@@ -61,32 +61,50 @@ final class RocksDbSettings implements AutoCloseable {
   private static final Map<String, String> PROTECTION_OPTIONS =
       Map.of("memtable_protection_bytes_per_key", "4", "block_protection_bytes_per_key", "2");
 
+  /** A smaller part of the cache could not hold a whole filter or index for long. */
+  private static final long MIN_CACHE_PART_BYTES = 64 << 20;
+
+  private static final long MAX_PACER_DOUBLING_BYTES = 1 << 30;
+
+  private final long memoryBytes;
+  private final StorageSizes sizes;
+  private final Function<Family, Map<String, String>> getOverrides;
   private final Cache cache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter = new BloomFilter(10);
-  private final CompressionOptions compression = new CompressionOptions().setLevel(1);
 
   private final CacheAdmission admission;
   private final CompactionPacer pacer;
   private final OpenFileBudget openFiles;
-  private final Options options;
+  private final FilterBudget filterBudget;
+  private final DBOptions databaseOptions;
+  private final List<ColumnFamilyOptions> familyOptions;
 
   RocksDbSettings(long memoryBytes) {
-    this(memoryBytes, PROTECTION_OPTIONS);
+    this(memoryBytes, StorageSizes.createForMemory(memoryBytes), _ -> Map.of());
   }
 
-  RocksDbSettings(long memoryBytes, Map<String, String> protectionOptions) {
+  /** {@code getOverrides} returns the options that a benchmark replaces, by their RocksDB names. */
+  RocksDbSettings(
+      long memoryBytes, StorageSizes sizes, Function<Family, Map<String, String>> getOverrides) {
+    this.memoryBytes = memoryBytes;
+    this.sizes = sizes;
+    this.getOverrides = getOverrides;
     configureThreadPools();
     openFiles = OpenFileBudget.createForProcess(memoryBytes);
-    cache = new LRUCache(memoryBytes, 4, false, 0.5);
+    filterBudget = new FilterBudget(memoryBytes);
+    // Each part has a mutex. Filters and indexes have priority in half of the cache.
+    int partCountBits =
+        Math.clamp(63 - Long.numberOfLeadingZeros(memoryBytes / MIN_CACHE_PART_BYTES), 4, 8);
+    cache = new LRUCache(memoryBytes, partCountBits, false, 0.5);
     admission = new CacheAdmission(cache, memoryBytes);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, cache);
-    long memtableBytes = Math.clamp(memoryBytes / 48, 1 << 20, 64 << 20);
-    // Each compaction of level 0 rewrites the base level, so that level holds only a few flushes.
-    long baseLevelBytes = memtableBytes / 2;
-    pacer = new CompactionPacer(32 * baseLevelBytes);
-    options =
-        createOptions(protectionOptions)
+    pacer = new CompactionPacer(Math.min(16 * sizes.memtableBytes(), MAX_PACER_DOUBLING_BYTES));
+    databaseOptions =
+        new DBOptions()
+            .setCreateMissingColumnFamilies(true)
+            // The state is in the default family, and there is no write-ahead log.
+            .setAtomicFlush(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
             .setMaxLogFileSize(1 << 20)
@@ -108,44 +126,78 @@ final class RocksDbSettings implements AutoCloseable {
             // Otherwise RocksDB takes this from the rate limiter.
             .setDelayedWriteRate(16 << 20)
             .setWriteBufferManager(writeBufferManager)
-            .setWriteBufferSize(memtableBytes)
-            .setMaxWriteBufferNumber(3)
-            .setAllowConcurrentMemtableWrite(false)
-            .setCompactionStyle(CompactionStyle.LEVEL)
-            // By default, files above the last level are compacted after 30 days.
-            .setTtl(0)
-            .setPeriodicCompactionSeconds(0)
-            .setLevelCompactionDynamicLevelBytes(true)
-            .setMaxBytesForLevelBase(baseLevelBytes)
-            .setTargetFileSizeBase(ShardOptions.MIN_TABLE_BYTES)
-            .setMaxCompactionBytes(
-                ShardOptions.MAX_OVERLAP_FILE_COUNT * ShardOptions.MIN_TABLE_BYTES)
-            .setLevel0FileNumCompactionTrigger(ShardOptions.JOINING_FILE_COUNT)
-            .setLevel0SlowdownWritesTrigger(40)
-            .setLevel0StopWritesTrigger(60)
-            .useFixedLengthPrefixExtractor(FILTERED_PREFIX_BYTES)
-            .setCompressionType(COMPRESSION_TYPE)
-            .setCompressionOptions(compression)
-            .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setFormatVersion(TABLE_FORMAT_VERSION)
-                    .setChecksumType(ChecksumType.kXXH3)
-                    .setBlockCache(cache)
-                    .setBlockSize(8 << 10)
-                    .setEnableIndexCompression(false)
-                    .setFilterPolicy(filter)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPartitionFilters(true)
-                    .setCacheIndexAndFilterBlocks(true)
-                    .setPinL0FilterAndIndexBlocksInCache(true));
+            .setAllowConcurrentMemtableWrite(false);
+    familyOptions = Arrays.stream(Family.values()).map(this::createFamilyOptions).toList();
+  }
+
+  private ColumnFamilyOptions createFamilyOptions(Family family) {
+    var properties = new Properties();
+    properties.putAll(PROTECTION_OPTIONS);
+    properties.putAll(ShardOptions.FamilyOptions.createInitial(sizes).formatLevelOptions());
+    properties.putAll(
+        Map.of(
+            "write_buffer_size",
+            String.valueOf(sizes.memtableBytes()),
+            "max_bytes_for_level_base",
+            String.valueOf(sizes.getBaseLevelBytes(family)),
+            "bottommost_file_compaction_delay",
+            String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()),
+            // About 10 bits for each key and prefix. Most busy keys are in the memtable.
+            "memtable_prefix_bloom_size_ratio",
+            family == Family.BUSY ? "0" : "0.005",
+            "compression",
+            "kZSTD",
+            "compression_opts",
+            "{level=1}"));
+    properties.putAll(getOverrides.apply(family));
+    return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+        .setMaxWriteBufferNumber(3)
+        .setMemtableWholeKeyFiltering(true)
+        // By default, files above the last level are compacted after 30 days.
+        .setTtl(0)
+        .setPeriodicCompactionSeconds(0)
+        .setLevelCompactionDynamicLevelBytes(true)
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(60)
+        .useFixedLengthPrefixExtractor(FILTERED_PREFIX_BYTES)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setFormatVersion(TABLE_FORMAT_VERSION)
+                .setChecksumType(ChecksumType.kXXH3)
+                .setBlockCache(cache)
+                .setBlockSize(8 << 10)
+                .setEnableIndexCompression(false)
+                .setFilterPolicy(filter)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true));
+  }
+
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  StorageSizes getSizes() {
+    return sizes;
+  }
+
+  Map<String, String> getOverrides(Family family) {
+    return getOverrides.apply(family);
+  }
+
+  FilterBudget getFilterBudget() {
+    return filterBudget;
   }
 
   OpenFileBudget getOpenFileBudget() {
     return openFiles;
   }
 
-  Options getOptions() {
-    return options;
+  DBOptions getDatabaseOptions() {
+    return databaseOptions;
+  }
+
+  ColumnFamilyOptions getFamilyOptions(Family family) {
+    return familyOptions.get(family.ordinal());
   }
 
   CacheAdmission getCacheAdmission() {
@@ -158,25 +210,12 @@ final class RocksDbSettings implements AutoCloseable {
 
   @Override
   public void close() {
-    options.close();
+    familyOptions.forEach(ColumnFamilyOptions::close);
+    databaseOptions.close();
     pacer.close();
-
-    compression.close();
     filter.close();
     writeBufferManager.close();
     cache.close();
-  }
-
-  /** Sets the options that have no setter in Java. */
-  private static Options createOptions(Map<String, String> protectionOptions) {
-    var properties = new Properties();
-    properties.putAll(protectionOptions);
-    properties.setProperty(
-        "bottommost_file_compaction_delay", String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()));
-    try (var databaseOptions = new DBOptions();
-        var familyOptions = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
-      return new Options(databaseOptions, familyOptions);
-    }
   }
 
   /** Compactions into the last level have their own threads, so that small ones never wait. */

@@ -4,6 +4,7 @@ import io.turnstile.log.Mutation;
 import io.turnstile.storage.buffer.SortedRecords;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.IntUnaryOperator;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -18,11 +19,16 @@ final class SerializedBatches {
 
   private SerializedBatches() {}
 
-  /** Returns a batch of {@code firstRecord} and then {@code records}. */
-  static WriteBatch createBatch(Mutation firstRecord, SortedRecords records) {
+  /**
+   * Returns a batch of {@code firstRecord} and then {@code records}, each in the column family for
+   * its index.
+   */
+  static WriteBatch createBatch(
+      Mutation firstRecord, SortedRecords records, IntUnaryOperator getFamilyId) {
     return records.serialize(
         HEADER_BYTES,
         firstRecord,
+        getFamilyId,
         PADDING_HEADER_BYTES,
         serialized -> {
           ByteBuffer output = ByteBuffer.wrap(serialized.bytes()).order(ByteOrder.LITTLE_ENDIAN);

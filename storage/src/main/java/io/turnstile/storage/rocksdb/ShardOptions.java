@@ -1,9 +1,10 @@
 package io.turnstile.storage.rocksdb;
 
 import java.nio.file.Path;
-import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.MutableDBOptions;
-import org.rocksdb.RocksDB;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -17,39 +18,50 @@ final class ShardOptions {
   /**
    * A little higher, so that a copied shard is not compacted at once, yet reads well when ready.
    */
-  static final int JOINING_FILE_COUNT = 8;
+  private static final int JOINING_FILE_COUNT = 8;
 
-  static final long MIN_TABLE_BYTES = 4 << 20;
-  private static final long MAX_TABLE_BYTES = 64 << 20;
-
-  /**
-   * A file is at most this fraction of its shard. Compaction rewrites, and a returning node
-   * fetches, a whole file for one changed row, and the files at the ends of a static table have
-   * such rows.
-   */
-  private static final int MIN_TABLE_COUNT = 128;
+  /** While that family is small, its compaction is cheap, and most reads use it. */
+  private static final int BUSY_FILE_COUNT = 3;
 
   /**
    * No file is written or moved where it overlaps more files of the next level. One with rows on
    * both sides of a static table would otherwise have that whole table rewritten.
    */
-  static final int MAX_OVERLAP_FILE_COUNT = 4;
+  private static final int MAX_OVERLAP_FILE_COUNT = 4;
+
+  /** The changeable options of one family. */
+  record FamilyOptions(int compactionTrigger, long tableBytes, boolean hasWholeFilters) {
+    /** Returns those with which each family is opened. */
+    static FamilyOptions createInitial(StorageSizes sizes) {
+      return new FamilyOptions(JOINING_FILE_COUNT, sizes.minTableBytes(), true);
+    }
+
+    /** Omits the table format, which cannot share a cache if it is created from text. */
+    Map<String, String> formatLevelOptions() {
+      return Map.of(
+          "level0_file_num_compaction_trigger", String.valueOf(compactionTrigger),
+          "target_file_size_base", String.valueOf(tableBytes),
+          "max_compaction_bytes", String.valueOf(MAX_OVERLAP_FILE_COUNT * tableBytes));
+    }
+  }
 
   private final Path directory;
-  private final OpenFileBudget openFiles;
+  private final RocksDbSettings settings;
   private final boolean isCompactionEnabled;
+  private final Map<Family, FamilyOptions> optionsByFamily = new EnumMap<>(Family.class);
   private volatile boolean isServing;
-  private int compactionTrigger = JOINING_FILE_COUNT;
-  private long tableBytes = MIN_TABLE_BYTES;
   private int openFileLimit;
 
-  /** The database was opened with the initial values of the fields, and {@code openFileLimit}. */
+  /** The database was opened with the initial options, and {@code openFileLimit}. */
   ShardOptions(
-      Path directory, OpenFileBudget openFiles, int openFileLimit, boolean isCompactionEnabled) {
+      Path directory, RocksDbSettings settings, int openFileLimit, boolean isCompactionEnabled) {
     this.directory = directory;
-    this.openFiles = openFiles;
+    this.settings = settings;
     this.openFileLimit = openFileLimit;
     this.isCompactionEnabled = isCompactionEnabled;
+    for (Family family : Family.values()) {
+      optionsByFamily.put(family, FamilyOptions.createInitial(settings.getSizes()));
+    }
   }
 
   boolean isCompactionEnabled() {
@@ -60,56 +72,73 @@ final class ShardOptions {
     return isServing;
   }
 
-  /** Takes effect at the next {@link #updateOptions}. */
+  /** Takes effect in the next calls of {@link #updateOptions}. */
   void setServing(boolean shouldServe) {
     isServing = shouldServe;
   }
 
-  synchronized long getTableBytes() {
-    return tableBytes;
+  synchronized FamilyOptions getOptions(Family family) {
+    return Objects.requireNonNull(optionsByFamily.get(family));
   }
 
-  synchronized int getCompactionTrigger() {
-    return compactionTrigger;
-  }
-
-  synchronized void updateOptions(RocksDB database, long sizeBytes) throws RocksDBException {
-    // Shards flush at the same interval, so equal triggers would make all of them compact at once.
-    int nextTrigger =
-        isServing
-            ? SERVING_FILE_COUNT + Math.floorMod(directory.toString().hashCode(), 3) - 1
-            : JOINING_FILE_COUNT;
-    long nextTableBytes =
-        Math.clamp(
-            Long.highestOneBit(sizeBytes / MIN_TABLE_COUNT), MIN_TABLE_BYTES, MAX_TABLE_BYTES);
-    if (nextTrigger != compactionTrigger || nextTableBytes != tableBytes) {
-      database.setOptions(
-          MutableColumnFamilyOptions.builder()
-              .setLevel0FileNumCompactionTrigger(nextTrigger)
-              .setTargetFileSizeBase(nextTableBytes)
-              .setMaxCompactionBytes(MAX_OVERLAP_FILE_COUNT * nextTableBytes)
-              .build());
-      compactionTrigger = nextTrigger;
-      tableBytes = nextTableBytes;
+  /** Changes at most one family, and leaves an empty one alone. */
+  synchronized void updateOptions(ShardDatabase database) throws RocksDBException {
+    long sizeBytes = database.getLiveBytes();
+    settings
+        .getFilterBudget()
+        .updateShard(
+            directory,
+            database.rocksDb().getAggregatedLongProperty("rocksdb.estimate-num-keys"),
+            sizeBytes);
+    for (Family family : Family.values()) {
+      long familyBytes = database.getLiveBytes(family);
+      FamilyOptions next = chooseOptions(family, familyBytes);
+      if (familyBytes > 0 && !next.equals(getOptions(family))) {
+        applyOptions(database, family, next);
+        break;
+      }
     }
-    int allowedLimit = openFiles.updateLimit(directory, sizeBytes);
+    int allowedLimit = settings.getOpenFileBudget().updateLimit(directory, sizeBytes);
     // While shards are missing, the others would be given their share.
     int nextLimit = isServing ? allowedLimit : Math.min(allowedLimit, openFileLimit);
     // A limit that is a little too low stays, so that it does not alternate between two values.
     if (nextLimit < openFileLimit || nextLimit >= 2L * openFileLimit) {
-      database.setDBOptions(MutableDBOptions.builder().setMaxOpenFiles(nextLimit).build());
+      OptionChanges.setDatabaseOptions(
+          database, Map.of("max_open_files", String.valueOf(nextLimit)));
       openFileLimit = nextLimit;
     }
   }
 
-  synchronized void rewriteOptionsFile(RocksDB database) throws RocksDBException {
-    database.setOptions(
-        MutableColumnFamilyOptions.builder()
-            .setLevel0FileNumCompactionTrigger(compactionTrigger)
-            .build());
+  synchronized void rewriteOptionsFile(ShardDatabase database) throws RocksDBException {
+    applyOptions(database, Family.DEFAULT, getOptions(Family.DEFAULT));
   }
 
   void close() {
-    openFiles.removeShard(directory);
+    settings.getOpenFileBudget().removeShard(directory);
+    settings.getFilterBudget().removeShard(directory);
+  }
+
+  private FamilyOptions chooseOptions(Family family, long familyBytes) {
+    StorageSizes sizes = settings.getSizes();
+    boolean isSmall = family == Family.BUSY && familyBytes <= sizes.maxBusyBytes();
+    // Shards flush at the same interval, so equal triggers would make all of them compact at once.
+    int offset = Math.floorMod(directory.toString().hashCode() + family.ordinal(), 3) - 1;
+    return new FamilyOptions(
+        !isServing ? JOINING_FILE_COUNT : isSmall ? BUSY_FILE_COUNT : SERVING_FILE_COUNT + offset,
+        sizes.getTableBytes(familyBytes),
+        isSmall || settings.getFilterBudget().shouldWriteWholeFilters());
+  }
+
+  private void applyOptions(ShardDatabase database, Family family, FamilyOptions options)
+      throws RocksDBException {
+    Map<String, String> values = new HashMap<>(options.formatLevelOptions());
+    values.put(
+        "block_based_table_factory",
+        options.hasWholeFilters()
+            ? "{index_type=kBinarySearch;partition_filters=false}"
+            : "{index_type=kTwoLevelIndexSearch;partition_filters=true}");
+    values.keySet().removeAll(settings.getOverrides(family).keySet());
+    OptionChanges.setFamilyOptions(database, family, values);
+    optionsByFamily.put(family, options);
   }
 }

@@ -7,7 +7,6 @@ import java.util.concurrent.Executor;
 import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.LevelMetaData;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.slf4j.Logger;
@@ -25,33 +24,35 @@ final class SmallFileMerger {
   /** One merge a minute is far more than a shard needs, and costs at most 1 MB/s. */
   private static final int CALL_COUNT_PER_MERGE = 60;
 
-  /** A rewrite ends the reuse of its files by other nodes, so a shard with fewer is left alone. */
-  private static final int MIN_SHARD_FILE_COUNT = 256;
+  /** A rewrite ends the reuse of its files by other nodes, so a family with fewer is left alone. */
+  private static final int MIN_FAMILY_FILE_COUNT = 256;
 
   private static final int MIN_INPUT_COUNT = 4;
   private static final int MAX_INPUT_COUNT = 64;
 
-  private final RocksDB database;
+  private final ShardDatabase database;
   private final NativeGuard guard;
   private final Executor executor;
   private int callCount;
   private boolean isRunning;
 
-  SmallFileMerger(RocksDB database, NativeGuard guard, Executor executor) {
+  SmallFileMerger(ShardDatabase database, NativeGuard guard, Executor executor) {
     this.database = database;
     this.guard = guard;
     this.executor = executor;
   }
 
-  /** Called about once a second. {@code tableBytes} is the shard's target size of a file. */
-  synchronized void mergeIfDue(long tableBytes) {
+  /** Called about once a second. */
+  synchronized void mergeIfDue(ShardOptions options) {
     if (++callCount >= CALL_COUNT_PER_MERGE && !isRunning) {
       callCount = 0;
       isRunning = true;
       executor.execute(
           () -> {
             try {
-              guard.run(() -> mergeFiles(tableBytes));
+              for (Family family : Family.values()) {
+                guard.run(() -> mergeFiles(family, options.getOptions(family).tableBytes()));
+              }
             } catch (ShardException e) {
               // A compaction can have taken an input. A failed read or write makes the database
               // read-only, which the next maintenance of the engine reports.
@@ -63,19 +64,24 @@ final class SmallFileMerger {
     }
   }
 
-  private void mergeFiles(long tableBytes) throws RocksDBException {
-    ColumnFamilyMetaData shard = database.getColumnFamilyMetaData();
-    if (shard.fileCount() < MIN_SHARD_FILE_COUNT
-        || shard.size() / shard.fileCount() >= tableBytes / 2) {
+  private void mergeFiles(Family family, long tableBytes) throws RocksDBException {
+    ColumnFamilyMetaData metadata =
+        database.rocksDb().getColumnFamilyMetaData(database.getHandle(family));
+    if (metadata.fileCount() < MIN_FAMILY_FILE_COUNT
+        || metadata.size() / metadata.fileCount() >= tableBytes / 2) {
       return;
     }
-    for (LevelMetaData level : shard.levels().reversed()) {
+    for (LevelMetaData level : metadata.levels().reversed()) {
       List<String> inputs =
           level.level() == 0 ? List.of() : selectInputs(level.files(), tableBytes);
       if (!inputs.isEmpty()) {
         try (var options =
             new CompactionOptions().setCompression(RocksDbSettings.COMPRESSION_TYPE)) {
-          var _ = database.compactFiles(options, inputs, level.level(), 0, null);
+          var _ =
+              database
+                  .rocksDb()
+                  .compactFiles(
+                      options, database.getHandle(family), inputs, level.level(), 0, null);
         }
         return;
       }

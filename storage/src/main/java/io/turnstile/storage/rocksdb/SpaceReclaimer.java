@@ -1,15 +1,19 @@
 package io.turnstile.storage.rocksdb;
 
+import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.Codec;
 import io.turnstile.storage.ShardException;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.Range;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
@@ -19,139 +23,224 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compacts the deleted ranges of a shard once they cover much of it. A range tombstone is tiny, so
- * a dropped table would stay on disk, and in every copy, until later writes had moved the tombstone
- * through all levels. The ranges are stored in the shard, so they survive a restart and reach its
- * copies. Thread-safe; callers are inside the guard.
+ * Compacts the ranges of a shard that hold many dead rows. RocksDB chooses its compactions by
+ * bytes, and tombstones are tiny, so those rows would stay on disk and in every copy.
+ *
+ * <p>Deleted ranges and compaction requests are stored in the shard, so they survive a restart and
+ * reach its copies. {@link DeadRowFinder} derives the other ranges from the files. A range waits
+ * until no snapshot reads its dead rows. See journal/space-reclamation.md. Thread-safe; callers are
+ * inside the guard.
  */
 final class SpaceReclaimer {
   private static final Logger logger = LoggerFactory.getLogger(SpaceReclaimer.class);
   private static final long MIN_DELETED_BYTES = 1 << 20;
-  private static final byte[] RANGES_KEY = {0, 'd'};
+
+  /**
+   * A compaction rewrites level 0 and the files at the ends of its range, so deleted ranges wait
+   * until they are this fraction of their family, or {@link #MAX_WAITING_BYTES}.
+   */
+  private static final int WAITING_FRACTION = 16;
+
+  private static final long MAX_WAITING_BYTES = 256 << 20;
   private static final Codec<StoredRanges> CODEC = Codec.derive(StoredRanges.class);
 
   private record StoredRanges(List<KeyRange> ranges) {}
 
-  private final RocksDB database;
+  /**
+   * @param range a deleted range, or a {@linkplain KeyLayout#createCompactionRequest request}
+   * @param sequence snapshots up to this sequence number still read the dead rows
+   */
+  private record PendingRange(Family family, KeyRange range, long sizeBytes, long sequence) {
+    boolean isRequest() {
+      return KeyLayout.findRangeToCompact(range).isPresent();
+    }
+  }
+
+  private final ShardDatabase database;
   private final NativeGuard guard;
   private final Executor executor;
-  private final List<KeyRange> deletedRanges = new ArrayList<>();
-  private long deletedBytes;
-
-  /** Snapshots up to this sequence number still read the deleted rows. */
-  private long lastDeleteSequence = -1;
-
+  private final Map<Family, DeadRowFinder> finders = new EnumMap<>(Family.class);
+  private final List<PendingRange> pendingRanges = new ArrayList<>();
   private boolean hasLoadedRanges;
 
-  private boolean isRunning;
+  /** The size of the ranges that are queued or being compacted; 0 if there are none. */
+  private long runningBytes;
 
-  SpaceReclaimer(RocksDB database, NativeGuard guard, Executor executor) {
+  SpaceReclaimer(ShardDatabase database, NativeGuard guard, Executor executor) {
     this.database = database;
     this.guard = guard;
     this.executor = executor;
-  }
-
-  /** Called before the delete is written. Returns whether the range is large enough to be kept. */
-  synchronized boolean recordRangeDelete(byte[] startKey, byte[] endKey) throws RocksDBException {
-    loadRanges();
-    boolean isAdded = tryAddRange(new KeyRange(startKey, endKey));
-    if (isAdded) {
-      lastDeleteSequence = database.getLatestSequenceNumber();
+    for (Family family : Family.values()) {
+      finders.put(family, new DeadRowFinder(database, family));
     }
-    return isAdded;
   }
 
-  /** Adds the ranges that await compaction to {@code batch}. */
-  synchronized void storeRanges(WriteBatch batch) throws RocksDBException {
-    batch.put(RANGES_KEY, CODEC.encode(new StoredRanges(deletedRanges)));
+  /** Adds the deletion of a non-empty {@code range} to {@code batch}, and records a large one. */
+  synchronized void deleteRange(WriteBatch batch, Family family, KeyRange range)
+      throws RocksDBException {
+    database.addRangeDeletion(batch, family, range);
+    addRange(batch, family, range);
+  }
+
+  /** Records a {@linkplain KeyLayout#createCompactionRequest request} in {@code batch}. */
+  synchronized void requestCompaction(WriteBatch batch, KeyRange request) throws RocksDBException {
+    for (Family family : Family.values()) {
+      addRange(batch, family, request);
+    }
+  }
+
+  /**
+   * Starts a compaction if one is due. Called about once a second.
+   *
+   * @param shouldSearchFiles whether to look for dead rows outside the recorded ranges too
+   */
+  synchronized void compactIfDue(boolean shouldSearchFiles) throws RocksDBException {
+    loadRanges();
+    for (Family family : Family.values()) {
+      if (runningBytes == 0) {
+        compactRecordedRanges(family);
+      }
+      if (runningBytes == 0 && shouldSearchFiles) {
+        finders
+            .get(family)
+            .findRangeIfDue()
+            .ifPresent(
+                dead ->
+                    startCompaction(family, List.of(dead.range()), dead.totalBytes(), () -> {}));
+      }
+    }
+  }
+
+  /** Returns the bytes that the queued or running compaction, and those after it, must read. */
+  synchronized long getPendingBytes() {
+    return runningBytes;
+  }
+
+  private void addRange(WriteBatch batch, Family family, KeyRange range) throws RocksDBException {
+    loadRanges();
+    Optional<PendingRange> pending =
+        measureRange(family, range, database.rocksDb().getLatestSequenceNumber());
+    if (pending.isPresent()) {
+      pendingRanges.add(pending.get());
+      storeRanges(batch, family);
+    }
   }
 
   private void loadRanges() throws RocksDBException {
     if (!hasLoadedRanges) {
-      byte[] value = database.get(RANGES_KEY);
+      List<PendingRange> loaded = new ArrayList<>();
+      for (Family family : Family.values()) {
+        byte[] value = database.rocksDb().get(createRangesKey(family));
+        if (value != null) {
+          CODEC.decode(value).ranges().stream()
+              .flatMap(range -> measureRange(family, range, -1).stream())
+              .forEach(loaded::add);
+        }
+      }
+      pendingRanges.addAll(loaded);
       hasLoadedRanges = true;
-      if (value != null) {
-        CODEC.decode(value).ranges().forEach(this::tryAddRange);
-      }
     }
   }
 
-  private boolean tryAddRange(KeyRange range) {
-    try (var start = new Slice(range.start());
-        var end = new Slice(range.end())) {
+  private void storeRanges(WriteBatch batch, Family family) throws RocksDBException {
+    List<KeyRange> ranges =
+        pendingRanges.stream()
+            .filter(pending -> pending.family() == family)
+            .map(PendingRange::range)
+            .toList();
+    batch.put(createRangesKey(family), CODEC.encode(new StoredRanges(ranges)));
+  }
+
+  private static byte[] createRangesKey(Family family) {
+    return family == Family.DEFAULT
+        ? new byte[] {0, 'd'}
+        : new byte[] {0, 'd', (byte) family.ordinal()};
+  }
+
+  /** Returns empty for a deleted range that is too small for a compaction of its own. */
+  private Optional<PendingRange> measureRange(Family family, KeyRange range, long sequence) {
+    Optional<KeyRange> requested = KeyLayout.findRangeToCompact(range);
+    try (var start = new Slice(requested.orElse(range).start());
+        var end = new Slice(requested.orElse(range).end())) {
       long sizeBytes =
-          database
+          database.rocksDb()
               .getApproximateSizes(
-                  List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
-      if (sizeBytes < MIN_DELETED_BYTES) {
-        return false;
-      }
-      deletedRanges.add(range);
-      deletedBytes += sizeBytes;
-      return true;
+                  database.getHandle(family),
+                  List.of(new Range(start, end)),
+                  SizeApproximationFlag.INCLUDE_FILES)[0];
+      return requested.isPresent() || sizeBytes >= MIN_DELETED_BYTES
+          ? Optional.of(new PendingRange(family, range, sizeBytes, sequence))
+          : Optional.empty();
     }
   }
 
-  /** Starts a compaction if it would free at least a quarter of the shard. */
-  synchronized void compactIfAboveThreshold() throws RocksDBException {
-    loadRanges();
-    if (deletedBytes > 0
-        && !isRunning
-        && deletedBytes >= database.getLongProperty(RocksDbEngine.LIVE_BYTES_PROPERTY) / 4
-        && database.getLongProperty("rocksdb.oldest-snapshot-sequence") > lastDeleteSequence) {
-      isRunning = true;
-      long reclaimedBytes = deletedBytes;
-      List<KeyRange> ranges = List.copyOf(deletedRanges);
-      executor.execute(
-          () -> {
-            if (tryCompact(ranges)) {
-              finishCompaction(ranges.size(), reclaimedBytes);
-              storeRemainingRanges();
-            } else {
-              finishCompaction(0, 0);
-            }
-          });
+  private void compactRecordedRanges(Family family) throws RocksDBException {
+    if (pendingRanges.isEmpty()) {
+      return;
+    }
+    long snapshotSequence = database.getOldestSnapshotSequence();
+    List<PendingRange> ready =
+        pendingRanges.stream()
+            .filter(pending -> pending.family() == family && pending.sequence() < snapshotSequence)
+            .toList();
+    long sizeBytes = ready.stream().mapToLong(PendingRange::sizeBytes).sum();
+    if (ready.stream().anyMatch(PendingRange::isRequest)
+        || sizeBytes
+            > Math.min(database.getLiveBytes(family) / WAITING_FRACTION, MAX_WAITING_BYTES)) {
+      startCompaction(
+          family,
+          ready.stream()
+              .map(pending -> KeyLayout.findRangeToCompact(pending.range()).orElse(pending.range()))
+              .toList(),
+          sizeBytes,
+          () -> removeRanges(family, ready));
     }
   }
 
-  /** Returns the deleted bytes that a queued or running compaction must read. */
-  synchronized long getPendingBytes() {
-    return isRunning ? deletedBytes : 0;
+  private void startCompaction(
+      Family family, List<KeyRange> ranges, long sizeBytes, Runnable onCompacted) {
+    runningBytes = Math.max(1, sizeBytes);
+    executor.execute(
+        () -> {
+          try {
+            ranges.forEach(range -> compactRange(family, range));
+            onCompacted.run();
+          } catch (ShardException e) {
+            logger.debug("The compaction of dead rows failed and will be retried", e);
+          } finally {
+            finishCompaction();
+          }
+        });
   }
 
-  private boolean tryCompact(List<KeyRange> ranges) {
+  private void compactRange(Family family, KeyRange range) {
     try (var options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
       // A tombstone can have reached the last level while a snapshot still needed its rows.
-      options.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
-      for (KeyRange range : ranges) {
-        guard.run(() -> database.compactRange(null, range.start(), range.end(), options));
-      }
-      return true;
-    } catch (ShardException e) {
-      logger.debug("Compaction after a range delete failed and will be retried", e);
-      return false;
+      options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      guard.run(
+          () ->
+              database
+                  .rocksDb()
+                  .compactRange(database.getHandle(family), range.start(), range.end(), options));
     }
   }
 
-  private synchronized void finishCompaction(int rangeCount, long reclaimedBytes) {
-    deletedRanges.subList(0, rangeCount).clear();
-    deletedBytes -= reclaimedBytes;
-    isRunning = false;
+  private synchronized void finishCompaction() {
+    runningBytes = 0;
   }
 
   /** Enters the guard before the monitor, as all other callers do. */
-  private void storeRemainingRanges() {
+  private void removeRanges(Family family, List<PendingRange> compacted) {
     try (var batch = new WriteBatch();
         var options = new WriteOptions().setDisableWAL(true)) {
       guard.run(
           () -> {
             synchronized (this) {
-              storeRanges(batch);
-              database.write(options, batch);
+              pendingRanges.removeAll(new HashSet<>(compacted));
+              storeRanges(batch, family);
+              database.rocksDb().write(options, batch);
             }
           });
-    } catch (ShardException e) {
-      logger.debug("Compacted ranges stay recorded, and are measured again after a restart", e);
     }
   }
 }

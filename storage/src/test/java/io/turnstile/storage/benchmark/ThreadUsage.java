@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** CPU time and written bytes of this process's threads by group, from Linux's /proc. */
-final class ThreadUsage {
+public final class ThreadUsage {
   private record Sample(String group, long cpuNanos, long writtenBytes, long readCallCount) {}
 
   private static final Map<String, String> GROUP_BY_NAME_PATTERN =
@@ -78,11 +78,20 @@ final class ThreadUsage {
   }
 
   /** Returns the CPU time of all drains, flushes and compactions so far. */
-  synchronized long getBackgroundNanos() {
+  public synchronized long getBackgroundNanos() {
     sampleThreads();
     return sampleByThread.values().stream()
         .filter(sample -> sample.group().matches("drain|flush|compaction"))
         .mapToLong(Sample::cpuNanos)
+        .sum();
+  }
+
+  /** Returns the bytes that all compactions have written so far. */
+  public synchronized long getCompactedBytes() {
+    sampleThreads();
+    return sampleByThread.values().stream()
+        .filter(sample -> sample.group().equals("compaction"))
+        .mapToLong(Sample::writtenBytes)
         .sum();
   }
 

@@ -69,7 +69,7 @@ final class CompactionTest {
                 .filter(earlierNames::contains)
                 .mapToLong(name -> shard.resolve(name).toFile().length())
                 .sum())
-        .isGreaterThan(24_000_000 - 2 * (ShardOptions.MIN_TABLE_BYTES + 400_000));
+        .isGreaterThan(24_000_000 - 2 * (StorageSizes.MIN_TABLE_BYTES + 400_000));
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.runtime.SystemDisk;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
 import java.nio.file.Path;
@@ -126,9 +127,11 @@ final class PrefixFilterTest {
 
   /** Uses the filters of release 0.2.0. */
   private void writeFileWithoutPrefixes(List<Mutation> puts) throws RocksDBException {
+    new SystemDisk().deleteRecursively(directory.resolve("shard"));
     try (var filter = new BloomFilter(10);
         var options =
             new Options()
+                .setCreateIfMissing(true)
                 .setTableFormatConfig(
                     new BlockBasedTableConfig()
                         .setFilterPolicy(filter)

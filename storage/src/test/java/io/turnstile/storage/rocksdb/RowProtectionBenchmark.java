@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,9 +121,15 @@ public final class RowProtectionBenchmark {
   }
 
   private void runRound(Path directory) throws RocksDBException {
-    try (var settings = new RocksDbSettings(1L << 30, variant.options());
+    Map<String, String> overrides =
+        new HashMap<>(
+            Map.of(
+                "memtable_protection_bytes_per_key", "0", "block_protection_bytes_per_key", "0"));
+    overrides.putAll(variant.options());
+    try (var settings =
+            new RocksDbSettings(1L << 30, StorageSizes.createForMemory(1L << 30), _ -> overrides);
         var options =
-            new Options(settings.getOptions())
+            new Options(settings.getDatabaseOptions(), settings.getFamilyOptions(Family.DEFAULT))
                 .setCreateIfMissing(true)
                 .setDisableAutoCompactions(true)
                 .setMaxOpenFiles(-1);
@@ -138,7 +145,7 @@ public final class RowProtectionBenchmark {
           () -> database.compactRange(null, null, null, compactOptions));
       addSample(
           "stored bytes",
-          (double) database.getLongProperty(RocksDbEngine.LIVE_BYTES_PROPERTY) / ENTRY_COUNT);
+          (double) database.getLongProperty("rocksdb.live-sst-files-size") / ENTRY_COUNT);
       measureOperation("uncached scan ns", ENTRY_COUNT, () -> scanEntries(database, uncachedReads));
       measureOperation(
           "uncached get ns",

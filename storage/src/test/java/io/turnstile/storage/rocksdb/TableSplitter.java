@@ -3,10 +3,8 @@ package io.turnstile.storage.rocksdb;
 import io.turnstile.runtime.SystemDisk;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -33,20 +31,29 @@ public final class TableSplitter {
 
   /** Rewrites one closed shard into about {@code fileCount} files. */
   static void splitTables(RocksDbSettings settings, Path directory, int fileCount) {
-    try (var options = new Options(settings.getOptions()).setDisableAutoCompactions(true);
-        var compactOptions =
+    try (var compactOptions =
             new CompactRangeOptions()
                 .setBottommostLevelCompaction(
                     CompactRangeOptions.BottommostLevelCompaction.kForce);
-        RocksDB database = RocksDB.open(options, directory.toString())) {
-      long sizeBytes = database.getLongProperty(RocksDbEngine.LIVE_BYTES_PROPERTY);
-      database.setOptions(
-          MutableColumnFamilyOptions.builder()
-              .setTargetFileSizeBase(Math.max(1, sizeBytes / fileCount - LAST_BLOCK_BYTES))
-              // Otherwise only a part of the last level is rewritten.
-              .setMaxCompactionBytes(Long.MAX_VALUE / 2)
-              .build());
-      database.compactRange(null, null, null, compactOptions);
+        ShardDatabase database =
+            ShardDatabase.open(
+                settings.getDatabaseOptions(),
+                settings,
+                /* isCompactionEnabled= */ false,
+                directory)) {
+      long tableBytes = Math.max(1, database.getLiveBytes() / fileCount - LAST_BLOCK_BYTES);
+      for (Family family : Family.values()) {
+        OptionChanges.setFamilyOptions(
+            database,
+            family,
+            Map.of(
+                "target_file_size_base",
+                String.valueOf(tableBytes),
+                // Otherwise only a part of the last level is rewritten.
+                "max_compaction_bytes",
+                String.valueOf(Long.MAX_VALUE / 2)));
+        database.rocksDb().compactRange(database.getHandle(family), null, null, compactOptions);
+      }
     } catch (RocksDBException e) {
       throw RocksDbFailures.translate(directory, e);
     }

@@ -1,0 +1,186 @@
+package io.turnstile.storage.rocksdb;
+
+import io.turnstile.log.KeyLayout;
+import io.turnstile.log.KeyRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Classifies each relation by the writes that it receives, and moves a wide or a busy one out of
+ * the default family.
+ *
+ * <p>A move proceeds from the relation's last key to its first, so appended rows are never copied.
+ * Each step copies about as many bytes as the relation has received since the previous step, so a
+ * static relation keeps its files. One atomic write inserts the entries, deletes them from the
+ * default family and stores the {@link FamilyMap}: a crash or a checkpoint sees each entry once.
+ *
+ * <p>Calls are inside the guard, and serial with the engine's writes and snapshots.
+ */
+final class RelationMover {
+  static final byte[] MAP_KEY = {0, 'f'};
+
+  /** The mean size of key and value from which a relation's rows are wide. */
+  private static final int MIN_WIDE_ENTRY_BYTES = 256;
+
+  /** A busy relation has received this many times its size. */
+  private static final int MIN_OVERWRITE_FACTOR = 2;
+
+  /** The writes to one relation since the engine was opened. */
+  private static final class Usage {
+    long putCount;
+    long putBytes;
+    long bytesSinceStep;
+
+    /** Doubles with each measurement, so that a growing relation is scanned only a few times. */
+    long nextMeasurementBytes;
+  }
+
+  private final ShardDatabase database;
+  private final WriteOptions writeOptions;
+  private final SpaceReclaimer reclaimer;
+  private final StorageSizes sizes;
+  private final NavigableMap<byte[], Usage> usageByPrefix = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** Equals the stored map. */
+  private FamilyMap familyMap;
+
+  RelationMover(
+      ShardDatabase database,
+      WriteOptions writeOptions,
+      SpaceReclaimer reclaimer,
+      StorageSizes sizes)
+      throws RocksDBException {
+    this.database = database;
+    this.writeOptions = writeOptions;
+    this.reclaimer = reclaimer;
+    this.sizes = sizes;
+    byte[] stored = database.rocksDb().get(MAP_KEY);
+    familyMap = stored == null ? FamilyMap.EMPTY : FamilyMap.decode(stored);
+  }
+
+  /** Returns the keys of the relation of {@code key}, or empty if it is in none. */
+  static Optional<KeyRange> findRelation(byte[] key) {
+    int prefixLength = KeyLayout.findComponentEnd(key, 0);
+    return prefixLength < 0 || Math.abs((key[0] & 0xFF) - KeyLayout.ZERO_TAG) > Long.BYTES
+        ? Optional.empty()
+        : Optional.of(KeyRange.ofPrefix(Arrays.copyOf(key, prefixLength)))
+            .filter(relation -> relation.contains(key));
+  }
+
+  FamilyMap getFamilyMap() {
+    return familyMap;
+  }
+
+  /** Follows a write that has stored {@code storedMap}. */
+  void setFamilyMap(FamilyMap storedMap) {
+    familyMap = storedMap;
+  }
+
+  /** Forgets the relations that begin in the non-empty {@code deletedRange}. */
+  void removeRelations(KeyRange deletedRange) {
+    usageByPrefix.subMap(deletedRange.start(), deletedRange.end()).clear();
+  }
+
+  /**
+   * Precedes a write of {@code putCount} entries to {@code relation}, and may move a part of it.
+   */
+  void recordPuts(KeyRange relation, long putCount, long putBytes) throws RocksDBException {
+    if (familyMap.findFamily(relation.start()) != Family.DEFAULT) {
+      return;
+    }
+    Usage usage = usageByPrefix.computeIfAbsent(relation.start(), _ -> new Usage());
+    usage.putCount += putCount;
+    usage.putBytes += putBytes;
+    usage.bytesSinceStep += putBytes;
+    if (usage.bytesSinceStep < sizes.minMoveBytes()) {
+      return;
+    }
+    List<FamilyMap.Segment> parts = familyMap.splitRange(relation);
+    Family target = parts.size() > 1 ? parts.get(1).family() : classify(relation, usage, putBytes);
+    if (target != Family.DEFAULT) {
+      moveLastEntries(parts.getFirst().range(), target, usage.bytesSinceStep);
+    }
+    usage.bytesSinceStep = 0;
+  }
+
+  private Family classify(KeyRange relation, Usage usage, long pendingBytes)
+      throws RocksDBException {
+    if (usage.putBytes >= usage.putCount * MIN_WIDE_ENTRY_BYTES) {
+      return Family.WIDE;
+    }
+    long storedPutBytes = usage.putBytes - pendingBytes;
+    if (storedPutBytes < Math.max(sizes.minMoveBytes(), usage.nextMeasurementBytes)) {
+      return Family.DEFAULT;
+    }
+    long maxBytes = Math.min(storedPutBytes / MIN_OVERWRITE_FACTOR, sizes.maxBusyBytes());
+    if (readLastEntries(relation, maxBytes, (_, _) -> {}) == null) {
+      return Family.BUSY;
+    }
+    // A relation that is too large now is not measured again.
+    usage.nextMeasurementBytes =
+        maxBytes == sizes.maxBusyBytes() ? Long.MAX_VALUE : 2 * storedPutBytes;
+    return Family.DEFAULT;
+  }
+
+  private void moveLastEntries(KeyRange unmoved, Family target, long maxBytes)
+      throws RocksDBException {
+    try (var batch = new WriteBatch()) {
+      byte[] firstKey =
+          readLastEntries(
+              unmoved, maxBytes, (key, value) -> batch.put(database.getHandle(target), key, value));
+      KeyRange moved = firstKey == null ? unmoved : new KeyRange(firstKey, unmoved.end());
+      if (batch.count() > 0) {
+        reclaimer.deleteRange(batch, Family.DEFAULT, moved);
+      }
+      FamilyMap nextMap = familyMap.assignRange(moved, target);
+      batch.put(MAP_KEY, nextMap.encode());
+      database.rocksDb().write(writeOptions, batch);
+      familyMap = nextMap;
+    }
+  }
+
+  private interface EntryConsumer {
+    void accept(byte[] key, byte[] value) throws RocksDBException;
+  }
+
+  /**
+   * Reads backward through {@code range} in the default family. Returns the key with which the
+   * entries reached {@code maxBytes}, or null if all of them are smaller.
+   */
+  private byte @Nullable [] readLastEntries(KeyRange range, long maxBytes, EntryConsumer consumer)
+      throws RocksDBException {
+    try (var lowerBound = new Slice(range.start());
+        var upperBound = new Slice(range.end());
+        var options =
+            new ReadOptions()
+                .setTotalOrderSeek(true)
+                .setFillCache(false)
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound);
+        RocksIterator entries = database.rocksDb().newIterator(options)) {
+      long sizeBytes = 0;
+      for (entries.seekToLast(); entries.isValid(); entries.prev()) {
+        byte[] key = entries.key();
+        byte[] value = entries.value();
+        consumer.accept(key, value);
+        sizeBytes += key.length + value.length;
+        if (sizeBytes >= maxBytes) {
+          return key;
+        }
+      }
+      // An error also makes the iterator invalid, and must not look like the end of the range.
+      entries.status();
+      return null;
+    }
+  }
+}
