@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -44,13 +45,22 @@ public final class ShardFiles {
     }
   }
 
+  public static int getLevelCount(byte[] familyName) {
+    return new String(familyName, ISO_8859_1).equals("wide") ? 20 : 7;
+  }
+
   private static List<ColumnFamilyDescriptor> listFamilies(Path directory) throws RocksDBException {
     try (var options = new Options()) {
       List<byte[]> names = RocksDB.listColumnFamilies(options, directory.toString());
       if (names.isEmpty()) {
         throw new RocksDBException("cannot read the manifest in directory=" + directory);
       }
-      return names.stream().map(ColumnFamilyDescriptor::new).toList();
+      return names.stream()
+          .map(
+              name ->
+                  new ColumnFamilyDescriptor(
+                      name, new ColumnFamilyOptions().setNumLevels(getLevelCount(name))))
+          .toList();
     }
   }
 }

@@ -55,7 +55,9 @@ public record FlushSchedule(Duration interval, long logBytes, long maxLogBytes) 
     for (Lag<T> lag : oldestFirst) {
       // The turns of all shards take as long as this one took to become due.
       double dueNanos =
-          Math.min(intervalNanos, (double) lag.ageNanos() * logBytes / Math.max(1, lag.logBytes()));
+          Math.min(
+              (double) intervalNanos,
+              (double) lag.ageNanos() * logBytes / Math.max(1, lag.logBytes()));
       boolean isDue = lag.ageNanos() >= intervalNanos || lag.logBytes() >= logBytes;
       boolean hasTurn = selected.size() * dueNanos < (double) lags.size() * period.toNanos();
       // A shard whose flush keeps failing stays the oldest, and must not hold up the others.

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -214,12 +213,14 @@ final class FileReuseJoinTest {
 
   /** Returns the last level's fraction of the table bytes, or 0 if the database fails to open. */
   private static double readLastLevelFraction(Path databaseDirectory) {
-    try (var options = new Options();
-        RocksDB database = ShardFiles.openReadOnly(databaseDirectory)) {
+    try (RocksDB database = ShardFiles.openReadOnly(databaseDirectory)) {
       long lastLevelBytes = 0;
       long totalBytes = 0;
       for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
-        lastLevelBytes += table.level() == options.numLevels() - 1 ? table.size() : 0;
+        lastLevelBytes +=
+            table.level() == ShardFiles.getLevelCount(table.columnFamilyName()) - 1
+                ? table.size()
+                : 0;
         totalBytes += table.size();
       }
       return (double) lastLevelBytes / totalBytes;

@@ -305,7 +305,7 @@ final class CommandExecutor {
   /** Asks all nodes to compact the tables and their indexes; all tables if none is named. */
   private void requestCompaction(List<String> tableNames) {
     prepareWrite(Role.ADMIN);
-    Transaction transaction = block.getWriteTransaction(false);
+    Transaction transaction = block.getWriteTransaction();
     List<TableDefinition> tables =
         readCatalog(
             catalog ->

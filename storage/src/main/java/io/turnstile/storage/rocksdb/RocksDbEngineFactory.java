@@ -44,6 +44,8 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
   private final ThreadPoolExecutor drainExecutor =
       createThreadPool("shard-flush-", DRAIN_THREAD_COUNT, UNBOUNDED);
   private final ExecutorService reclaimExecutor = createThreadPool("shard-reclaim-", 1, UNBOUNDED);
+  private final ExecutorService compactionExecutor =
+      createThreadPool("shard-compact-", RocksDbSettings.COMPACTION_THREAD_COUNT, UNBOUNDED);
   private final ExecutorService scanExecutor =
       createThreadPool(
           "shard-scan-",
@@ -158,6 +160,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
       openEngines.forEach(RocksDbEngine::close);
       drainExecutor.close();
       reclaimExecutor.close();
+      compactionExecutor.close();
       scanExecutor.close();
 
       settings.join().close();
@@ -190,6 +193,7 @@ public final class RocksDbEngineFactory implements ShardEngine.Factory, AutoClos
                     directory,
                     database,
                     reclaimExecutor,
+                    compactionExecutor,
                     readAhead,
                     loaded,
                     new ShardOptions(directory, loaded, openFileLimit, isCompactionEnabled),

@@ -37,6 +37,9 @@ final class RocksDbSettings implements AutoCloseable {
   static final int FLUSH_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4);
 
+  static final int COMPACTION_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+
   static final CompressionType COMPRESSION_TYPE = CompressionType.ZSTD_COMPRESSION;
 
   /**
@@ -63,6 +66,9 @@ final class RocksDbSettings implements AutoCloseable {
 
   /** A smaller part of the cache could not hold a whole filter or index for long. */
   private static final long MIN_CACHE_PART_BYTES = 64 << 20;
+
+  /** {@link TieredPicker} needs a level for each run. A database cannot lower the number. */
+  private static final String WIDE_LEVEL_COUNT = "20";
 
   private static final long MAX_PACER_DOUBLING_BYTES = 1 << 30;
 
@@ -149,6 +155,7 @@ final class RocksDbSettings implements AutoCloseable {
             "kZSTD",
             "compression_opts",
             "{level=1}"));
+    properties.put("num_levels", family == Family.WIDE ? WIDE_LEVEL_COUNT : "7");
     properties.putAll(getOverrides.apply(family));
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setMaxWriteBufferNumber(3)
@@ -223,7 +230,7 @@ final class RocksDbSettings implements AutoCloseable {
     int processorCount = Runtime.getRuntime().availableProcessors();
     Env.getDefault()
         .incBackgroundThreadsIfNeeded(FLUSH_THREAD_COUNT, Priority.HIGH)
-        .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 2, 2, 8), Priority.LOW)
+        .incBackgroundThreadsIfNeeded(COMPACTION_THREAD_COUNT, Priority.LOW)
         .incBackgroundThreadsIfNeeded(Math.clamp(processorCount / 2, 1, 8), Priority.BOTTOM);
   }
 }

@@ -55,7 +55,8 @@ record ShardDatabase(RocksDB rocksDb, List<ColumnFamilyHandle> handles) implemen
 
   /** Opens the families that the directory has, in any order, and modifies no file. */
   static ShardDatabase openReadOnly(RocksDbSettings settings, Path path) throws RocksDBException {
-    ColumnFamilyOptions familyOptions = settings.getFamilyOptions(Family.DEFAULT);
+    // These have the most levels.
+    ColumnFamilyOptions familyOptions = settings.getFamilyOptions(Family.WIDE);
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     descriptors.add(new ColumnFamilyDescriptor(Family.DEFAULT.encodeName(), familyOptions));
     try (var listOptions = new Options()) {
@@ -81,6 +82,11 @@ record ShardDatabase(RocksDB rocksDb, List<ColumnFamilyHandle> handles) implemen
 
   long getLiveBytes(Family family) throws RocksDBException {
     return getLongProperty(family, LIVE_BYTES_PROPERTY);
+  }
+
+  /** Returns the number of files in level 0. */
+  long countFlushedFiles(Family family) throws RocksDBException {
+    return Long.parseLong(rocksDb.getProperty(getHandle(family), "rocksdb.num-files-at-level0"));
   }
 
   long getLiveBytes() throws RocksDBException {

@@ -29,11 +29,22 @@ final class ShardOptions {
    */
   private static final int MAX_OVERLAP_FILE_COUNT = 4;
 
-  /** The changeable options of one family. */
-  record FamilyOptions(int compactionTrigger, long tableBytes, boolean hasWholeFilters) {
+  /**
+   * {@link TieredCompactor} cannot slow down the writes. If it leaves this many files in level 0,
+   * RocksDB takes over until they are compacted.
+   */
+  private static final int MAX_TIERED_FILE_COUNT = 24;
+
+  /**
+   * The changeable options of one family.
+   *
+   * @param isTiered whether {@link TieredCompactor} compacts it instead of RocksDB
+   */
+  record FamilyOptions(
+      int compactionTrigger, long tableBytes, boolean hasWholeFilters, boolean isTiered) {
     /** Returns those with which each family is opened. */
     static FamilyOptions createInitial(StorageSizes sizes) {
-      return new FamilyOptions(JOINING_FILE_COUNT, sizes.minTableBytes(), true);
+      return new FamilyOptions(JOINING_FILE_COUNT, sizes.minTableBytes(), true, false);
     }
 
     /** Omits the table format, which cannot share a cache if it is created from text. */
@@ -92,7 +103,7 @@ final class ShardOptions {
             sizeBytes);
     for (Family family : Family.values()) {
       long familyBytes = database.getLiveBytes(family);
-      FamilyOptions next = chooseOptions(family, familyBytes);
+      FamilyOptions next = chooseOptions(family, familyBytes, database.countFlushedFiles(family));
       if (familyBytes > 0 && !next.equals(getOptions(family))) {
         applyOptions(database, family, next);
         break;
@@ -118,15 +129,23 @@ final class ShardOptions {
     settings.getFilterBudget().removeShard(directory);
   }
 
-  private FamilyOptions chooseOptions(Family family, long familyBytes) {
+  private FamilyOptions chooseOptions(Family family, long familyBytes, long flushedFileCount) {
     StorageSizes sizes = settings.getSizes();
     boolean isSmall = family == Family.BUSY && familyBytes <= sizes.maxBusyBytes();
     // Shards flush at the same interval, so equal triggers would make all of them compact at once.
     int offset = Math.floorMod(directory.toString().hashCode() + family.ordinal(), 3) - 1;
+    // The thresholds for leaving are wider than those for entering.
+    boolean wasTiered = getOptions(family).isTiered();
+    boolean isTiered =
+        family == Family.WIDE
+            && isCompactionEnabled
+            && familyBytes >= sizes.minTieredBytes() / (wasTiered ? 2 : 1)
+            && flushedFileCount < MAX_TIERED_FILE_COUNT / (wasTiered ? 1 : 2);
     return new FamilyOptions(
         !isServing ? JOINING_FILE_COUNT : isSmall ? BUSY_FILE_COUNT : SERVING_FILE_COUNT + offset,
         sizes.getTableBytes(familyBytes),
-        isSmall || settings.getFilterBudget().shouldWriteWholeFilters());
+        isSmall || settings.getFilterBudget().shouldWriteWholeFilters(),
+        isTiered);
   }
 
   private void applyOptions(ShardDatabase database, Family family, FamilyOptions options)
@@ -137,6 +156,8 @@ final class ShardOptions {
         options.hasWholeFilters()
             ? "{index_type=kBinarySearch;partition_filters=false}"
             : "{index_type=kTwoLevelIndexSearch;partition_filters=true}");
+    values.put(
+        "disable_auto_compactions", String.valueOf(options.isTiered() || !isCompactionEnabled));
     values.keySet().removeAll(settings.getOverrides(family).keySet());
     OptionChanges.setFamilyOptions(database, family, values);
     optionsByFamily.put(family, options);

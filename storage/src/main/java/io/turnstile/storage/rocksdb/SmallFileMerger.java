@@ -43,7 +43,7 @@ final class SmallFileMerger {
   }
 
   /** Called about once a second. */
-  synchronized void mergeIfDue(ShardOptions options) {
+  synchronized void mergeIfDue(ShardOptions shardOptions) {
     if (++callCount >= CALL_COUNT_PER_MERGE && !isRunning) {
       callCount = 0;
       isRunning = true;
@@ -51,7 +51,7 @@ final class SmallFileMerger {
           () -> {
             try {
               for (Family family : Family.values()) {
-                guard.run(() -> mergeFiles(family, options.getOptions(family).tableBytes()));
+                guard.run(() -> mergeFiles(family, shardOptions.getOptions(family)));
               }
             } catch (ShardException e) {
               // A compaction can have taken an input. A failed read or write makes the database
@@ -64,16 +64,20 @@ final class SmallFileMerger {
     }
   }
 
-  private void mergeFiles(Family family, long tableBytes) throws RocksDBException {
+  private void mergeFiles(Family family, ShardOptions.FamilyOptions familyOptions)
+      throws RocksDBException {
+    long tableBytes = familyOptions.tableBytes();
     ColumnFamilyMetaData metadata =
         database.rocksDb().getColumnFamilyMetaData(database.getHandle(family));
     if (metadata.fileCount() < MIN_FAMILY_FILE_COUNT
         || metadata.size() / metadata.fileCount() >= tableBytes / 2) {
       return;
     }
+    // The files of a tiered run are small on purpose.
+    int firstLevel = familyOptions.isTiered() ? metadata.levels().size() - 1 : 1;
     for (LevelMetaData level : metadata.levels().reversed()) {
       List<String> inputs =
-          level.level() == 0 ? List.of() : selectInputs(level.files(), tableBytes);
+          level.level() < firstLevel ? List.of() : selectInputs(level.files(), tableBytes);
       if (!inputs.isEmpty()) {
         try (var options =
             new CompactionOptions().setCompression(RocksDbSettings.COMPRESSION_TYPE)) {

@@ -5,10 +5,9 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.Codec;
 import io.turnstile.storage.ShardException;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.rocksdb.CompactRangeOptions;
@@ -59,7 +58,7 @@ final class SpaceReclaimer {
   private final ShardDatabase database;
   private final NativeGuard guard;
   private final Executor executor;
-  private final Map<Family, DeadRowFinder> finders = new EnumMap<>(Family.class);
+  private final List<DeadRowFinder> finders;
   private final List<PendingRange> pendingRanges = new ArrayList<>();
   private boolean hasLoadedRanges;
 
@@ -70,9 +69,8 @@ final class SpaceReclaimer {
     this.database = database;
     this.guard = guard;
     this.executor = executor;
-    for (Family family : Family.values()) {
-      finders.put(family, new DeadRowFinder(database, family));
-    }
+    finders =
+        Arrays.stream(Family.values()).map(family -> new DeadRowFinder(database, family)).toList();
   }
 
   /** Adds the deletion of a non-empty {@code range} to {@code batch}, and records a large one. */
@@ -102,7 +100,7 @@ final class SpaceReclaimer {
       }
       if (runningBytes == 0 && shouldSearchFiles) {
         finders
-            .get(family)
+            .get(family.ordinal())
             .findRangeIfDue()
             .ifPresent(
                 dead ->

@@ -11,6 +11,7 @@ package io.turnstile.storage.rocksdb;
  *     rows
  * @param minMoveBytes the writes to a relation between two steps of its move to another family
  * @param maxBusyBytes the size up to which a relation can count as {@link Family#BUSY}
+ * @param minTieredBytes the size from which {@link TieredPicker} compacts the wide rows
  */
 record StorageSizes(
     long memtableBytes,
@@ -18,7 +19,8 @@ record StorageSizes(
     long maxTableBytes,
     long narrowBaseLevelBytes,
     long minMoveBytes,
-    long maxBusyBytes) {
+    long maxBusyBytes,
+    long minTieredBytes) {
   static final long MIN_TABLE_BYTES = 4 << 20;
 
   /**
@@ -37,7 +39,8 @@ record StorageSizes(
         64 << 20,
         Math.min(memtableBytes / 2, 32 << 20),
         1 << 20,
-        8 << 20);
+        8 << 20,
+        8L << 30);
   }
 
   /** Each compaction of level 0 rewrites the base level, so that level holds only a few flushes. */

@@ -20,7 +20,7 @@ public final class ThreadUsage {
           "drain",
           "rocksdb:high",
           "flush",
-          "rocksdb:low|rocksdb:bottom|shard-reclaim.*",
+          "rocksdb:low|rocksdb:bottom|shard-reclaim.*|shard-compact.*",
           "compaction",
           "GC Thread.*|G1 .*",
           "gc",

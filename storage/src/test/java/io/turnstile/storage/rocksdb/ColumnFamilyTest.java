@@ -35,7 +35,7 @@ import org.rocksdb.RocksDBException;
 final class ColumnFamilyTest {
   private static final Path NATIVE_DIRECTORY = Path.of("target", "native");
   private static final StorageSizes SIZES =
-      new StorageSizes(64 << 10, 32 << 10, 32 << 10, 64 << 10, 4 << 10, 16 << 10);
+      new StorageSizes(64 << 10, 32 << 10, 32 << 10, 64 << 10, 4 << 10, 16 << 10, Long.MAX_VALUE);
   private static final KeyRange ALL_KEYS = new KeyRange(new byte[] {1}, new byte[] {(byte) 0xFF});
   private static final int NARROW_ID = 20;
   private static final int WIDE_ID = 21;

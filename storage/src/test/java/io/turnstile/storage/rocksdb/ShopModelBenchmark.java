@@ -37,6 +37,7 @@ public final class ShopModelBenchmark {
   /** False keeps all relations in the default family. */
   private static final boolean HAS_FAMILIES = !Boolean.getBoolean("oneFamily");
 
+  private static final boolean IS_LEVELED = Boolean.getBoolean("leveled");
   private static final boolean HAS_BUSY_FAMILY = !Boolean.getBoolean("noBusyFamily");
   private static final boolean HAS_COMPRESSED_ROWS = Boolean.getBoolean("compressedRows");
   private static final long FLUSH_LOG_BYTES =
@@ -105,7 +106,8 @@ public final class ShopModelBenchmark {
                 sizes.maxTableBytes() / SCALE,
                 sizes.narrowBaseLevelBytes() / SCALE,
                 HAS_FAMILIES ? sizes.minMoveBytes() / SCALE : Long.MAX_VALUE,
-                HAS_BUSY_FAMILY ? sizes.maxBusyBytes() / SCALE : 1),
+                HAS_BUSY_FAMILY ? sizes.maxBusyBytes() / SCALE : 1,
+                IS_LEVELED ? Long.MAX_VALUE : sizes.minTieredBytes() / SCALE),
             ShopModelBenchmark::getOverrides);
     // The model waits for each compaction, so the pacer would only slow it down.
     settings.getPacer().setBacklog(Path.of("model"), new CompactionPacer.Backlog(0, 100));
@@ -167,6 +169,7 @@ public final class ShopModelBenchmark {
           CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
       for (Family family : Family.values()) {
         engine.runMaintenance();
+        waitForCompactions();
         ShardDatabase database = base.getDatabase();
         database.rocksDb().compactRange(database.getHandle(family), null, null, options);
       }
@@ -240,12 +243,10 @@ public final class ShopModelBenchmark {
     readNanosByName.merge("allReads", nanos, Long::sum);
   }
 
-  /** Universal compaction can report pending work that it never starts, so idle polls count. */
-  private void waitForCompactions() throws RocksDBException {
+  /** One compaction can start shortly after the end of another. */
+  private void waitForCompactions() {
     for (int idleCount = 0; idleCount < 5; ) {
-      boolean isRunning =
-          base.getDatabase().getLongProperty(Family.DEFAULT, "rocksdb.num-running-compactions") > 0;
-      idleCount = isRunning ? 0 : idleCount + 1;
+      idleCount = base.isCompacting() ? 0 : idleCount + 1;
       LockSupport.parkNanos(1_000_000);
     }
   }

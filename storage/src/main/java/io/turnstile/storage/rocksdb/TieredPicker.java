@@ -1,0 +1,212 @@
+package io.turnstile.storage.rocksdb;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the compactions of a large family of wide rows. Each level above the last is one sorted
+ * run, and runs are merged with others of their size, so a row is rewritten once for each fivefold
+ * growth instead of six times for each tenfold one. Appended rows skip the runs.
+ *
+ * <p>RocksDB adds to each plan the files that its inputs overlap, down to the output level. So a
+ * poor plan costs time, but cannot reorder the versions of a key. See journal/tiered-compaction.md.
+ */
+final class TieredPicker {
+  /** One table file; both keys are inclusive. */
+  record TableFile(String name, byte[] firstKey, byte[] lastKey, long sizeBytes) {}
+
+  /** {@code inputBytes} omits some of the files that RocksDB adds. */
+  record Plan(List<String> fileNames, int outputLevel, long inputBytes) {}
+
+  private static final int MERGED_RUN_COUNT = 5;
+
+  /** The runs hold at most an eighth of the last level's bytes, which bounds the dead rows. */
+  private static final int LAST_LEVEL_RATIO = 8;
+
+  /** A run of this fraction of the last level is not merged again until it enters that level. */
+  private static final int FINAL_RUN_RATIO = 48;
+
+  /** The files at both ends of a slice widen it, so a slice has many. */
+  private static final int SLICE_FILE_COUNT = 16;
+
+  /** A file joins a slice only if it overlaps at most this fraction of the slice's last level. */
+  private static final int SLICE_FRACTION = 2;
+
+  private final List<List<TableFile>> levels;
+  private final int lastLevel;
+  private final long lastLevelBytes;
+
+  /** The non-empty levels between level 0 and the last, from the newest. */
+  private final List<Integer> runs = new ArrayList<>();
+
+  /** The files of each level after level 0 are in key order. */
+  TieredPicker(List<List<TableFile>> levels) {
+    this.levels = levels;
+    lastLevel = levels.size() - 1;
+    lastLevelBytes = sumBytes(levels.getLast());
+    for (int level = 1; level < lastLevel; level++) {
+      if (!levels.get(level).isEmpty()) {
+        runs.add(level);
+      }
+    }
+  }
+
+  /** Returns the most urgent compaction. Level 0 is due at {@code triggerFileCount} files. */
+  Optional<Plan> pickPlan(int triggerFileCount) {
+    return pickFlushedFiles(triggerFileCount)
+        .or(this::pickAppendedFiles)
+        .or(this::pickSimilarRuns)
+        .or(this::pickLastLevelSlice);
+  }
+
+  private Optional<Plan> pickFlushedFiles(int triggerFileCount) {
+    List<TableFile> files = levels.getFirst();
+    if (files.size() < triggerFileCount) {
+      return Optional.empty();
+    }
+    byte[] firstKey =
+        files.stream().map(TableFile::firstKey).min(Arrays::compareUnsigned).orElseThrow();
+    byte[] lastKey =
+        files.stream().map(TableFile::lastKey).max(Arrays::compareUnsigned).orElseThrow();
+    boolean isAppend = measureOverlap(1, firstKey, lastKey) <= sumBytes(files);
+    return Optional.of(createPlan(files, isAppend ? lastLevel : findOutputLevel(0)));
+  }
+
+  /** Rewrites them, because the Java binding cannot move a file. */
+  private Optional<Plan> pickAppendedFiles() {
+    for (int level : runs) {
+      List<TableFile> files = levels.get(level);
+      for (int start = 0; start < files.size(); start++) {
+        int end = start;
+        while (end < files.size()
+            && end - start < SLICE_FILE_COUNT
+            && measureOverlap(level + 1, files.get(start).firstKey(), files.get(end).lastKey())
+                == 0) {
+          end++;
+        }
+        if (end > start) {
+          return Optional.of(createPlan(files.subList(start, end), lastLevel));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Plan> pickSimilarRuns() {
+    long[] sizes = runs.stream().mapToLong(level -> sumBytes(levels.get(level))).toArray();
+    for (int start = 0; start < sizes.length && !isFinalRun(sizes[start]); start++) {
+      int end = start + 1;
+      while (end < sizes.length && sizes[end] <= 2 * sizes[start] && !isFinalRun(sizes[end])) {
+        end++;
+      }
+      if (end - start >= MERGED_RUN_COUNT) {
+        return Optional.of(mergeRuns(start, end));
+      }
+    }
+    // The next run would have no level.
+    return runs.size() > 1 && runs.getFirst() == 1
+        ? Optional.of(mergeRuns(0, Math.min(runs.size(), MERGED_RUN_COUNT)))
+        : Optional.empty();
+  }
+
+  /**
+   * Takes the first files of the oldest run, with the files of the newer runs in their range. These
+   * merges sweep through the keys, and so meet twice the mean share of newer rows.
+   */
+  private Optional<Plan> pickLastLevelSlice() {
+    long runBytes = runs.stream().mapToLong(level -> sumBytes(levels.get(level))).sum();
+    if (runBytes <= lastLevelBytes / LAST_LEVEL_RATIO) {
+      return Optional.empty();
+    }
+    List<TableFile> files = selectLeadingFiles(levels.get(runs.getLast()));
+    byte[] firstKey = files.getFirst().firstKey();
+    byte[] lastKey = files.getLast().lastKey();
+    long sliceBytes = measureOverlap(lastLevel, firstKey, lastKey);
+    for (int level : runs.subList(0, runs.size() - 1)) {
+      for (TableFile file : findOverlapped(level, firstKey, lastKey)) {
+        if (measureOverlap(lastLevel, file.firstKey(), file.lastKey())
+            <= sliceBytes / SLICE_FRACTION) {
+          files.add(file);
+        }
+      }
+    }
+    files.addAll(findOverlapped(lastLevel, firstKey, lastKey));
+    return Optional.of(createPlan(files, lastLevel));
+  }
+
+  /** Stops before a gap that an earlier slice has left in {@code run}. */
+  private List<TableFile> selectLeadingFiles(List<TableFile> run) {
+    int count = 1;
+    for (; count < Math.min(run.size(), SLICE_FILE_COUNT); count++) {
+      byte[] gapStart = run.get(count - 1).lastKey();
+      byte[] gapEnd = run.get(count).firstKey();
+      if (findOverlapped(lastLevel, gapStart, gapEnd).size() > 2) {
+        break;
+      }
+    }
+    return new ArrayList<>(run.subList(0, count));
+  }
+
+  private boolean isFinalRun(long sizeBytes) {
+    return sizeBytes >= lastLevelBytes / FINAL_RUN_RATIO;
+  }
+
+  private Plan mergeRuns(int startIndex, int endIndex) {
+    return createPlan(
+        runs.subList(startIndex, endIndex).stream()
+            .flatMap(level -> levels.get(level).stream())
+            .toList(),
+        findOutputLevel(endIndex));
+  }
+
+  /** Returns the deepest level above the run at {@code runIndex}, or level 1 if none is free. */
+  private int findOutputLevel(int runIndex) {
+    return Math.max(1, (runIndex < runs.size() ? runs.get(runIndex) : lastLevel) - 1);
+  }
+
+  /** Returns the size of the overlapped files from {@code firstLevel} through the last. */
+  private long measureOverlap(int firstLevel, byte[] firstKey, byte[] lastKey) {
+    long sizeBytes = 0;
+    for (int level = firstLevel; level <= lastLevel; level++) {
+      sizeBytes += sumBytes(findOverlapped(level, firstKey, lastKey));
+    }
+    return sizeBytes;
+  }
+
+  private List<TableFile> findOverlapped(int level, byte[] firstKey, byte[] lastKey) {
+    List<TableFile> files = levels.get(level);
+    return files.subList(
+        countLeadingFiles(files, file -> Arrays.compareUnsigned(file.lastKey(), firstKey) < 0),
+        countLeadingFiles(files, file -> Arrays.compareUnsigned(file.firstKey(), lastKey) <= 0));
+  }
+
+  /** {@code condition} holds for a prefix of {@code files}. */
+  private static int countLeadingFiles(List<TableFile> files, Predicate<TableFile> condition) {
+    int low = 0;
+    int high = files.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (condition.test(files.get(middle))) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static Plan createPlan(List<TableFile> files, int outputLevel) {
+    return new Plan(files.stream().map(TableFile::name).toList(), outputLevel, sumBytes(files));
+  }
+
+  private static long sumBytes(List<TableFile> files) {
+    long sizeBytes = 0;
+    for (TableFile file : files) {
+      sizeBytes += file.sizeBytes();
+    }
+    return sizeBytes;
+  }
+}
