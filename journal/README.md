@@ -21,6 +21,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The rate after a failover](failover-rate.md)
 - [Relay tree for the tail](relay-tree.md)
 - [Peer transport](transport.md)
+- [Large log frames on four sockets](striped-log.md)
 - [Tagged messages, derived from records](tagged-messages.md)
 - [The cluster version: one phase, and a marker before the log](cluster-version.md)
 - [Migrating the Ratis log](ratis-migration.md)

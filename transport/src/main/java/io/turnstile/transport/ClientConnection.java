@@ -47,6 +47,7 @@ final class ClientConnection {
    * One attempt to connect and, if it succeeds, its channel. Events of a replaced one are ignored.
    */
   private final class Session implements FrameDecoder.Listener {
+    final StripeDialer stripeDialer = new StripeDialer(resources, address, this);
     @Nullable Channel channel;
     @Nullable FrameWriter frameWriter;
     @Nullable UUID announcedClusterId;
@@ -157,7 +158,7 @@ final class ClientConnection {
     var started = new Session();
     session = started;
     var _ =
-        Dialer.dial(resources, eventLoop, address, trafficClass, started)
+        Dialer.dial(resources, eventLoop, address, trafficClass, started.stripeDialer)
             .whenComplete(
                 (channel, failure) -> {
                   if (failure != null) {
@@ -167,6 +168,9 @@ final class ClientConnection {
                   } else {
                     started.channel = channel;
                     started.frameWriter = new FrameWriter(channel);
+                    if (trafficClass == TrafficClass.LOG) {
+                      started.stripeDialer.attachChannel(channel, started.frameWriter);
+                    }
                     var _ =
                         channel
                             .closeFuture()
@@ -196,6 +200,7 @@ final class ClientConnection {
       ByteBuf request = Objects.requireNonNull(call.request);
       removeUnsent(call);
       sentCalls.put(call.callId, call);
+      current.stripeDialer.recordFrame(call.requestBytes);
       frameWriter.write(request);
     }
   }

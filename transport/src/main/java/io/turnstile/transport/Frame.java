@@ -24,7 +24,13 @@ record Frame(int bodyBytes, Type type, long callId, int tag) {
     BULK_DATA,
     FAILURE,
     PING,
-    PONG
+    PONG,
+    /** Asks for a token for {@link Stripes}, or returns it as the call ID. */
+    STRIPE_TOKEN,
+    /** The first frame of a stripe, with the token as the call ID and its index as the tag. */
+    STRIPE,
+    /** Some bytes of another frame. */
+    PART
   }
 
   static final int HEADER_BYTES = 17;

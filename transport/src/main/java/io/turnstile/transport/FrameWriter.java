@@ -13,6 +13,7 @@ final class FrameWriter {
 
   private final Channel channel;
   private @Nullable ByteBuf remainder;
+  private @Nullable Stripes stripes;
 
   FrameWriter(Channel channel) {
     this.channel = channel;
@@ -21,13 +22,23 @@ final class FrameWriter {
   /** Continues an unfinished frame, and returns whether the next frame can be written. */
   boolean prepareForFrame() {
     while (remainder != null && channel.isWritable()) {
-      write(remainder);
+      writeSlice(remainder);
     }
-    return channel.isWritable();
+    return channel.isWritable() && (stripes == null || stripes.isWritable());
   }
 
   /** Writes {@code frame} or its first slice, without flushing. */
   void write(ByteBuf frame) {
+    if (stripes == null || !stripes.tryWriteParts(frame)) {
+      writeSlice(frame);
+    }
+  }
+
+  void setStripes(Stripes newStripes) {
+    stripes = newStripes;
+  }
+
+  private void writeSlice(ByteBuf frame) {
     remainder = frame.readableBytes() > SLICE_BYTES ? frame : null;
     var _ =
         channel.write(
@@ -41,5 +52,10 @@ final class FrameWriter {
       write(Frame.encodeHeader(0, type, 0, 0));
       channel.flush();
     }
+  }
+
+  /** Returns whether {@link #sendSignal} would send. */
+  boolean isBetweenFrames() {
+    return remainder == null;
   }
 }

@@ -8,6 +8,7 @@ import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.ExecutorEventLoop;
 import io.turnstile.runtime.MalformedDataException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,6 +36,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<Integer, FileServer.Handler<?>> fileHandlers = new ConcurrentHashMap<>();
   private final Map<FileConnectionKey, FileClient> fileClients = new ConcurrentHashMap<>();
   private final Map<Integer, String> methodNames = new ConcurrentHashMap<>();
+  private final Map<Long, Stripes> stripesByToken = new HashMap<>();
   private final AtomicLong lastCallId = new AtomicLong();
   private final AtomicReference<@Nullable UUID> clusterId = new AtomicReference<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -192,9 +194,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private FrameDecoder.Listener createListener(Channel channel, TrafficClass trafficClass) {
-    return trafficClass == TrafficClass.FILE_TRANSFER
-        ? FileServer.awaitHandover(fileResources, channel, fileHandlers::get, clusterId::get)
-        : new ServerConnection(channel, handlers::get, clusterId::get);
+    if (trafficClass == TrafficClass.FILE_TRANSFER) {
+      return FileServer.awaitHandover(fileResources, channel, fileHandlers::get, clusterId::get);
+    }
+    var connection = new ServerConnection(channel, handlers::get, clusterId::get);
+    return trafficClass == TrafficClass.LOG
+        ? new StripeAcceptor(channel, connection, stripesByToken)
+        : connection;
   }
 
   private int reserveMethodId(String name) {

@@ -54,6 +54,13 @@ final class ServerConnection implements FrameDecoder.Listener {
     enqueue(() -> frameWriter.write(frame));
   }
 
+  /** Answers the caller's request for a token. */
+  void startStripes(Stripes stripes, long token) {
+    frameWriter.setStripes(stripes);
+    openCallCount++;
+    enqueue(() -> frameWriter.write(Frame.encodeHeader(0, Frame.Type.STRIPE_TOKEN, token, 0)));
+  }
+
   void sendFailure(long callId, RpcException.Reason reason, String message) {
     enqueue(() -> writeFailure(callId, reason, message));
   }
@@ -71,7 +78,7 @@ final class ServerConnection implements FrameDecoder.Listener {
       case CLUSTER -> peerClusterId = Frame.CLUSTER_CODEC.read(new BinaryReader(body.nioBuffer()));
       case PING -> frameWriter.sendSignal(Frame.Type.PONG);
       case REQUEST -> dispatchRequest(frame, body);
-      case RESPONSE, BULK_DATA, FAILURE, PONG ->
+      case RESPONSE, BULK_DATA, FAILURE, PONG, STRIPE_TOKEN, STRIPE, PART ->
           throw new MalformedDataException("a caller sent frameType=" + frame.type());
     }
   }
