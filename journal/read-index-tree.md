@@ -42,9 +42,18 @@ node for 0.5 s. These are simulated times without CPU cost. A third to a half of
 | | 4,000 | Direct | 67,600 | 0 | 3.4, 5.0 |
 | | | Always relayed | 7,600 | 9,000 | 7.8, 11.7 |
 | | | **Budget** | 16,900 | 8,900 | 5.9, 10.6 |
+| 200 | 125 | Direct | 74,100 | 0 | 2.7, 4.1 |
+| | | Always relayed | 5,100 | 8,200 | 12.1, 16.8 |
+| | | **Budget** | 14,300 | 8,000 | 10.9, 16.3 |
+| | 4,000 | Direct | 441,500 | 0 | 3.4, 5.0 |
+| | | Always relayed | 7,700 | 9,100 | 12.8, 17.9 |
+| | | **Budget** | 17,000 | 9,100 | 12.0, 17.7 |
 
 Always relaying halves the polls again, but nearly doubles the latency of the sale's own reads on twelve nodes, which run about 130 rounds a second each.
 The two rows of 12 nodes at 125 reads differ only by their random arrivals and the order of the runs.
+
+**The price is latency**: 2.5 ms more at 32 busy nodes, and 8.6 ms at 200. A replica whose clients are few and closed-loop serves fewer reads in proportion, so twenty replicas
+reach 18 times the reads of one only if their CPUs are the limit. That, and the sale's p99 beside them, were not measured on separate machines.
 
 ## Checks
 
