@@ -27,7 +27,8 @@ enum ThreadRole {
   /** Takes a third of a joiner's processor time, and repays it only under load. */
   OPTIMIZING_COMPILER(5, ThreadRole.IDLE, ThreadRole.IDLE, "C2 Compiler"),
 
-  BACKGROUND(12, 16, 16, "shard-reclaim", "store-scrub", HeapPrefaulter.THREAD_NAME),
+  BACKGROUND(
+      12, 16, 16, "shard-reclaim", "store-scrub", "sql-backfill", HeapPrefaulter.THREAD_NAME),
   WARM_UP(16, 16, 16, CodeWarmer.THREAD_NAME, CodeWarmer.SCRATCH_THREAD_NAME),
   OTHER(0, 0, 8);
 

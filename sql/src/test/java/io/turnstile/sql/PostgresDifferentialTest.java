@@ -68,6 +68,7 @@ class PostgresDifferentialTest {
         "modifications",
         "schema",
         "indexes",
+        "large-modifications",
         "foreign-keys",
         "edge-cases",
         "referential-actions",

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A transaction's locks, which the sequencer holds. */
 public interface TransactionLocks {
+  /** {@link #lockForWrite} locks none of a longer list of keys. */
+  int MAX_WRITE_LOCK_KEY_COUNT = 1024;
 
   /**
    * Locks keys until the transaction ends or rolls back to an earlier savepoint. A fault can drop

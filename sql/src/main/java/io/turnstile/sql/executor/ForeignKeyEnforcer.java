@@ -233,12 +233,22 @@ public final class ForeignKeyEnforcer {
       if (oldKey != null
           && (newRow == null
               || !isIdentical(reference.foreignKey.referencedColumnIndexes(), oldRow, newRow))) {
+        @Nullable Object[] oldValues = retainReferencedColumns(reference, oldRow);
+        @Nullable Object[] newValues =
+            newRow == null ? null : retainReferencedColumns(reference, newRow);
         deferAction(
             frame,
-            new @Nullable Object[] {oldRow, newRow},
-            () -> runAction(frame, reference, oldKey, oldRow, newRow));
+            new @Nullable Object[] {oldValues, newValues},
+            () -> runAction(frame, reference, oldKey, oldValues, newValues));
       }
     }
+  }
+
+  private static @Nullable Object[] retainReferencedColumns(
+      Reference reference, @Nullable Object[] row) {
+    @Nullable Object[] values = new Object[row.length];
+    reference.foreignKey.referencedColumnIndexes().forEach(i -> values[i] = row[i]);
+    return values;
   }
 
   /** Unlike SQL's equality, distinguishes values such as 2.5 and 2.50, whose change cascades. */

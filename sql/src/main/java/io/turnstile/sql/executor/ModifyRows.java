@@ -4,19 +4,22 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.transaction.Transaction;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code UPDATE} or {@code DELETE}. It reads all matching rows before it writes, so the scan never
- * meets a row that it has moved. The new or deleted row replaces the old one in the table's slots,
- * for {@code RETURNING}.
+ * {@code UPDATE} or {@code DELETE}. It reads its first rows before it writes, so that a small
+ * statement locks them in one request. A larger one locks none, and streams its further rows from a
+ * view without its own writes, so the scan never meets a row that it has moved. The new or deleted
+ * row replaces the old one in the table's slots, for {@code RETURNING}.
  *
  * @param slots the slots of {@code source} that are read later
  * @param newValues one expression for each column; empty for {@code DELETE}
@@ -31,37 +34,123 @@ public record ModifyRows(
     List<Expression> newValues,
     boolean canRepeatRows)
     implements PlanNode {
+  /** Beyond this, a buffered row keeps only its key, and is read again. */
+  private static final int MAX_BUFFERED_ROW_BYTES = 2 << 20;
+
   @Override
   public RowCursor open(Frame frame) {
-    var memory = new MemoryReservation(frame);
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    List<byte[]> keys = new ArrayList<>();
-    Set<ByteBuffer> seenKeys = new HashSet<>();
-    try (RowCursor cursor = source.open(frame)) {
-      while (cursor.advance(RowCursor.ALL_ROWS)) {
+    var cursor = new ModifyCursor(frame, source.open(frame));
+    try {
+      cursor.bufferFirstRows();
+      return cursor;
+    } catch (RuntimeException e) {
+      cursor.close();
+      throw e;
+    }
+  }
+
+  private final class ModifyCursor implements RowCursor {
+    private final Frame frame;
+    private final MemoryReservation memory;
+    private final Queue<@Nullable Object[]> bufferedRows = new ArrayDeque<>();
+
+    /** The number of leading {@link #bufferedRows} that have the table's columns. */
+    private int completeRowCount;
+
+    /** Null once it has ended. */
+    private @Nullable RowCursor input;
+
+    /** The slots as {@link #input} has left them, which a join still needs for its next row. */
+    private @Nullable Object[] inputSlots = {};
+
+    ModifyCursor(Frame frame, RowCursor input) {
+      this.frame = frame;
+      this.input = input;
+      memory = new MemoryReservation(frame);
+    }
+
+    void bufferFirstRows() {
+      List<byte[]> keys = new ArrayList<>();
+      Set<ByteBuffer> seenKeys = new HashSet<>();
+      while (keys.size() <= Transaction.MAX_WRITE_LOCK_KEY_COUNT && advanceInput()) {
         if (!canRepeatRows || seenKeys.add(ByteBuffer.wrap(getKey(frame)))) {
-          rows.add(frame.saveSlots(slots));
           keys.add(getKey(frame));
-          memory.add(
-              rows.getLast(),
-              canRepeatRows ? 2 * MemoryReservation.HASH_ENTRY_BYTES : 2 * Integer.BYTES);
+          bufferRow();
         }
       }
+      lockForWrite(frame, keys);
+      if (input != null) {
+        frame.hideLaterWrites();
+      }
     }
-    lockForWrite(frame, keys);
-    RowCursor cursor = memory.openCursor(slots, rows);
-    return RowCursor.wrap(
-        cursor,
-        demand -> {
-          while (cursor.advance(demand)) {
-            // As in PostgreSQL, a row that another part of the statement has modified is skipped.
-            if (!frame.getView().hasLaterWrite(getKey(frame))) {
-              modifyRow(frame);
-              return true;
-            }
-          }
-          return false;
-        });
+
+    private void bufferRow() {
+      @Nullable Object[] row = inputSlots;
+      if (memory.getSizeBytes() < MAX_BUFFERED_ROW_BYTES) {
+        completeRowCount++;
+      } else {
+        row = row.clone();
+        int endSlot = firstRowSlot + writer.getTable().columns().size();
+        for (int i = 0; i < slots.length; i++) {
+          row[i] = slots[i] >= firstRowSlot && slots[i] < endSlot ? null : row[i];
+        }
+      }
+      bufferedRows.add(row);
+      memory.add(row, canRepeatRows ? 2 * MemoryReservation.HASH_ENTRY_BYTES : 2 * Integer.BYTES);
+    }
+
+    private boolean advanceInput() {
+      if (input == null || !input.advance(ALL_ROWS)) {
+        closeInput();
+        return false;
+      }
+      inputSlots = frame.saveSlots(slots);
+      return true;
+    }
+
+    @Override
+    public boolean advance(long demand) {
+      while (loadNextRow()) {
+        // As in PostgreSQL, a row that the statement has already modified is skipped.
+        if (!frame.getView().hasLaterWrite(getKey(frame))) {
+          modifyRow(frame);
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean loadNextRow() {
+      @Nullable Object[] row = bufferedRows.poll();
+      if (row == null) {
+        if (input != null) {
+          frame.restoreSlots(slots, inputSlots);
+        }
+        return advanceInput();
+      }
+      frame.countRow();
+      frame.restoreSlots(slots, row);
+      if (completeRowCount-- <= 0) {
+        byte[] key = getKey(frame);
+        @Nullable Object[] columns =
+            writer.getCodec().decodeRow(key, Objects.requireNonNull(frame.getView().get(key)));
+        System.arraycopy(columns, 0, frame.getSlots(), firstRowSlot, columns.length);
+      }
+      return true;
+    }
+
+    private void closeInput() {
+      if (input != null) {
+        input.close();
+        input = null;
+      }
+    }
+
+    @Override
+    public void close() {
+      memory.close();
+      closeInput();
+    }
   }
 
   private void modifyRow(Frame frame) {

@@ -60,13 +60,13 @@ public record TableScan(
 
   private final class ScanCursor implements RowCursor {
     private final Frame frame;
-    private final KeyReader reader;
+    private final @Nullable KeyReader pinnedView;
     private final Iterator<ScanRange> ranges;
     private @Nullable KeyValueIterator iterator;
 
     ScanCursor(Frame frame, Iterator<ScanRange> ranges) {
       this.frame = frame;
-      reader = output.isTracked() ? frame.getView() : frame.getPinnedView();
+      pinnedView = output.isTracked() ? null : frame.getPinnedView();
       this.ranges = ranges;
     }
 
@@ -84,15 +84,20 @@ public record TableScan(
         }
         ScanRange next = ranges.next();
         if (next.isSingleKey()) {
-          byte[] value = reader.get(next.range().start());
+          byte[] value = getReader().get(next.range().start());
           if (value != null) {
             loadRow(next.range().start(), value);
             return true;
           }
         } else {
-          iterator = reader.scan(next.range(), isReverse);
+          iterator = getReader().scan(next.range(), isReverse);
         }
       }
+    }
+
+    /** The frame's view can change during the scan; see {@link Frame#hideLaterWrites}. */
+    private KeyReader getReader() {
+      return pinnedView == null ? frame.getView() : pinnedView;
     }
 
     private void loadRow(byte[] key, byte[] entryValue) {
@@ -112,7 +117,7 @@ public record TableScan(
         return;
       }
       byte[] rowKey = index.getRowKey(key, entryValue);
-      byte[] value = isPrimary ? entryValue : reader.get(rowKey);
+      byte[] value = isPrimary ? entryValue : getReader().get(rowKey);
       if (value == null) {
         throw new IllegalStateException(
             "index="

@@ -9,6 +9,7 @@ import io.turnstile.sql.function.ScalarFunction;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.TimeZoneDatabase;
+import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.PinnedView;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionView;
@@ -44,12 +45,16 @@ public final class Frame implements AutoCloseable {
 
   private final @Nullable Object[] slots;
   private final Transaction transaction;
-  private final TransactionView view;
   private final ExecutionContext context;
   private final EngineServices services;
   private final StatementWrites writes;
   private final PoolAccount memory;
   private final DeferredActions deferredActions;
+  private TransactionView view;
+
+  /** The result of {@link #hideLaterWrites}, which this frame closes. */
+  private @Nullable CommandView ownView;
+
   private FunctionContext functionContext;
   private @Nullable FunctionContext zoneRulesContext;
   private @Nullable TimeZoneDatabase timeZones;
@@ -99,6 +104,16 @@ public final class Frame implements AutoCloseable {
 
   public TransactionView getView() {
     return view;
+  }
+
+  /** Makes {@link #getView} exclude the writes that follow, unless it already does. */
+  public void hideLaterWrites() {
+    if (!(view instanceof CommandView)) {
+      // The view keeps the earlier writes from being staged.
+      context.await(transaction.stageWritesIfNeeded());
+      ownView = transaction.openView();
+      view = ownView;
+    }
   }
 
   /** Returns the source of the candidates of {@code SKIP LOCKED}. */
@@ -360,6 +375,11 @@ public final class Frame implements AutoCloseable {
     if (pinnedView != null) {
       pinnedView.close();
       pinnedView = null;
+    }
+    if (ownView != null) {
+      ownView.close();
+      ownView = null;
+      view = transaction;
     }
   }
 

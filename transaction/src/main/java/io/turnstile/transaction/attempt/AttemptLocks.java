@@ -29,8 +29,6 @@ final class AttemptLocks {
   /** Each request is a round trip, which a batch of statements would not otherwise make. */
   private static final int MAX_WRITE_LOCK_REQUEST_COUNT = 32;
 
-  private static final int MAX_KEYS_PER_WRITE_LOCK_REQUEST = 1024;
-
   private final Attempt attempt;
   private final RemoteTransaction remote;
   private final ContentionPolicy contention;
@@ -106,7 +104,7 @@ final class AttemptLocks {
   }
 
   private boolean tryCountWriteLockRequest(List<byte[]> keys) {
-    if (keys.size() > MAX_KEYS_PER_WRITE_LOCK_REQUEST
+    if (keys.size() > Transaction.MAX_WRITE_LOCK_KEY_COUNT
         || writeLockRequestCount == MAX_WRITE_LOCK_REQUEST_COUNT) {
       return false;
     }

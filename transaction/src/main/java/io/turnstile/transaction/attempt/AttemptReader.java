@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ final class AttemptReader {
 
   /** A reader that lasts for hours must not keep the writers' memory. */
   private static final long MAX_LONG_READER_BYTES = 1 << 20;
+
+  /** A scan that passes more deleted entries than this records them in {@link DeletedRanges}. */
+  private static final int MIN_GAP_ENTRY_COUNT = 32;
 
   private final AttemptLifecycle lifecycle;
   private final ReadSet reads;
@@ -88,8 +92,31 @@ final class AttemptReader {
   }
 
   KeyValueIterator scan(KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
-    return scanTracked(
-        range, isReverse, canTrackReads() ? reads.startRangeRead(range, isReverse) : null, end);
+    lifecycle.checkActive();
+    boolean isTracked = canTrackReads();
+    long writeCount = writes.countWrites(end);
+    KeyRange remaining = writes.getDeletedRanges().skipGap(range, isReverse, writeCount);
+    var stored =
+        new SnapshotIterator(
+            this::getActiveSnapshot,
+            remaining,
+            isReverse,
+            false,
+            isTracked ? reads.startRangeRead(remaining, isReverse) : null);
+    KeyValueIterator entries = writes.overlay(stored, remaining, isReverse, end);
+    if (!isTracked || writeCount < MIN_GAP_ENTRY_COUNT) {
+      return entries;
+    }
+    long generation = writes.getDeletedRanges().getGeneration();
+    return new FirstKeyObserver(
+        entries,
+        firstKey -> {
+          if (stored.getEntryCount() > MIN_GAP_ENTRY_COUNT
+              && writeCount == writes.countWrites(null)
+              && generation == writes.getDeletedRanges().getGeneration()) {
+            writes.getDeletedRanges().addGap(range, isReverse, firstKey, writeCount);
+          }
+        });
   }
 
   KeyValueIterator scanUntracked(KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
@@ -138,19 +165,6 @@ final class AttemptReader {
     return isTracked ? reads.read(snapshot, key) : snapshot.get(key);
   }
 
-  private KeyValueIterator scanTracked(
-      KeyRange range,
-      boolean isReverse,
-      ReadSet.@Nullable RangeRead read,
-      WriteSet.@Nullable Mark end) {
-    lifecycle.checkActive();
-    return writes.overlay(
-        new SnapshotIterator(this::getActiveSnapshot, range, isReverse, false, read),
-        range,
-        isReverse,
-        end);
-  }
-
   private KeyValueIterator scanShared(
       Supplier<Snapshot> snapshot, KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
     lifecycle.checkActive();
@@ -184,6 +198,42 @@ final class AttemptReader {
   private void requireStrictSnapshot() {
     if (!refresher.isSnapshotStrict()) {
       throw new IllegalStateException("an untracked read must follow moveToCurrentSnapshot()");
+    }
+  }
+
+  /** Reports the first key of {@code entries}, if there is one. */
+  private static final class FirstKeyObserver implements KeyValueIterator {
+    private final KeyValueIterator entries;
+    private @Nullable Consumer<byte[]> observer;
+
+    FirstKeyObserver(KeyValueIterator entries, Consumer<byte[]> observer) {
+      this.entries = entries;
+      this.observer = observer;
+    }
+
+    @Override
+    public boolean advance() {
+      boolean hasEntry = entries.advance();
+      if (hasEntry && observer != null) {
+        observer.accept(entries.getKey());
+        observer = null;
+      }
+      return hasEntry;
+    }
+
+    @Override
+    public byte[] getKey() {
+      return entries.getKey();
+    }
+
+    @Override
+    public byte[] getValue() {
+      return entries.getValue();
+    }
+
+    @Override
+    public void close() {
+      entries.close();
     }
   }
 

@@ -280,6 +280,7 @@ public final class ReadSet {
   private final List<Read> reads = new ArrayList<>();
   private final Map<Long, PointRead> pointsByHash = new HashMap<>();
   private final Map<Long, ExistenceRead> existencesByHash = new HashMap<>();
+  private long truncationCount;
   private long heapBytes;
   private long cachedValueBytes;
   private boolean isIncomplete;
@@ -295,6 +296,11 @@ public final class ReadSet {
 
   int getReadCount() {
     return reads.size();
+  }
+
+  /** Returns a number that changes whenever a read leaves this set. */
+  long getTruncationCount() {
+    return truncationCount;
   }
 
   void startStatement(long statementId) {
@@ -440,6 +446,7 @@ public final class ReadSet {
 
   /** Discards all but the first {@code readCount} reads. */
   void truncate(int readCount) {
+    truncationCount += reads.size() > readCount ? 1 : 0;
     while (reads.size() > readCount) {
       Read read = reads.removeLast();
       heapBytes -= estimateHeapBytes(read);

@@ -17,6 +17,7 @@ final class SnapshotIterator extends EagerIterator {
   private final boolean isReverse;
   private final boolean isShared;
   private final ReadSet.@Nullable RangeRead rangeRead;
+  private long entryCount;
   private @Nullable Snapshot snapshot;
   private @Nullable KeyValueIterator entries;
 
@@ -50,6 +51,7 @@ final class SnapshotIterator extends EagerIterator {
       }
       return false;
     }
+    entryCount++;
     key = entries.getKey();
     value = entries.getValue();
     if (rangeRead != null) {
@@ -64,6 +66,10 @@ final class SnapshotIterator extends EagerIterator {
       entries.close();
       entries = null;
     }
+  }
+
+  long getEntryCount() {
+    return entryCount;
   }
 
   private KeyRange getRemainingRange() {

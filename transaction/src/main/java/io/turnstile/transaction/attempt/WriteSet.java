@@ -88,6 +88,7 @@ final class WriteSet implements AutoCloseable {
   private final OriginServices services;
   private final TransactionLimits limits;
   private final ReadSet reads;
+  private final DeletedRanges deletedRanges;
   private final List<Layer> layers =
       new ArrayList<>(List.of(new Layer(null, new VersionedWrites())));
 
@@ -116,6 +117,7 @@ final class WriteSet implements AutoCloseable {
   WriteSet(OriginServices services, ReadSet reads) {
     this.services = services;
     this.reads = reads;
+    deletedRanges = new DeletedRanges(reads);
     limits = services.context().limits();
   }
 
@@ -160,6 +162,9 @@ final class WriteSet implements AutoCloseable {
           "the transaction drops or truncates more than maxCount="
               + MAX_RANGE_DELETION_COUNT
               + " tables and indexes");
+    }
+    if (mutation.kind() == Mutation.Kind.PUT) {
+      deletedRanges.handlePut(mutation.key());
     }
     getTopBuffer().add(mutation);
     bufferedBytes += sizeBytes;
@@ -230,6 +235,7 @@ final class WriteSet implements AutoCloseable {
   }
 
   void rollbackTo(Mark mark) {
+    deletedRanges.clear();
     List<Layer> removedLayers = layers.subList(mark.layerIndex + 1, layers.size());
     for (Layer layer : removedLayers) {
       if (layer.staged() != null) {
@@ -246,6 +252,15 @@ final class WriteSet implements AutoCloseable {
   /** Returns the first {@code count} keys that the top buffer received. */
   List<byte[]> getFirstWrittenKeys(int count) {
     return getTopBuffer().getFirstWrittenKeys(count);
+  }
+
+  DeletedRanges getDeletedRanges() {
+    return deletedRanges;
+  }
+
+  /** Returns the number of writes before {@code end}, or of all if that is null. */
+  long countWrites(@Nullable Mark end) {
+    return end == null ? totalWriteCount : end.writeCount;
   }
 
   boolean hasWriteAfter(Mark start) {

@@ -1,0 +1,53 @@
+package io.turnstile.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.turnstile.transaction.Transaction;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code UPDATE} and {@code DELETE} of more than the 16 MiB of query memory. */
+final class LargeModificationTest {
+  @AutoClose private final TestDatabase database = new TestDatabase();
+
+  @ParameterizedTest
+  @CsvSource({"50, 400000", "50000, 200"})
+  void memoryIsIndependentOfTheRows(int rowCount, int bodyBytes) {
+    database.query("CREATE TABLE customers (id int PRIMARY KEY)");
+    database.query("INSERT INTO customers VALUES (1)");
+    database.query(
+        "CREATE TABLE documents (id int PRIMARY KEY, customer_id int REFERENCES customers ON DELETE CASCADE, body text)");
+    database.query(
+        "INSERT INTO documents SELECT n, 1, repeat('x', %d) FROM generate_series(1, %d) n"
+            .formatted(bodyBytes, rowCount));
+    assertThat(database.tryExecute("UPDATE documents SET body = body || 'y'").rowCount())
+        .isEqualTo(rowCount);
+    assertThat(
+            database.query(
+                "SELECT count(*) FROM documents WHERE length(body) = $1", bodyBytes + 1L))
+        .isEqualTo(Integer.toString(rowCount));
+    database.query("DELETE FROM customers");
+    assertThat(database.query("SELECT count(*) FROM documents")).isEqualTo("0");
+    assertThat(database.getMemoryBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void insertIntoASkippedRangeConflicts() {
+    database.query("CREATE TABLE jobs (id int PRIMARY KEY)");
+    database.query("INSERT INTO jobs SELECT generate_series(2, 400, 2)");
+    try (Transaction drain = database.begin()) {
+      database.query(
+          drain,
+          "DELETE FROM jobs WHERE id = ANY (ARRAY(SELECT generate_series(2::int, 200::int, 2)))");
+      for (int i = 0; i < 2; i++) {
+        assertThat(database.query(drain, "SELECT id FROM jobs ORDER BY id LIMIT 1"))
+            .isEqualTo("202");
+      }
+      database.query("INSERT INTO jobs VALUES (101)");
+      assertThat(drain.commit()).failsWithin(Duration.ofSeconds(30));
+    }
+  }
+}
