@@ -14,17 +14,11 @@ import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code COPY FROM}, which may also set a {@code GENERATED ALWAYS} column. */
 final class CopyInserter implements RowInserter {
-  private static final int BATCH_ROW_COUNT = 4096;
-  private static final AtomicLong STATEMENT_COUNT = new AtomicLong();
-
-  private final boolean isSorted = STATEMENT_COUNT.incrementAndGet() % 2 == 0;
-  private final List<@Nullable Object[]> batch = new ArrayList<>();
   private final TableWriter writer;
   private final Frame frame;
   private final List<ResultColumn> columns = new ArrayList<>();
@@ -86,35 +80,12 @@ final class CopyInserter implements RowInserter {
       row[defaultedColumnIndexes[i]] = defaults.get(i).evaluate(frame);
     }
     writer.checkRow(frame, row);
-    batch.add(row);
-    if (batch.size() == BATCH_ROW_COUNT) {
-      insertBatch();
-    }
+    writer.insertRow(frame, row);
     rowCount++;
-  }
-
-  /** Statements alternate, so that one profile compares both methods under the same conditions. */
-  private void insertBatch() {
-    if (isSorted) {
-      insertAfterSortedReads();
-    } else {
-      insertInInputOrder();
-    }
-    batch.clear();
-  }
-
-  private void insertAfterSortedReads() {
-    writer.readCheckedKeys(frame, batch);
-    batch.forEach(row -> writer.insertRow(frame, row));
-  }
-
-  private void insertInInputOrder() {
-    batch.forEach(row -> writer.insertRow(frame, row));
   }
 
   @Override
   public long finish() {
-    insertBatch();
     frame.runDeferredActions();
     return rowCount;
   }

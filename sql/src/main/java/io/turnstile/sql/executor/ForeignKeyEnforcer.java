@@ -65,16 +65,6 @@ public final class ForeignKeyEnforcer {
     return new Reference(referencing, foreignKey, new IndexCodec(referenced, index));
   }
 
-  void readReferencedKeys(Frame frame, List<@Nullable Object[]> rows) {
-    for (Reference reference : outgoingReferences) {
-      rows.stream()
-          .map(row -> encodeReferencedKey(reference, row))
-          .filter(Objects::nonNull)
-          .sorted(Arrays::compareUnsigned)
-          .forEach(key -> isPresent(frame, reference, key));
-    }
-  }
-
   /** Checks the references of the new row at {@code key}. */
   public void checkReferences(Frame frame, byte[] key, @Nullable Object[] row) {
     for (int i = 0; i < outgoingReferences.size(); i++) {

@@ -88,22 +88,6 @@ public final class TableWriter {
     }
   }
 
-  /**
-   * Reads in key order what the insertion of {@code rows} checks. The read set caches the results.
-   */
-  public void readCheckedKeys(Frame frame, List<@Nullable Object[]> rows) {
-    for (BoundIndex index : indexes) {
-      if (index.getCodec().hasUniqueKeys()
-          && table.listExpressions(index.getDefinition()).findAny().isEmpty()) {
-        rows.stream()
-            .map(index.getCodec()::encodeKey)
-            .sorted(Arrays::compareUnsigned)
-            .forEach(frame.getWrites()::get);
-      }
-    }
-    foreignKeys.readReferencedKeys(frame, rows);
-  }
-
   /** Inserts a row that has passed {@link #checkRow}. */
   public void insertRow(Frame frame, @Nullable Object[] row) {
     byte[] key = codec.getPrimaryIndex().encodeKey(row);
