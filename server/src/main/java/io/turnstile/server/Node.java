@@ -25,6 +25,7 @@ import io.turnstile.server.warmup.CodeWarmer;
 import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.advisory.LeaseMonitor;
+import io.turnstile.sql.ddl.IndexBuildService;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
@@ -73,6 +74,7 @@ public final class Node {
   private final RemovalGuard removalGuard;
   private final ClusterSlots replicationSlots;
   private volatile @Nullable PgServer sqlServer;
+  private volatile @Nullable IndexBuildService indexBuilds;
   private volatile boolean isShuttingDown;
 
   private Node(NodeConfiguration configuration, Optional<SecretsDirectory> secrets) {
@@ -166,6 +168,7 @@ public final class Node {
     isShuttingDown = true;
     transferLeadership();
     drainClients();
+    Optional.ofNullable(indexBuilds).ifPresent(IndexBuildService::close);
     core.getStore().close();
     stopVoting();
     core.getChangeLog().close();
@@ -243,6 +246,7 @@ public final class Node {
             new TemporaryFiles(environment.getDisk(), configuration.dataDirectory()),
             replicationSlots);
     sqlEngine.getIndexBuilds().start();
+    indexBuilds = sqlEngine.getIndexBuilds();
     var verifyService =
         new VerifyService(environment, network, core, sqlEngine.createIndexChecker());
     verifyService.start();

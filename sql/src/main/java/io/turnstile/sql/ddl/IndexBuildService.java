@@ -95,7 +95,9 @@ public final class IndexBuildService implements AutoCloseable {
           } catch (TransactionException e) {
             LOGGER.debug("Index maintenance will be repeated: {}", e.getMessage());
           } catch (RuntimeException e) {
-            LOGGER.warn("Index maintenance has failed, and will be repeated: {}", e.toString());
+            if (!executor.isShutdown()) {
+              LOGGER.warn("Index maintenance has failed, and will be repeated: {}", e.toString());
+            }
           }
         };
     long periodMillis = POLL_PERIOD.toMillis();

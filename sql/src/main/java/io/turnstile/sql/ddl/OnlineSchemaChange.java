@@ -136,7 +136,7 @@ public final class OnlineSchemaChange {
           declaration,
           () -> {
             new RowBackfill(steps, declaration, change)
-                .backfillTable(ParallelScan.getThreadCount());
+                .backfillTable();
             steps.runStep(
                 editor -> {
                   change.verifyRows(editor, declaration.getTable(editor));

@@ -17,7 +17,13 @@ record RowBackfill(SchemaSteps steps, Declaration declaration, PendingChange.OfR
   private static final int BATCH_ROW_COUNT = 8192;
   private static final int BATCH_BYTES = 4 << 20;
 
-  void backfillTable(int threadCount) {
+  /** A batch's rows, reads and writes take several times its size on the heap. */
+  private static final int QUERY_MEMORY_BYTES_PER_THREAD = 8 * BATCH_BYTES;
+
+  void backfillTable() {
+    long memoryBytes = steps.getContext().getMemoryPool().getBudget().getLimitBytes();
+    int threadCount =
+        Math.clamp(memoryBytes / QUERY_MEMORY_BYTES_PER_THREAD, 2, ParallelScan.getThreadCount());
     var batchSize = new BatchSize(BATCH_ROW_COUNT);
     new ParallelScan(
             steps,
