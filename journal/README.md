@@ -101,6 +101,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Online index builds](sql-index-build.md)
 - [Parallel, sorted, resumable index builds](sorted-index-build.md)
 - [A layout for each index, and the rebuild of old ones](index-layouts.md)
+- [Checking the keys of `COPY` in sorted batches](copy-key-checks.md)
+- [`UPDATE` and `DELETE` in bounded memory and linear time](streaming-modifications.md)
 - [Matching PostgreSQL's types and functions](types-and-functions.md)
 - [System catalogs](client-introspection.md)
 - [Threads and memory of SQL connections](connection-threads.md)

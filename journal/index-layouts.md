@@ -13,7 +13,7 @@ An entry was a key of all its components with an empty value, and nothing record
 ## Design
 
 `IndexLayout` is part of each index's definition; [formats](../docs/formats.md#rows-and-catalog-version-5) has the bytes. `ReleasedEntries` is
-the only code that knows what earlier releases computed, and reduces that to the layout `STALE`. A node rebuilds every old index with the
+the only code that knows what earlier releases computed, and reduces that to the layout `STALE`. A node rebuilds every stale or unique old index with the
 [sorted build](sorted-index-build.md), under a new relation ID, and one commit replaces the old entries. All of that is ordinary transactions, so a
 power loss needs no case of its own.
 
@@ -30,3 +30,18 @@ An index on an interval's text is still evaluated with the default style, becaus
 
 A first draft chose `UNIQUE_KEYS` at once and fell back when the backfill met a duplicate. That loses a row: the build writes the entry of one
 duplicate, a writer deletes the other and with it that key, and the build never sees two rows.
+
+## A prefix filter for integers: built and removed
+
+The commit "Give each index a layout, and build indexes by a parallel sort" padded the first component of an entry to the 19 bytes that the filters hold. That needed no change in the store,
+and the files did not grow. I expected it to halve the scan of a customer's entries. CPU time on six shared cores:
+
+| Measurement | Plain | Padded |
+|---|---|---|
+| Bare RocksDB, 1.5 million entries in seven sorted runs, 7.5 for a customer, all cached; five alternating runs | 44, 34, 34, 30, 30 us | 38, 30, 27, 24, 24 us |
+| The same with a cache of a third of the files | 41, 29, 42, 47, 25 us | 27, 35, 46, 39, 29 us |
+| `shop-covered` on one node with 384 MiB: the scan's RocksDB iterators as a share of the SQL threads, once | 9.6% | 11.4% |
+
+A filter probe of a partitioned filter costs nearly what the seek in a small run does, and the iterator's construction stays. Six microseconds are about 1% of a statement.
+The padding also cost 13 bytes of log for each entry, and a rebuild of every non-unique index at the upgrade. Without it those keep their entries.
+It was not measured with index blocks on a slow disk, where it would save reads.

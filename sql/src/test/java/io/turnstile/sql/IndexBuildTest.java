@@ -387,6 +387,16 @@ final class IndexBuildTest {
   }
 
   @Test
+  void nonUniqueIndexOfAnEarlierReleaseKeepsItsEntries() {
+    database.query("CREATE INDEX k ON orders (token)");
+    ReleasedCatalog.storeTable(database, "orders", 4);
+    IndexDefinition released = getIndex();
+    database.upgradeIndexes();
+    assertThat(getIndex()).isEqualTo(released);
+    assertIndexMatchesTable();
+  }
+
+  @Test
   void indexWhoseRebuildFailsStaysStale() {
     database.query("CREATE INDEX k ON orders ((cents::float8))");
     ReleasedCatalog.storeTable(

@@ -5,7 +5,10 @@ package io.turnstile.sql.catalog;
  * the same format under every layout of its primary index. Declaration order is the format.
  */
 public enum IndexLayout {
-  /** Written by 0.3.1 or earlier: all components are in the key, without padding. */
+  /**
+   * Written by 0.3.1 or earlier, with the bytes of {@link #NON_UNIQUE_KEYS}. The entries are stale
+   * if an expression depends on {@code IntervalStyle}, which only binding it shows.
+   */
   VERSION_1,
 
   /**

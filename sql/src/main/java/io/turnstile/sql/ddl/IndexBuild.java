@@ -215,7 +215,7 @@ final class IndexBuild {
               ? previous.value()
               : storedValues.isEmpty() ? null : storedValues.get(ByteBuffer.wrap(entry.key()));
       if (otherValue == null) {
-        BoundIndex.requireValidSize(table, codec, entry);
+        BoundIndex.requireValidSize(table, entry);
         editor.getTransaction().put(entry.key(), entry.value());
       } else if (!codec.isSameRow(entry, otherValue)) {
         failForDuplicate(editor, table, definition, codec.getRowKey(entry.key(), entry.value()));

@@ -18,12 +18,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The rebuild of one index whose layout is not the default. Queries and constraints use the old
- * entries until the new ones are published. See journal/index-layouts.md.
+ * The rebuild of one index that is stale, or unique with the primary key in its keys. Queries and
+ * constraints use the old entries until the new ones are published. See journal/index-layouts.md.
  *
  * <p>A unique index gets {@link IndexLayout#UNIQUE_KEYS} only from entries that prove it free of
- * duplicates. A stale one is therefore rebuilt twice, and one with duplicates keeps {@link
- * IndexLayout#NON_UNIQUE_KEYS}, so that no stored row is lost or hidden.
+ * duplicates. A stale one is therefore rebuilt twice, and one with duplicates keeps its layout, so
+ * that no stored row is lost or hidden.
  *
  * @param relationId that of the index's present entries
  */
@@ -35,10 +35,11 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
     List<IndexUpgrade> upgrades = new ArrayList<>();
     for (TableDefinition table : catalog.listTables()) {
       for (IndexDefinition index : table.indexes()) {
-        if (needsUpgrade(index)) {
-          upgrades.add(
-              new IndexUpgrade(
-                  table.id(), table.name(), index.relationId(), isStale(catalog, table, index)));
+        if (hasOtherLayout(index)) {
+          boolean isStale = isStale(catalog, table, index);
+          if (isStale || index.isUnique()) {
+            upgrades.add(new IndexUpgrade(table.id(), table.name(), index.relationId(), isStale));
+          }
         }
       }
     }
@@ -60,7 +61,7 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
     }
   }
 
-  private static boolean needsUpgrade(IndexDefinition index) {
+  private static boolean hasOtherLayout(IndexDefinition index) {
     return !index.isPrimary()
         && index.isPublished()
         && index.build().isEmpty()
@@ -79,7 +80,7 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
 
   private Optional<IndexDefinition> findIndex(TableDefinition table) {
     return table.indexes().stream()
-        .filter(index -> index.relationId() == relationId && needsUpgrade(index))
+        .filter(index -> index.relationId() == relationId && hasOtherLayout(index))
         .findAny();
   }
 
@@ -94,14 +95,14 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
     if (table == null || index == null) {
       return Optional.empty();
     }
-    if (isStale || !index.isUnique()) {
+    if (isStale) {
       return Optional.of(IndexLayout.NON_UNIQUE_KEYS);
     }
     if (!hasDuplicates(editor, new IndexCodec(table, index))) {
       return Optional.of(IndexLayout.UNIQUE_KEYS);
     }
     logDuplicates(table, index);
-    return index.layout().isCurrent() ? Optional.empty() : Optional.of(IndexLayout.NON_UNIQUE_KEYS);
+    return Optional.empty();
   }
 
   private static boolean hasDuplicates(SchemaEditor editor, IndexCodec codec) {

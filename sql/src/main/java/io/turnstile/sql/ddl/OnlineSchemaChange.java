@@ -135,8 +135,7 @@ public final class OnlineSchemaChange {
       return completeOrRemove(
           declaration,
           () -> {
-            new RowBackfill(steps, declaration, change)
-                .backfillTable();
+            new RowBackfill(steps, declaration, change).backfillTable();
             steps.runStep(
                 editor -> {
                   change.verifyRows(editor, declaration.getTable(editor));

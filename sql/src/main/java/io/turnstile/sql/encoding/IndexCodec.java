@@ -30,9 +30,6 @@ public final class IndexCodec {
     }
   }
 
-  /** Part of the format, and the length of the prefixes in the store's Bloom filters. */
-  private static final int PADDED_PREFIX_BYTES = 19;
-
   private static final byte[] EMPTY_VALUE = new byte[0];
 
   private final IndexDefinition definition;
@@ -50,9 +47,6 @@ public final class IndexCodec {
 
   private final SqlType[] includedTypes;
   private final boolean hasUniqueKeys;
-
-  /** The least offset of the second component in a key; 0 if keys are not padded. */
-  private final int paddedPrefixBytes;
 
   public IndexCodec(TableDefinition table, IndexDefinition definition) {
     this.definition = definition;
@@ -76,11 +70,6 @@ public final class IndexCodec {
             .toArray();
     includedTypes = getTypes(table, includedColumnIndexes);
     hasUniqueKeys = definition.isPrimary() || definition.layout() == IndexLayout.UNIQUE_KEYS;
-    boolean isPadded =
-        !definition.isPrimary()
-            && definition.layout().isCurrent()
-            && (hasUniqueKeys ? declaredComponentCount : columnIndexes.length) > 1;
-    paddedPrefixBytes = isPadded ? PADDED_PREFIX_BYTES : 0;
   }
 
   private static SqlType[] getTypes(TableDefinition table, int[] columnIndexes) {
@@ -145,27 +134,6 @@ public final class IndexCodec {
   /** Appends {@code value} to {@code key}, which has the components before {@code component}. */
   public void writeComponent(BinaryWriter key, int component, @Nullable Object value) {
     KeyCodec.writeComponent(key, types[component], value);
-    int paddingBytes = component == 0 ? paddedPrefixBytes - key.getSizeBytes() : 0;
-    // The padding is a component too, so that staging can find the prefixes of a key.
-    if (paddingBytes == 1) {
-      KeyLayout.writeInteger(key, 0);
-    } else if (paddingBytes > 1) {
-      byte[] filler = new byte[paddingBytes - 2];
-      Arrays.fill(filler, (byte) 1);
-      KeyLayout.writeBytes(key, filler);
-    }
-  }
-
-  /** Returns the size of {@code key} without its padding. */
-  public int getUnpaddedBytes(byte[] key) {
-    return key.length
-        - Math.max(0, paddedPrefixBytes - KeyLayout.findComponentEnd(key, prefix.length));
-  }
-
-  /** Returns the offset after {@code component}, which begins at {@code start}, and its padding. */
-  private int skipComponent(byte[] key, int component, int start) {
-    int end = KeyLayout.findComponentEnd(key, start);
-    return component == 0 && end >= 0 ? Math.max(end, paddedPrefixBytes) : end;
   }
 
   /** Returns whether one of the declared components that {@code keyPrefix} has is null. */
@@ -175,7 +143,7 @@ public final class IndexCodec {
       if (KeyCodec.isNull(keyPrefix, start)) {
         return true;
       }
-      start = skipComponent(keyPrefix, i, start);
+      start = KeyLayout.findComponentEnd(keyPrefix, start);
     }
     return false;
   }
@@ -247,7 +215,7 @@ public final class IndexCodec {
   public boolean isDuplicate(byte[] key, byte[] otherKey) {
     int end = prefix.length;
     for (int i = 0; i < declaredComponentCount; i++) {
-      end = skipComponent(key, i, end);
+      end = KeyLayout.findComponentEnd(key, end);
     }
     return !hasDeclaredNull(key) && KeyRange.ofPrefix(Arrays.copyOf(key, end)).contains(otherKey);
   }
@@ -260,8 +228,7 @@ public final class IndexCodec {
     int start = prefix.length;
     int keyComponentCount = countKeyComponents(key);
     for (int i = 0; i < keyComponentCount; i++) {
-      int end = decodeComponent(key, i, start, isNeeded, output, offset);
-      start = i == 0 ? Math.max(end, paddedPrefixBytes) : end;
+      start = decodeComponent(key, i, start, isNeeded, output, offset);
     }
   }
 
@@ -341,7 +308,7 @@ public final class IndexCodec {
       starts[i] =
           i == keyComponentCount
               ? 0
-              : skipComponent(i < keyComponentCount ? key : value, i - 1, starts[i - 1]);
+              : KeyLayout.findComponentEnd(i < keyComponentCount ? key : value, starts[i - 1]);
     }
     var rowKey = new BinaryWriter(32);
     rowKey.writeRaw(tablePrefix, 0, tablePrefix.length);

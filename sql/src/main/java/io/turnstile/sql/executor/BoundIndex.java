@@ -110,12 +110,11 @@ public final class BoundIndex {
       requireUnique(frame, Objects.requireNonNull(newValues), newEntry);
     }
     if (!isStale) {
-      replaceEntry(frame, codec, oldEntry, newEntry);
+      replaceEntry(frame, oldEntry, newEntry);
     }
     if (replacement != null) {
       replaceEntry(
           frame,
-          replacement,
           oldValues == null ? null : replacement.encodeEntry(oldValues),
           newValues == null ? null : replacement.encodeEntry(newValues));
     }
@@ -153,22 +152,18 @@ public final class BoundIndex {
     }
   }
 
-  private void replaceEntry(
-      Frame frame, IndexCodec target, @Nullable Entry oldEntry, @Nullable Entry newEntry) {
+  private void replaceEntry(Frame frame, @Nullable Entry oldEntry, @Nullable Entry newEntry) {
     if (oldEntry != null && (newEntry == null || !Arrays.equals(oldEntry.key(), newEntry.key()))) {
       frame.getWrites().delete(oldEntry.key());
     }
     if (newEntry != null) {
-      requireValidSize(table, target, newEntry);
+      requireValidSize(table, newEntry);
       frame.getWrites().put(newEntry.key(), newEntry.value());
     }
   }
 
-  public static void requireValidSize(TableDefinition table, IndexCodec codec, Entry entry) {
-    if (entry.key().length > MAX_KEY_BYTES) {
-      ConstraintErrors.requireSizeWithin(
-          table, codec.getUnpaddedBytes(entry.key()), MAX_KEY_BYTES, "index entry");
-    }
+  public static void requireValidSize(TableDefinition table, Entry entry) {
+    ConstraintErrors.requireSizeWithin(table, entry.key().length, MAX_KEY_BYTES, "index entry");
   }
 
   /** Writes the entry of a stored row to this unpublished index, which may have it already. */
@@ -180,7 +175,7 @@ public final class BoundIndex {
     Entry entry = codec.encodeEntry(values);
     byte[] storedValue = codec.hasUniqueKeys() ? frame.getWrites().get(entry.key()) : null;
     if (storedValue == null) {
-      replaceEntry(frame, codec, null, entry);
+      replaceEntry(frame, null, entry);
     } else if (!codec.isSameRow(entry, storedValue)) {
       throw ConstraintErrors.createUniqueViolation(frame, table, definition, values);
     }
