@@ -20,7 +20,7 @@ final class HungBackupSourceTest {
   @ParameterizedTest
   @CsvSource({
     "io.turnstile.storage.Checkpoints, createCheckpoint",
-    "io.turnstile.transport.ServerConnection, sendFile"
+    "io.turnstile.transport.FileServer, sendSlice"
   })
   void backupFinishesFromAnotherNode(String className, String methodName) throws Exception {
     cluster.startWithOnlyVoter(1, 1 << 20);
