@@ -257,12 +257,16 @@ public final class SnapshotCopier {
   /** A shard with old files counts only once it is known to lack much. */
   private boolean isDownloading(int shardIndex, ShardCopy copy) {
     OptionalLong missingBytes = copy.getMissingBytes();
+    // The next shard takes about a quarter of a second to open, and must be open by then.
+    long leadBytes = transfer.progress().getBytesPerSecond() / 4;
+    long nearlyDoneBytes =
+        Math.clamp(
+            NEARLY_DONE_CHUNK_COUNT * transfer.limits().chunkSizeBytes(),
+            leadBytes / MAX_DOWNLOAD_COUNT,
+            leadBytes);
     return missingBytes.isEmpty()
         ? !localLimits.hasOldFiles(shardIndex)
-        : missingBytes.getAsLong()
-            > Math.min(
-                NEARLY_DONE_CHUNK_COUNT * transfer.limits().chunkSizeBytes(),
-                transfer.progress().getBytesPerSecond() / 4);
+        : missingBytes.getAsLong() > nearlyDoneBytes;
   }
 
   private void tick() {

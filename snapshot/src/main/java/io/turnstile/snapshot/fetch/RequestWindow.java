@@ -23,7 +23,13 @@ final class RequestWindow {
    */
   private static final int ROUND_TRIPS_PER_WINDOW = 12;
 
+  /** Lets the window quadruple with each of its own cycles, while chunks arrive promptly. */
+  private static final int MAX_GROWTH_PER_CHUNK = 3;
+
   private static final int MIN_CONNECTION_COUNT = 4;
+
+  /** A connection takes ten round trips to reach its rate, so they are opened for at least this. */
+  private static final int EXPECTED_CHUNKS_PER_SECOND = 600;
 
   /** A fraction of what the two threads of a connection can read, encrypt and decrypt. */
   private static final int CHUNKS_PER_CONNECTION_SECOND = 256;
@@ -46,9 +52,7 @@ final class RequestWindow {
   private final int maxSize;
   private double chunksPerSecond;
 
-  /** The chunks that arrive in one round trip. */
-  private double roundTripChunkCount;
-
+  private double roundTripSeconds;
   private int arrivedCount;
   private long lastEstimateNanos;
   private int size = 4;
@@ -74,7 +78,7 @@ final class RequestWindow {
     chunksPerSecond =
         (chunksPerSecond * RATE_TIME_CONSTANT_SECONDS + arrivedCount)
             / (RATE_TIME_CONSTANT_SECONDS + elapsedSeconds);
-    roundTripChunkCount = chunksPerSecond * roundTripNanos / 1e9;
+    roundTripSeconds = roundTripNanos / 1e9;
     arrivedCount = 0;
     lastEstimateNanos = nowNanos;
   }
@@ -84,10 +88,10 @@ final class RequestWindow {
    * most its socket buffer, by default under 4 MiB, in a round trip.
    */
   int getMaxConnectionCount() {
-    return (int)
-        Math.max(
-            MIN_CONNECTION_COUNT,
-            Math.max(chunksPerSecond / CHUNKS_PER_CONNECTION_SECOND, roundTripChunkCount));
+    double countForThreads = chunksPerSecond / CHUNKS_PER_CONNECTION_SECOND;
+    double countForBuffers =
+        Math.max(chunksPerSecond, EXPECTED_CHUNKS_PER_SECOND) * roundTripSeconds;
+    return (int) Math.max(MIN_CONNECTION_COUNT, Math.max(countForThreads, countForBuffers));
   }
 
   /**
@@ -147,13 +151,13 @@ final class RequestWindow {
   void recordLatency(long latencyNanos) {
     averageLatencyNanos += (Math.min(latencyNanos, getOverdueNanos()) - averageLatencyNanos) / 8;
     arrivedCount++;
-    int targetSize = (int) Math.max(BASE_SIZE, ROUND_TRIPS_PER_WINDOW * roundTripChunkCount);
+    int targetSize =
+        (int) Math.max(BASE_SIZE, ROUND_TRIPS_PER_WINDOW * chunksPerSecond * roundTripSeconds);
+    int maxGrowth =
+        latencyNanos > TARGET_LATENCY_NANOS
+            ? -1
+            : Math.clamp(TARGET_LATENCY_NANOS / (latencyNanos + 1), 1, MAX_GROWTH_PER_CHUNK);
     size =
-        Math.clamp(
-            latencyNanos > TARGET_LATENCY_NANOS
-                ? size - 1
-                : size + Integer.signum(targetSize - size),
-            MIN_SIZE,
-            maxSize);
+        Math.clamp((long) size + Math.clamp(targetSize - size, -1, maxGrowth), MIN_SIZE, maxSize);
   }
 }
