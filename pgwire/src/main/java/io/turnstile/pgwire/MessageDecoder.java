@@ -9,14 +9,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a connection's bytes into messages. A message that exceeds a limit is reported as soon as
  * its header arrives, and its body is skipped. {@code CopyData} of any size is passed on in chunks.
- * Confined to the connection's thread.
+ * Confined to the connection's task.
  */
 final class MessageDecoder {
   static final int MAX_MESSAGE_BYTES = 32 << 20;
   static final int MAX_UNAUTHENTICATED_MESSAGE_BYTES = 10_000;
   static final int COPY_CHUNK_BYTES = 64 << 10;
 
-  /** Smaller messages bypass the shared budget: a connection decodes one at a time. */
+  /** The buffers of a connection's input; see {@link #getInputMemory}. */
+  private static final int INPUT_ALLOWANCE_BYTES = 64 << 10;
+
+  /** Smaller messages are not charged: a connection decodes one at a time. */
+  private static final int MIN_CHARGED_MESSAGE_BYTES = 1 << 10;
+
+  /** Smaller messages are charged to {@link #inputMemory}, so they pass a full budget. */
   private static final int MIN_BUDGETED_MESSAGE_BYTES = 16 << 10;
 
   /** The body, the decoded text or values, and their copy in a row or token list. */
@@ -26,6 +32,7 @@ final class MessageDecoder {
   private static final int LENGTH_SIZE_BYTES = 4;
 
   private final MemoryBudget budget;
+  private final HeapAccount inputMemory;
   private final ByteBuffer header = ByteBuffer.allocate(1 + LENGTH_SIZE_BYTES);
   private boolean isStartupExpected = true;
   private boolean isAuthenticated;
@@ -38,8 +45,26 @@ final class MessageDecoder {
   private boolean isSkipping;
   private long reservedBytes;
 
+  /** The share of {@link #inputMemory} of the last message, until {@link #releaseMessage}. */
+  private int chargedBytes;
+
   MessageDecoder(MemoryBudget budget) {
     this.budget = budget;
+    inputMemory = new HeapAccount(budget, INPUT_ALLOWANCE_BYTES);
+  }
+
+  /** Returns the account for the buffers in front of this decoder, which it shares. */
+  HeapAccount getInputMemory() {
+    return inputMemory;
+  }
+
+  /** Declares that the last message is no longer in use. The next header implies that. */
+  void releaseMessage() {
+    // A statement can end while a part of its CopyData is still missing.
+    if (body == null && (remainingBytes == 0 || isSkipping)) {
+      inputMemory.release(chargedBytes);
+      chargedBytes = 0;
+    }
   }
 
   /** Declares that later messages have a type byte. */
@@ -97,6 +122,9 @@ final class MessageDecoder {
 
   /** Releases the reservation of an incomplete message. */
   void close() {
+    body = null;
+    remainingBytes = 0;
+    releaseMessage();
     budget.release(reservedBytes);
     reservedBytes = 0;
     type = MessageType.INVALID;
@@ -106,6 +134,7 @@ final class MessageDecoder {
     byte code = header.get(0);
     int length = header.getInt(isStartupExpected ? 0 : 1);
     header.clear();
+    releaseMessage();
     type = isStartupExpected ? MessageType.STARTUP : MessageType.fromCode(code);
     if (type == MessageType.INVALID) {
       return Message.createViolation("invalid frontend message type " + (code & 0xff));
@@ -118,7 +147,7 @@ final class MessageDecoder {
     }
     remainingBytes = length - LENGTH_SIZE_BYTES;
     if (type == MessageType.COPY_DATA || remainingBytes < MIN_BUDGETED_MESSAGE_BYTES) {
-      return null;
+      return chargeBody(Math.min(remainingBytes, COPY_CHUNK_BYTES));
     }
     if (remainingBytes > MAX_MESSAGE_BYTES) {
       return new SqlException(
@@ -135,6 +164,17 @@ final class MessageDecoder {
           budget, requiredBytes, "a message of " + remainingBytes + " bytes");
     }
     reservedBytes = requiredBytes;
+    return null;
+  }
+
+  private @Nullable SqlException chargeBody(int sizeBytes) {
+    if (sizeBytes >= MIN_CHARGED_MESSAGE_BYTES) {
+      if (!inputMemory.tryReserve(sizeBytes)) {
+        return inputMemory.createExhaustedError(
+            sizeBytes, "a message of " + remainingBytes + " bytes");
+      }
+      chargedBytes = sizeBytes;
+    }
     return null;
   }
 

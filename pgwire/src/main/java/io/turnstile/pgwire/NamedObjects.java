@@ -1,6 +1,5 @@
 package io.turnstile.pgwire;
 
-import io.turnstile.runtime.MemoryAllowance;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -31,17 +30,13 @@ final class NamedObjects<T extends NamedObjects.Entry> {
 
   private final String kind;
   private final int maxCount;
-  private final MemoryBudget budget;
   private final Map<String, T> objects = new HashMap<>();
-  private final MemoryAllowance allowance;
-  private long totalBytes;
-  private long chargedBytes;
+  private final HeapAccount memory;
 
   NamedObjects(String kind, int maxCount, MemoryBudget budget) {
     this.kind = kind;
     this.maxCount = maxCount;
-    this.budget = budget;
-    allowance = budget.createAllowance(UNBUDGETED_BYTES);
+    memory = new HeapAccount(budget, UNBUDGETED_BYTES);
   }
 
   @Nullable T find(String name) {
@@ -89,27 +84,15 @@ final class NamedObjects<T extends NamedObjects.Entry> {
   /** Keeps {@code entry} charged until {@link #release}, even if its name is removed. */
   void retain(Entry entry) {
     if (entry.referenceCount == 0) {
-      setTotalBytes(totalBytes + entry.heapBytes);
+      memory.reserve(entry.heapBytes, kind);
     }
     entry.referenceCount++;
   }
 
   void release(Entry entry) {
     if (--entry.referenceCount == 0) {
-      setTotalBytes(totalBytes - entry.heapBytes);
+      memory.release(entry.heapBytes);
       entry.onReleased();
     }
-  }
-
-  private void setTotalBytes(long sizeBytes) {
-    long growthBytes = sizeBytes - allowance.coverBytes(sizeBytes) - chargedBytes;
-    if (growthBytes <= 0) {
-      budget.release(-growthBytes);
-    } else if (!budget.tryReserve(growthBytes)) {
-      var _ = allowance.coverBytes(totalBytes - chargedBytes);
-      throw Reservations.createExhaustedError(budget, growthBytes, kind);
-    }
-    chargedBytes += growthBytes;
-    totalBytes = sizeBytes;
   }
 }

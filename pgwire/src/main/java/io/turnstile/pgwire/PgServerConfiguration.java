@@ -9,20 +9,30 @@ import java.util.Optional;
  * The options of the SQL listener.
  *
  * @param security empty under {@code --insecure}: no TLS, no password, and the admin role
+ * @param unbudgetedConnectionCount how many sockets have their {@link #HEAP_BYTES_PER_CONNECTION}
+ *     outside {@code memoryBudget}; each further one reserves them, or is refused
  * @param memoryBudget shared by all large messages, prepared statements and retained results
  */
 public record PgServerConfiguration(
     InetSocketAddress address,
     Optional<PgSecurity> security,
     int maxConnectionCount,
+    int unbudgetedConnectionCount,
     MemoryBudget memoryBudget,
     Optional<ClusterSlots> replicationSlots) {
+  /**
+   * The most that a connection holds without a charge: its objects, its small buffers, and the
+   * guaranteed parts of its allowances. See journal/bug-connections-in-small-heap.md.
+   */
+  public static final int HEAP_BYTES_PER_CONNECTION = 72 << 10;
+
   /** Configures a listener that refuses replication connections. */
   public PgServerConfiguration(
       InetSocketAddress listenAddress,
       Optional<PgSecurity> security,
       int maxConnectionCount,
+      int unbudgetedConnectionCount,
       MemoryBudget memoryBudget) {
-    this(listenAddress, security, maxConnectionCount, memoryBudget, Optional.empty());
+    this(listenAddress, security, maxConnectionCount, unbudgetedConnectionCount, memoryBudget, Optional.empty());
   }
 }

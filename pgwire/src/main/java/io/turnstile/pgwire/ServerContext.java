@@ -29,6 +29,10 @@ final class ServerContext {
           1, Thread.ofPlatform().name("client-timer").daemon().factory());
 
   private final LongAdder refusedConnectionCount = new LongAdder();
+
+  /** Guarded by the monitor. */
+  private int socketCount;
+
   private volatile boolean isDraining;
   private volatile long retirementDeadlineNanos;
 
@@ -99,6 +103,21 @@ final class ServerContext {
         .getRegistry()
         .addSession(session, configuration.maxConnectionCount())
         .orElseThrow(this::refuseConnection);
+  }
+
+  /** Returns false if there is no memory for another socket. */
+  synchronized boolean tryReserveConnectionMemory() {
+    boolean isReserved =
+        socketCount < configuration.unbudgetedConnectionCount()
+            || getBudget().tryReserve(PgServerConfiguration.HEAP_BYTES_PER_CONNECTION);
+    socketCount += isReserved ? 1 : 0;
+    return isReserved;
+  }
+
+  synchronized void releaseConnectionMemory() {
+    if (--socketCount >= configuration.unbudgetedConnectionCount()) {
+      getBudget().release(PgServerConfiguration.HEAP_BYTES_PER_CONNECTION);
+    }
   }
 
   boolean isAuthorized(String userName, Role role) {

@@ -42,6 +42,7 @@ abstract class ServerTestBase {
                 address,
                 Optional.empty(),
                 getMaxConnectionCount(),
+                getUnbudgetedConnectionCount(),
                 new MemoryBudget(MEMORY_LIMIT_BYTES, allowanceReserve)),
             sessions);
     client = connect();
@@ -68,6 +69,10 @@ abstract class ServerTestBase {
 
   int getMaxConnectionCount() {
     return MAX_CONNECTION_COUNT;
+  }
+
+  int getUnbudgetedConnectionCount() {
+    return Integer.MAX_VALUE;
   }
 
   WireClient openSocket() throws IOException {

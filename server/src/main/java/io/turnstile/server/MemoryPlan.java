@@ -1,5 +1,7 @@
 package io.turnstile.server;
 
+import static io.turnstile.pgwire.PgServerConfiguration.HEAP_BYTES_PER_CONNECTION;
+
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;
@@ -36,8 +38,9 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
   private static final long MAX_JVM_BYTES = 3L << 30;
 
   private static final long BYTES_PER_PROCESSOR = 512 << 20;
-  private static final int MAX_SQL_CONNECTION_COUNT = 2000;
-  private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
+
+  /** Each can need a thread, and Linux limits a process to 65,530 memory mappings by default. */
+  private static final int MAX_SQL_CONNECTION_COUNT = 16_000;
 
   /** Gives the heap 35%, and up to 50% of a small node. */
   public static MemoryPlan createDefault(long totalBytes) {
@@ -55,9 +58,17 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
     return Math.max(2, totalBytes / BYTES_PER_PROCESSOR);
   }
 
-  /** A connection holds memory outside the client budget, so a small heap admits fewer. */
+  /** Returns how many connections fit into the eighth of the heap that no budget covers. */
+  int getUnbudgetedSqlConnectionCount() {
+    return (int) (heapBytes / 8 / HEAP_BYTES_PER_CONNECTION);
+  }
+
+  /** Further connections reserve their heap from the client budget, and take at most half of it. */
   int getMaxSqlConnectionCount() {
-    return (int) Math.min(MAX_SQL_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION);
+    return (int)
+        Math.min(
+            MAX_SQL_CONNECTION_COUNT,
+            getUnbudgetedSqlConnectionCount() + getClientBytes() / 2 / HEAP_BYTES_PER_CONNECTION);
   }
 
   /** Returns the memory of RocksDB, outside the heap. */

@@ -67,6 +67,7 @@ public final class Node {
   private final WarmUpGate warmUpGate = new WarmUpGate(this::sampleWarmUpState, System::nanoTime);
   private final MemoryPlan.ClientBudgets budgets;
   private final int maxSqlConnectionCount;
+  private final int unbudgetedSqlConnectionCount;
   private final NettyNetwork network;
   private final NodeCore core;
   private final ClientActivity clientActivity;
@@ -82,6 +83,7 @@ public final class Node {
     var memory = new MemoryPlan(configuration.memoryBytes(), Runtime.getRuntime().maxMemory());
     budgets = memory.createClientBudgets();
     maxSqlConnectionCount = memory.getMaxSqlConnectionCount();
+    unbudgetedSqlConnectionCount = memory.getUnbudgetedSqlConnectionCount();
     Path directory = configuration.dataDirectory();
     DataDirectoryLock.acquireUntilExit(directory);
     var engineFactory =
@@ -299,6 +301,7 @@ public final class Node {
               resolve(configuration.sqlListenAddress()),
               security.map(PgSecurity.class::cast),
               maxSqlConnectionCount,
+              unbudgetedSqlConnectionCount,
               budgets.messages(),
               Optional.of(replicationSlots)),
           new SessionFactory(

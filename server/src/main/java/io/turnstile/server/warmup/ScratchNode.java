@@ -123,6 +123,7 @@ final class ScratchNode implements AutoCloseable {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             security,
             maxConnectionCount,
+            /* unbudgetedConnectionCount= */ maxConnectionCount,
             memory),
         new SessionFactory(new SqlEngine(started.getOrigin(), memory), started.getOrigin()));
   }
