@@ -51,12 +51,14 @@ def main():
     parser.add_argument("--launcher", default="bin/turnstile")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--memory", default="2GiB")
+    parser.add_argument("--shop-size", help="loads this much of the shop's data, for --mix shop")
     parser.add_argument("--warmup-seconds", type=int, default=45)
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("workload_options", nargs="*", default=["--closed-loop"])
     arguments = parser.parse_args()
     with start_local_cluster(arguments.launcher, arguments.nodes, arguments.memory) as cluster:
-        subprocess.run(cluster.get_workload_command("init", "--data-size=16MiB"), check=True, stdout=subprocess.DEVNULL)
+        init_options = ["--mix=shop", f"--data-size={arguments.shop_size}"] if arguments.shop_size else ["--data-size=16MiB"]
+        subprocess.run(cluster.get_workload_command("init", *init_options), check=True, stdout=subprocess.DEVNULL)
         command = cluster.get_workload_command(
             "run", f"--warmup={arguments.warmup_seconds}s", f"--duration={arguments.seconds}s", *arguments.workload_options
         )

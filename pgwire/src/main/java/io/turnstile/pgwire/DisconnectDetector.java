@@ -49,7 +49,9 @@ final class DisconnectDetector {
   }
 
   void startChecks() {
-    alarm.setDeadline(System.nanoTime() + CHECK_INTERVAL.toNanos());
+    // The checks of all connections share the timer's wake-ups.
+    long intervalNanos = CHECK_INTERVAL.toNanos();
+    alarm.setDeadline((Math.floorDiv(System.nanoTime(), intervalNanos) + 1) * intervalNanos);
   }
 
   void close() {

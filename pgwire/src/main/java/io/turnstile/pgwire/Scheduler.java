@@ -35,10 +35,18 @@ final class Scheduler implements Executor, AutoCloseable {
   /** Another runner starts if the last queued task would otherwise wait for longer. */
   private static final long MAX_QUEUE_DELAY_NANOS = 200_000;
 
+  /**
+   * The same with a runner for each processor. More only help while the kernel delays some, or
+   * while each handoff leaves its slot unused until the next thread has woken.
+   */
+  private static final long MAX_SATURATED_DELAY_NANOS = 1_000_000;
+
+  private static final int SLOTS_PER_PROCESSOR = 8;
+
   /** A task that holds its slot at two consecutive checks loses it. */
   private static final long WATCHDOG_INTERVAL_NANOS = 2_000_000;
 
-  /** A task that the kernel has preempted must not dominate the mean. */
+  /** A task that has waited, or that the kernel has preempted, must not dominate the mean. */
   private static final long MAX_SAMPLE_NANOS = 500_000;
 
   private static final int SAMPLES_PER_MEAN = 16;
@@ -81,12 +89,14 @@ final class Scheduler implements Executor, AutoCloseable {
     public boolean handOff() {
       if (isShared() && slot.tryEndPhase(runningPhase)) {
         releaseSlot(slot);
+        startRunnerIfQueueIsLong(queuedCount.get());
       }
       return ensureRunner();
     }
   }
 
   private final SocketPoller poller;
+  private final int processorCount;
   private final Runnable pollTask = this::pollSockets;
   private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
@@ -109,9 +119,10 @@ final class Scheduler implements Executor, AutoCloseable {
   private volatile boolean isWatchdogParked;
   private volatile boolean isClosed;
 
-  Scheduler(SocketPoller poller, int slotCount) {
+  Scheduler(SocketPoller poller, int processorCount) {
     this.poller = poller;
-    slots = Stream.generate(Slot::new).limit(slotCount).toList();
+    this.processorCount = processorCount;
+    slots = Stream.generate(Slot::new).limit((long) SLOTS_PER_PROCESSOR * processorCount).toList();
     freeSlots = new ConcurrentLinkedQueue<>(slots);
     enqueueTask(pollTask);
   }
@@ -170,9 +181,7 @@ final class Scheduler implements Executor, AutoCloseable {
         task.run();
         continue;
       }
-      if (remainingCount * meanTaskNanos > MAX_QUEUE_DELAY_NANOS * runnerCount.get()) {
-        startRunner();
-      }
+      startRunnerIfQueueIsLong(remainingCount);
       slot = runTask(task, thread, slot);
     }
   }
@@ -189,13 +198,21 @@ final class Scheduler implements Executor, AutoCloseable {
     }
     long startNanos = System.nanoTime();
     task.run();
-    if (!slot.tryEndPhase(thread.runningPhase)) {
-      return queuedCount.get() > 0 ? tryAcquireSlot() : null;
-    }
     long sampleNanos = Math.min(System.nanoTime() - startNanos, MAX_SAMPLE_NANOS);
     long meanNanos = meanTaskNanos;
     meanTaskNanos = meanNanos + (sampleNanos - meanNanos) / SAMPLES_PER_MEAN;
-    return slot;
+    if (slot.tryEndPhase(thread.runningPhase)) {
+      return slot;
+    }
+    return queuedCount.get() > 0 ? tryAcquireSlot() : null;
+  }
+
+  private void startRunnerIfQueueIsLong(int taskCount) {
+    int count = runnerCount.get();
+    long maxDelayNanos = count < processorCount ? MAX_QUEUE_DELAY_NANOS : MAX_SATURATED_DELAY_NANOS;
+    if (taskCount * meanTaskNanos > maxDelayNanos * count) {
+      startRunner();
+    }
   }
 
   private @Nullable Slot tryAcquireSlot() {
