@@ -33,6 +33,12 @@ public record PgServerConfiguration(
       int maxConnectionCount,
       int unbudgetedConnectionCount,
       MemoryBudget memoryBudget) {
-    this(listenAddress, security, maxConnectionCount, unbudgetedConnectionCount, memoryBudget, Optional.empty());
+    this(
+        listenAddress,
+        security,
+        maxConnectionCount,
+        unbudgetedConnectionCount,
+        memoryBudget,
+        Optional.empty());
   }
 }

@@ -26,7 +26,8 @@ abstract class ServerTestBase {
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
 
   @AutoClose final TestTransactionManager replica = new TestTransactionManager();
-  private final MemoryBudget allowanceReserve = new MemoryBudget(64 << 20);
+  final MemoryBudget allowanceReserve = new MemoryBudget(64 << 20);
+  final MemoryBudget messageMemory = new MemoryBudget(MEMORY_LIMIT_BYTES, allowanceReserve);
   final MemoryBudget queryMemory = new MemoryBudget(256 << 20, allowanceReserve);
   final SessionFactory sessions = new SessionFactory(new SqlEngine(replica, queryMemory), replica);
   private final List<WireClient> clients = new CopyOnWriteArrayList<>();
@@ -43,7 +44,7 @@ abstract class ServerTestBase {
                 Optional.empty(),
                 getMaxConnectionCount(),
                 getUnbudgetedConnectionCount(),
-                new MemoryBudget(MEMORY_LIMIT_BYTES, allowanceReserve)),
+                messageMemory),
             sessions);
     client = connect();
     assertThat(
