@@ -35,6 +35,7 @@ autovacuum_naptime = 5s
 
 # A concurrent backup's checkpoint can remove a backup's first segment before its slot exists.
 wal_keep_size = 1GB
+wal_level = ${POSTGRES_WAL_LEVEL:-replica}
 max_wal_senders = 64
 max_replication_slots = 64
 wal_sender_timeout = 300s

@@ -4,6 +4,8 @@ import io.turnstile.log.Batch;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.sql.replication.PublishedTable;
+import io.turnstile.sql.replication.RowChange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,11 +43,18 @@ public final class LogDump {
     }
   }
 
+  /** Receives the row changes of the commit at {@code position}. */
+  public interface RowVisitor {
+    void visitRow(long position, PublishedTable table, RowChange change);
+  }
+
   /** How long before {@code sinceTime} the staged rows of a large statement are still counted. */
   private static final Duration STAGING_PERIOD = Duration.ofHours(1);
 
   private final Filter filter;
   private final RowCounter counter;
+  private final ChunkReader chunks;
+  private final ChangeCounter changeCounter;
 
   /** The unnamed relations of the records that only {@code tableName} has excluded. */
   private final Set<String> excludedRelations = new TreeSet<>();
@@ -53,6 +62,8 @@ public final class LogDump {
   private LogDump(LogArchive archive, Filter filter) {
     this.filter = filter;
     counter = new RowCounter(archive);
+    chunks = new ChunkReader(archive);
+    changeCounter = new ChangeCounter(chunks);
   }
 
   /**
@@ -65,10 +76,29 @@ public final class LogDump {
       Filter filter,
       Predicate<List<Entry>> visitor,
       Consumer<String> warningConsumer) {
+    visitEntries(archive, filter, visitor, Optional.empty(), warningConsumer);
+  }
+
+  /**
+   * Also passes the logged row changes of each entry to {@code rowVisitor}, right after that entry.
+   */
+  public static void visitEntries(
+      LogArchive archive,
+      Filter filter,
+      Predicate<List<Entry>> visitor,
+      Optional<RowVisitor> rowVisitor,
+      Consumer<String> warningConsumer) {
     try {
       var dump = new LogDump(archive, filter);
+      Optional<RowDump> rows =
+          rowVisitor.map(present -> new RowDump(dump.chunks, visitor, present, warningConsumer));
       archive.visitBatches(
-          filter.from, filter.to, batch -> visitor.test(dump.selectEntries(batch)));
+          filter.from,
+          filter.to,
+          batch -> {
+            List<Entry> entries = dump.selectEntries(batch);
+            return rows.isPresent() ? rows.get().visitBatch(batch, entries) : visitor.test(entries);
+          });
       if (!dump.excludedRelations.isEmpty()) {
         warningConsumer.accept(
             "--table has excluded records of %s, whose table names are unknown. Give one of these as --table"
@@ -91,6 +121,7 @@ public final class LogDump {
     if (time.plus(STAGING_PERIOD).isBefore(filter.sinceTime)) {
       return List.of();
     }
+    changeCounter.countBatch(batch);
     List<Entry> entries = new ArrayList<>();
     long position = batch.getPreviousCursor().position().value();
     for (LogRecord record : batch.decodeRecords()) {
@@ -122,7 +153,7 @@ public final class LogDump {
     }
     return batch.getEpochMicros() == 0
         ? counter.countVersion1Rows(commit, position)
-        : counter.countRows(commit, position, commit.userName().isEmpty());
+        : counter.countRows(commit, position, changeCounter.listTables(position));
   }
 
   private boolean matchesTables(Map<String, RowCounter.Counts> tables) {

@@ -7,27 +7,36 @@ import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
+import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the rows that each commit changes in each table. It must see the commits in log order. */
+/**
+ * Counts the rows that each commit changes in each table: from its row changes where the log has
+ * them, and otherwise from its mutations. It must see the commits in log order.
+ */
 public final class RowCounter {
   /** The changes of one table. */
   public static final class Counts {
     long writtenRowCount;
     long deletedRowCount;
+
+    /** The insertions among the written rows, if the log has the table's row changes. */
+    OptionalLong insertedRowCount = OptionalLong.empty();
 
     /** Whether all rows were removed uncounted, as by {@code TRUNCATE} or {@code DROP}. */
     boolean isCleared;
@@ -48,6 +57,10 @@ public final class RowCounter {
 
     public long getWrittenRowCount() {
       return writtenRowCount;
+    }
+
+    public OptionalLong getInsertedRowCount() {
+      return insertedRowCount;
     }
 
     public long getDeletedRowCount() {
@@ -154,6 +167,28 @@ public final class RowCounter {
       }
     }
     return false;
+  }
+
+  /** Like {@link #countRows(LogRecord.Commit, long, boolean)}, with the commit's row changes. */
+  Map<String, Counts> countRows(
+      LogRecord.Commit commit, long position, Collection<ChangeCounter.TableChanges> logged) {
+    logged.forEach(
+        table -> table.relationIds.forEach(id -> tableNames.addLoggedName(id, table.name)));
+    Map<String, Counts> tables = countRows(commit, position, commit.userName().isEmpty());
+    for (ChangeCounter.TableChanges table : logged) {
+      if (table.isComplete) {
+        Counts counts =
+            tables.values().stream()
+                .filter(inferred -> !Collections.disjoint(inferred.relationIds, table.relationIds))
+                .findFirst()
+                .orElseGet(() -> tables.computeIfAbsent(table.name, _ -> new Counts()));
+        long insertedRowCount = table.getCount(Publication.Operation.INSERT);
+        counts.insertedRowCount = OptionalLong.of(insertedRowCount);
+        counts.writtenRowCount = insertedRowCount + table.getCount(Publication.Operation.UPDATE);
+        counts.deletedRowCount = table.getCount(Publication.Operation.DELETE);
+      }
+    }
+    return tables;
   }
 
   /**

@@ -8,12 +8,14 @@ import io.turnstile.cli.bench.LocalDeployment;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.sql.session.Role;
+import io.turnstile.workload.Queries;
 import io.turnstile.workload.sale.SaleLayout;
 import io.turnstile.workload.sale.SaleLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,7 +101,12 @@ final class DashboardTest {
     String address = node.getSqlAddress().toString();
     assertThat(browser.getText("body"))
         .contains(address, "sequencer", "<b>east</b>")
-        .doesNotContain("Joins in progress");
+        .doesNotContain("Joins in progress", "Replication slots");
+    try (Connection connection = testCluster.connect(node)) {
+      Queries.execute(
+          connection, "SELECT pg_create_logical_replication_slot('search', 'pgoutput')");
+    }
+    waitUntilShown("#slots", "search");
     browser.evaluateExpression(
         "getSelection().selectAllChildren(document.querySelector('[data-label=\"SQL address\"]'))");
 

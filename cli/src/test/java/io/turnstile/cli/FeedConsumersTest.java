@@ -420,7 +420,10 @@ final class FeedConsumersTest {
     }
   }
 
-  /** Debezium repeats the events since its last stored offset, in their order. */
+  /**
+   * Debezium repeats the events since its last stored offset, in their order. It rewrites its
+   * offset file in place, and takes a new snapshot if a kill has left that empty.
+   */
   private static TableCopies applyEvents(FeedConsumer debezium) throws IOException {
     var tables = new TableCopies(KEY_COLUMNS_BY_TABLE);
     var mapper = new JsonMapper();
@@ -428,6 +431,9 @@ final class FeedConsumersTest {
       String text = Files.readString(file);
       for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
         JsonNode event = mapper.readTree(line);
+        if (event.get("source").get("snapshot").asString().equals("first")) {
+          tables = new TableCopies(KEY_COLUMNS_BY_TABLE);
+        }
         String name = event.get("source").get("table").asString();
         switch (event.get("op").asString()) {
           case "t" -> tables.truncateTable(name);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.cli.FeedClient.Event;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
+import io.turnstile.sql.replication.Lsns;
 import io.turnstile.sql.session.Role;
 import io.turnstile.workload.Queries;
 import io.turnstile.workload.Tasks;
@@ -422,6 +423,36 @@ final class PublisherTest {
       feed.startStream("s", "p", 0);
       assertThat(feed.readChanges()).containsExactly("I t {id=2}");
     }
+  }
+
+  @Test
+  void logDumpCountsAndPrintsTheLoggedChanges() throws Exception {
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    String from = Long.toString(Lsns.getCompletePosition(readCurrentLsn()) + 1);
+    beginTransaction(LARGE_INSERT.formatted(100_000)).rollback();
+    execute(
+        LARGE_INSERT.formatted(1)
+            + "; UPDATE t SET id = 0, v = NULL WHERE id = 1; DELETE FROM t WHERE id = 2");
+    String[] dump = {
+      "log",
+      "dump",
+      "--data-dir",
+      clients.getCluster().getNode(0).getDataDirectory().toString(),
+      "--from",
+      from,
+      "--table=t",
+      "--rows"
+    };
+    waitUntil(
+        "the log has the commit",
+        () -> TestCluster.runCommand(dump).assertSuccess().contains("DELETE"));
+    List<String> lines = TestCluster.runCommand(dump).assertSuccess().lines().toList();
+    assertThat(lines.size()).isEqualTo(LARGE_ROW_COUNT + 4);
+    assertThat(lines.get(1)).endsWith("; t written=12001 inserted=12000 deleted=1");
+    assertThat(lines.get(2)).contains("INSERT t {\"new\":{\"id\":\"1\",\"v\":\"xxx");
+    assertThat(lines.get(LARGE_ROW_COUNT + 2))
+        .endsWith("UPDATE t {\"old\":{\"id\":\"1\"},\"new\":{\"id\":\"0\",\"v\":null}}");
+    assertThat(lines.getLast()).endsWith("DELETE t {\"old\":{\"id\":\"2\"}}");
   }
 
   @Test

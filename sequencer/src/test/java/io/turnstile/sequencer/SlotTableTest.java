@@ -49,6 +49,35 @@ final class SlotTableTest {
   }
 
   @Test
+  void feedMovesOnlyForwardAndOnlyForItsOwner() {
+    var slot =
+        new RetentionSlot(
+            "feed-s", Kind.FEED, FIRST_EPOCH, createCursor(0, 10), List.of(), new LogPosition(12));
+    assertThat(applyChange(new SlotChange.Acquire(slot, List.of()))).isTrue();
+    assertThat(confirmFeed(FIRST_EPOCH, 20, 30)).isTrue();
+    assertThat(applyChange(new SlotChange.TakeOver("feed-s", FIRST_EPOCH, SECOND_EPOCH))).isTrue();
+    assertThat(applyChange(new SlotChange.TakeOver("feed-s", FIRST_EPOCH, CLONE_EPOCH))).isFalse();
+    assertThat(applyChange(new SlotChange.MarkPurged(slot))).isFalse();
+    assertThat(confirmFeed(FIRST_EPOCH, 40, 40)).isFalse();
+    assertThat(confirmFeed(SECOND_EPOCH, 25, 25)).isFalse();
+    assertThat(confirmFeed(SECOND_EPOCH, 15, 35)).isTrue();
+    idlePosition = new LogPosition(35);
+    assertThat(confirmFeed(SECOND_EPOCH, 36, 36)).as("over views alone").isFalse();
+    idlePosition = LogPosition.MAX;
+    view = createView(Terms.RECOVERY_GAP);
+    assertThat(confirmFeed(SECOND_EPOCH, 50, 50)).as("after a recovery").isFalse();
+    assertThat(table.listSlots())
+        .containsExactly(
+            new RetentionSlot(
+                "feed-s",
+                Kind.FEED,
+                SECOND_EPOCH,
+                createCursor(0, 20),
+                List.of(),
+                new LogPosition(35)));
+  }
+
+  @Test
   void doesNotAdvanceOverViewsAlone() {
     idlePosition = new LogPosition(20);
     assertThat(acquireSlot(FIRST_EPOCH, 19)).isTrue();
@@ -114,6 +143,15 @@ final class SlotTableTest {
   private boolean advanceSlot(UUID ownerEpoch, long recoveryCount, long position) {
     return applyChange(
         new SlotChange.Advance(NAME, ownerEpoch, createCursor(recoveryCount, position)));
+  }
+
+  private boolean confirmFeed(UUID ownerEpoch, long restartPosition, long confirmedPosition) {
+    return applyChange(
+        new SlotChange.Confirm(
+            "feed-s",
+            ownerEpoch,
+            createCursor(0, restartPosition),
+            new LogPosition(confirmedPosition)));
   }
 
   private boolean importArchive(String name, long position) {

@@ -11,6 +11,7 @@ import io.turnstile.sql.type.BinaryFormat;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.sql.type.TypeModifiers;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -98,7 +99,7 @@ final class PgOutputWriter {
     for (PublishedTable.Column column : table.columns()) {
       buffer.writeBoolean(column.isKey());
       writeString(column.name());
-      buffer.writeInt(column.typeOid()).writeInt(column.typeModifier());
+      buffer.writeInt(column.typeOid()).writeInt(column.typeModifier().orElse(TypeModifiers.NONE));
     }
     endMessage();
   }

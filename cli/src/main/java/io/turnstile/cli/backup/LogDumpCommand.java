@@ -13,6 +13,9 @@ import io.turnstile.log.LogRecord;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
+import io.turnstile.sql.replication.PublishedTable;
+import io.turnstile.sql.replication.RowChange;
+import io.turnstile.sql.type.OutputStyle;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,6 +34,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code turnstile log dump}. */
 @Command(
@@ -97,6 +101,13 @@ public final class LogDumpCommand implements Callable<Integer> {
   private long minRowCount;
 
   @Option(
+      names = "--rows",
+      fallbackValue = "true",
+      description =
+          "After each transaction, also print the rows that it changes in published tables.")
+  private boolean shouldPrintRows;
+
+  @Option(
       names = "--format",
       paramLabel = "table|json",
       description = "Default: table. JSON is one object per line.")
@@ -140,6 +151,11 @@ public final class LogDumpCommand implements Callable<Integer> {
             entries.forEach(entry -> output.print(formatEntry(entry) + "\n"));
             return !output.checkError();
           },
+          shouldPrintRows
+              ? Optional.of(
+                  (position, table, change) ->
+                      output.print(formatRowChange(position, table, change) + "\n"))
+              : Optional.empty(),
           warning -> spec.commandLine().getErr().println("warning: " + warning));
     } finally {
       output.flush();
@@ -186,6 +202,7 @@ public final class LogDumpCommand implements Callable<Integer> {
                   .put("written", counts.getWrittenRowCount())
                   .put("deleted", counts.getDeletedRowCount())
                   .put("cleared", counts.isCleared());
+          counts.getInsertedRowCount().ifPresent(count -> tableJson.put("inserted", count));
           if (!counts.getOtherNames().isEmpty()) {
             counts.getOtherNames().forEach(tableJson.putArray("otherNames")::add);
           }
@@ -194,6 +211,43 @@ public final class LogDumpCommand implements Callable<Integer> {
           }
         });
     return json.toString();
+  }
+
+  private String formatRowChange(long position, PublishedTable table, RowChange change) {
+    var rows = JSON.createObjectNode();
+    addRow(rows, "old", table, change.oldRow(), true);
+    addRow(rows, "new", table, change.newRow(), false);
+    if (format == OutputFormat.TABLE) {
+      return "%12s  %s %s %s".formatted(position, change.operation(), table.name(), rows);
+    }
+    return JSON.createObjectNode()
+        .put("position", position)
+        .put("type", "Row")
+        .put("operation", change.operation().name())
+        .put("table", table.name())
+        .setAll(rows)
+        .toString();
+  }
+
+  private static void addRow(
+      ObjectNode parent,
+      String name,
+      PublishedTable table,
+      @Nullable Object @Nullable [] row,
+      boolean isKeyOnly) {
+    if (row == null) {
+      return;
+    }
+    ObjectNode values = parent.putObject(name);
+    for (int i = 0; i < row.length; i++) {
+      PublishedTable.Column column = table.columns().get(i);
+      Object value = row[i];
+      if (column.isKey() || !isKeyOnly) {
+        values.put(
+            column.name(),
+            value == null ? null : column.getLoggedType().formatText(value, OutputStyle.CANONICAL));
+      }
+    }
   }
 
   private static String describeTables(Map<String, RowCounter.Counts> tables) {
@@ -214,6 +268,10 @@ public final class LogDumpCommand implements Callable<Integer> {
                 .append(
                     counts.getWrittenRowCount() > 0
                         ? " written=" + counts.getWrittenRowCount()
+                        : "")
+                .append(
+                    counts.getInsertedRowCount().orElse(0) > 0
+                        ? " inserted=" + counts.getInsertedRowCount().getAsLong()
                         : "")
                 .append(
                     counts.getDeletedRowCount() > 0

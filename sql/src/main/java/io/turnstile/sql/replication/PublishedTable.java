@@ -9,16 +9,20 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A table as the log describes it beside its row changes. Declaration order is the format.
  *
+ * @param relationId that of its rows in the mutations of the same transaction
  * @param columns the visible ones
  */
 public record PublishedTable(
     long oid,
+    long relationId,
     String schemaName,
     String name,
     TableReplication.Identity identity,
@@ -32,7 +36,11 @@ public record PublishedTable(
    * @param isKey whether it is part of the replica identity
    */
   public record Column(
-      String name, int typeOid, int typeModifier, String enumTypeName, boolean isKey) {
+      String name,
+      int typeOid,
+      Optional<Integer> typeModifier,
+      String enumTypeName,
+      boolean isKey) {
     /** Returns the type of the logged values. */
     public SqlType getLoggedType() {
       return enumTypeName.isEmpty() ? SqlType.findByOid(typeOid).orElseThrow() : SqlType.TEXT;
@@ -56,17 +64,27 @@ public record PublishedTable(
           new Column(
               column.name(),
               column.type().oid(),
-              column.typeModifier(),
+              Optional.of(column.typeModifier()).filter(modifier -> modifier != TypeModifiers.NONE),
               column.type().enumType().isPresent() ? column.getType().getCatalogName() : "",
               keyIndexes.contains(columnIndex)));
     }
     return new PublishedTable(
         table.getOid(),
+        table.getPrimaryIndex().relationId(),
         QualifiedName.PUBLIC_SCHEMA,
         table.name(),
         identity,
         columns,
         table.replication().publications());
+  }
+
+  /** Returns whether the log has the table's changes of every kind. */
+  public boolean hasAllOperations() {
+    return publications.stream()
+            .flatMap(publication -> publication.operations().stream())
+            .distinct()
+            .count()
+        == Publication.Operation.values().length;
   }
 
   public static PublishedTable decode(RowChanges.Table table) {
