@@ -386,6 +386,9 @@ final class PublisherTest {
     assertFails(() -> startFeed(0, 0), "55006");
     assertFails("SELECT pg_drop_replication_slot('s')", "55006");
 
+    for (int i = 0; i < 5000; i++) {
+      feed.confirmLsn(0);
+    }
     feed.confirmLsn(lsn);
     waitUntil(
         "the lag ends",

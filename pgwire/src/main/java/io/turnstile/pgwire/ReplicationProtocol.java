@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries the commands and the stream of a connection with {@code replication=database}. */
 final class ReplicationProtocol implements ReplicationClient {
   private static final int POLL_TIMEOUT_MILLIS = 1;
+  private static final int MAX_MESSAGES_PER_POLL = 10_000;
 
   private final ServerContext server;
   private final MessageChannel channel;
@@ -63,14 +64,16 @@ final class ReplicationProtocol implements ReplicationClient {
   @Override
   public boolean receiveMessages(Consumer<ByteBuffer> receiver) {
     boolean isOpen = true;
-    for (boolean hasReceived = false; ; ) {
+    // A subscriber sends a message for each burst that it receives, and one read has one TLS
+    // record.
+    for (int messageCount = 0; messageCount < MAX_MESSAGES_PER_POLL; messageCount++) {
       Message message = channel.pollMessage();
-      if (message == null && hasReceived) {
-        break;
-      } else if (message == null) {
+      if (message == null) {
         isOpen = channel.receiveInput(POLL_TIMEOUT_MILLIS);
-        hasReceived = true;
-        continue;
+        message = channel.pollMessage();
+      }
+      if (message == null) {
+        break;
       }
       server.getBudget().release(message.reservedBytes());
       switch (message.type()) {
