@@ -161,7 +161,7 @@ final class IndexBuildTest {
   void storedDuplicateFailsTheBuild(int position) {
     database.query("TRUNCATE orders");
     database.query(
-        "INSERT INTO orders SELECT n, 10000 + n - (n = %d + 1)::int FROM generate_series(1, 5000) n"
+        "INSERT INTO orders SELECT n, repeat('x', 20) || (10000 + n - (n = %d + 1)::int) FROM generate_series(1, 5000) n"
             .formatted(position));
     long keyCount = manager.countStoredKeys();
     assertThat(database.tryExecute(CREATE_UNIQUE).sqlState()).isEqualTo("23505");

@@ -1,6 +1,7 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.log.KeyRange;
+import io.turnstile.sequencer.protocol.CommitBytes;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -55,7 +56,7 @@ final class IndexBuild {
   private final Declaration declaration;
   private final PendingIndex change;
   private final TemporaryFiles temporaryFiles;
-  private final BatchSize chunkSize = new BatchSize(CHUNK_ENTRY_COUNT);
+  private final BatchSize chunkSize = new BatchSize(4 * CHUNK_ENTRY_COUNT);
 
   /** The entries below it are committed. Only the thread of {@link #writeEntries} changes it. */
   private volatile byte[] completeKey = new byte[0];
@@ -164,7 +165,10 @@ final class IndexBuild {
   private static List<Entry> takeChunk(Iterator<Entry> entries) {
     List<Entry> chunk = new ArrayList<>();
     long sizeBytes = 0;
-    while (entries.hasNext() && chunk.size() < CHUNK_ENTRY_COUNT && sizeBytes < CHUNK_BYTES) {
+    // The sequencer lets users' writes go first only beside a bulk commit.
+    while (entries.hasNext()
+        && (!CommitBytes.isBulk(sizeBytes)
+            || (chunk.size() < CHUNK_ENTRY_COUNT && sizeBytes < CHUNK_BYTES))) {
       chunk.add(entries.next());
       sizeBytes += chunk.getLast().key().length + chunk.getLast().value().length;
     }
