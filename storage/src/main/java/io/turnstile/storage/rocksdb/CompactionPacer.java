@@ -17,8 +17,16 @@ final class CompactionPacer implements AutoCloseable {
    *
    * @param pendingBytes the estimated input of the compactions that are due
    * @param excessFileCount the files in level 0 beyond the number that starts a compaction
+   * @param canWait whether the shard does not serve yet, and has nothing urgent to compact
    */
-  record Backlog(long pendingBytes, long excessFileCount) {}
+  record Backlog(long pendingBytes, long excessFileCount, boolean canWait) {
+    Backlog(long pendingBytes, long excessFileCount) {
+      this(pendingBytes, excessFileCount, false);
+    }
+  }
+
+  /** While all shards can wait. Each joiner would otherwise repeat its source's pending work. */
+  static final long WAITING_BYTES_PER_SECOND = 512 << 10;
 
   /** About 0.2 cores. */
   static final long MIN_BYTES_PER_SECOND = 12 << 20;
@@ -65,6 +73,11 @@ final class CompactionPacer implements AutoCloseable {
 
   /** Two excess files in the worst shard also double the rate, because they slow every scan. */
   private void updateRate() {
+    if (!backlogByDirectory.isEmpty()
+        && backlogByDirectory.values().stream().allMatch(Backlog::canWait)) {
+      limiter.setBytesPerSecond(WAITING_BYTES_PER_SECOND);
+      return;
+    }
     double pendingBytes = 0;
     long excessFileCount = 0;
     for (Backlog backlog : backlogByDirectory.values()) {

@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
@@ -32,17 +35,28 @@ final class RelationMover {
   /** The mean size of key and value from which a relation's rows are wide. */
   private static final int MIN_WIDE_ENTRY_BYTES = 256;
 
-  /** A busy relation has received this many times its size. */
-  private static final int MIN_OVERWRITE_FACTOR = 2;
+  /** A relation is busy only if three quarters of this many written keys are already stored. */
+  private static final int SAMPLED_KEY_COUNT = 16;
+
+  private static final byte[] EMPTY = {};
+
+  /**
+   * The part of one write that goes to one relation.
+   *
+   * @param getKey returns the key of each of the {@code mutationCount} puts and deletes
+   */
+  record RelationWrite(
+      KeyRange relation,
+      long putCount,
+      long putBytes,
+      int mutationCount,
+      IntFunction<byte[]> getKey) {}
 
   /** The writes to one relation since the engine was opened. */
   private static final class Usage {
     long putCount;
     long putBytes;
     long bytesSinceStep;
-
-    /** Doubles with each measurement, so that a growing relation is scanned only a few times. */
-    long nextMeasurementBytes;
   }
 
   private final ShardDatabase database;
@@ -91,53 +105,47 @@ final class RelationMover {
     usageByPrefix.subMap(deletedRange.start(), deletedRange.end()).clear();
   }
 
-  /**
-   * Precedes a write of {@code putCount} entries to {@code relation}, and may move a part of it.
-   */
-  void recordPuts(KeyRange relation, long putCount, long putBytes) throws RocksDBException {
+  /** Precedes {@code write}, and may move a part of its relation. */
+  void recordWrite(RelationWrite write) throws RocksDBException {
+    KeyRange relation = write.relation();
     if (familyMap.findFamily(relation.start()) != Family.DEFAULT) {
       return;
     }
     Usage usage = usageByPrefix.computeIfAbsent(relation.start(), _ -> new Usage());
-    usage.putCount += putCount;
-    usage.putBytes += putBytes;
-    usage.bytesSinceStep += putBytes;
+    usage.putCount += write.putCount();
+    usage.putBytes += write.putBytes();
+    usage.bytesSinceStep += write.putBytes();
     if (usage.bytesSinceStep < sizes.minMoveBytes()) {
       return;
     }
     List<FamilyMap.Segment> parts = familyMap.splitRange(relation);
-    Family target = parts.size() > 1 ? parts.get(1).family() : classify(relation, usage, putBytes);
+    Family target = parts.size() > 1 ? parts.get(1).family() : classify(write, usage);
     if (target != Family.DEFAULT) {
       moveLastEntries(parts.getFirst().range(), target, usage.bytesSinceStep);
     }
     usage.bytesSinceStep = 0;
   }
 
-  private Family classify(KeyRange relation, Usage usage, long pendingBytes)
-      throws RocksDBException {
+  private Family classify(RelationWrite write, Usage usage) throws RocksDBException {
     if (usage.putBytes >= usage.putCount * MIN_WIDE_ENTRY_BYTES) {
       return Family.WIDE;
     }
-    long storedPutBytes = usage.putBytes - pendingBytes;
-    if (storedPutBytes < Math.max(sizes.minMoveBytes(), usage.nextMeasurementBytes)) {
+    if (database.estimateBytes(Family.DEFAULT, write.relation()) > sizes.maxBusyBytes()) {
       return Family.DEFAULT;
     }
-    long maxBytes = Math.min(storedPutBytes / MIN_OVERWRITE_FACTOR, sizes.maxBusyBytes());
-    if (readLastEntries(relation, maxBytes, (_, _) -> {}) == null) {
-      return Family.BUSY;
+    int storedCount = 0;
+    for (int i = 0; i < SAMPLED_KEY_COUNT; i++) {
+      byte[] key =
+          write.getKey().apply((int) ((long) i * write.mutationCount() / SAMPLED_KEY_COUNT));
+      storedCount += database.rocksDb().get(key, EMPTY) == RocksDB.NOT_FOUND ? 0 : 1;
     }
-    // A relation that is too large now is not measured again.
-    usage.nextMeasurementBytes =
-        maxBytes == sizes.maxBusyBytes() ? Long.MAX_VALUE : 2 * storedPutBytes;
-    return Family.DEFAULT;
+    return storedCount >= SAMPLED_KEY_COUNT * 3 / 4 ? Family.BUSY : Family.DEFAULT;
   }
 
   private void moveLastEntries(KeyRange unmoved, Family target, long maxBytes)
       throws RocksDBException {
     try (var batch = new WriteBatch()) {
-      byte[] firstKey =
-          readLastEntries(
-              unmoved, maxBytes, (key, value) -> batch.put(database.getHandle(target), key, value));
+      byte[] firstKey = copyLastEntries(unmoved, maxBytes, batch, database.getHandle(target));
       KeyRange moved = firstKey == null ? unmoved : new KeyRange(firstKey, unmoved.end());
       if (batch.count() > 0) {
         reclaimer.deleteRange(batch, Family.DEFAULT, moved);
@@ -149,15 +157,12 @@ final class RelationMover {
     }
   }
 
-  private interface EntryConsumer {
-    void accept(byte[] key, byte[] value) throws RocksDBException;
-  }
-
   /**
-   * Reads backward through {@code range} in the default family. Returns the key with which the
-   * entries reached {@code maxBytes}, or null if all of them are smaller.
+   * Copies {@code range} backward from the default family. Returns the key with which the entries
+   * reached {@code maxBytes}, or null if all of them are smaller.
    */
-  private byte @Nullable [] readLastEntries(KeyRange range, long maxBytes, EntryConsumer consumer)
+  private byte @Nullable [] copyLastEntries(
+      KeyRange range, long maxBytes, WriteBatch batch, ColumnFamilyHandle target)
       throws RocksDBException {
     try (var lowerBound = new Slice(range.start());
         var upperBound = new Slice(range.end());
@@ -172,7 +177,7 @@ final class RelationMover {
       for (entries.seekToLast(); entries.isValid(); entries.prev()) {
         byte[] key = entries.key();
         byte[] value = entries.value();
-        consumer.accept(key, value);
+        batch.put(target, key, value);
         sizeBytes += key.length + value.length;
         if (sizeBytes >= maxBytes) {
           return key;

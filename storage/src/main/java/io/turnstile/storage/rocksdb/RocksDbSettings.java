@@ -139,7 +139,6 @@ final class RocksDbSettings implements AutoCloseable {
   private ColumnFamilyOptions createFamilyOptions(Family family) {
     var properties = new Properties();
     properties.putAll(PROTECTION_OPTIONS);
-    properties.putAll(ShardOptions.FamilyOptions.createInitial(sizes).formatLevelOptions());
     properties.putAll(
         Map.of(
             "write_buffer_size",
@@ -148,14 +147,19 @@ final class RocksDbSettings implements AutoCloseable {
             String.valueOf(sizes.getBaseLevelBytes(family)),
             "bottommost_file_compaction_delay",
             String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()),
-            // About 10 bits for each key and prefix. Most busy keys are in the memtable.
+            // About 10 bits for each key and prefix. Narrow rows are flushed after each drain.
             "memtable_prefix_bloom_size_ratio",
-            family == Family.BUSY ? "0" : "0.005",
+            family == Family.WIDE ? "0.004" : "0",
             "compression",
             "kZSTD",
             "compression_opts",
             "{level=1}"));
     properties.put("num_levels", family == Family.WIDE ? WIDE_LEVEL_COUNT : "7");
+    if (family == Family.WIDE) {
+      // A tiered run's file with rows on both sides of a static table would have that rewritten.
+      // The prefix is the relation ID, up to 65,535. Only large tables are in this family.
+      properties.put("sst_partitioner_factory", "{id=SstPartitionerFixedPrefixFactory;length=3}");
+    }
     properties.putAll(getOverrides.apply(family));
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setMaxWriteBufferNumber(3)

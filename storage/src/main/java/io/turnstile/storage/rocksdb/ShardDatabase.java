@@ -13,8 +13,11 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -32,10 +35,15 @@ record ShardDatabase(RocksDB rocksDb, List<ColumnFamilyHandle> handles) implemen
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     try {
       for (Family family : Family.values()) {
+        var initial =
+            ShardOptions.FamilyOptions.createInitial(directory, family, settings.getSizes());
         descriptors.add(
             new ColumnFamilyDescriptor(
                 family.encodeName(),
                 new ColumnFamilyOptions(settings.getFamilyOptions(family))
+                    .setLevel0FileNumCompactionTrigger(initial.compactionTrigger())
+                    .setTargetFileSizeBase(initial.tableBytes())
+                    .setMaxCompactionBytes(initial.getMaxCompactionBytes())
                     .setDisableAutoCompactions(!isCompactionEnabled)));
       }
       List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -84,6 +92,18 @@ record ShardDatabase(RocksDB rocksDb, List<ColumnFamilyHandle> handles) implemen
     return getLongProperty(family, LIVE_BYTES_PROPERTY);
   }
 
+  /** Estimates the size of {@code range} in the files, dead entries included. */
+  long estimateBytes(Family family, KeyRange range) {
+    try (var start = new Slice(range.start());
+        var end = new Slice(range.end())) {
+      return rocksDb
+          .getApproximateSizes(
+              getHandle(family),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES)[0];
+    }
+  }
+
   /** Returns the number of files in level 0. */
   long countFlushedFiles(Family family) throws RocksDBException {
     return Long.parseLong(rocksDb.getProperty(getHandle(family), "rocksdb.num-files-at-level0"));
@@ -100,11 +120,27 @@ record ShardDatabase(RocksDB rocksDb, List<ColumnFamilyHandle> handles) implemen
     return sequence == 0 ? latestSequence : sequence;
   }
 
-  /** Flushes all families atomically; a subset would separate the state from its rows. */
+  /**
+   * Flushes all families atomically; a subset would separate the state from its rows.
+   *
+   * <p>RocksDB's wait for an atomic flush can end as soon as an earlier flush has, so it is
+   * repeated for each memtable that remains. Its own flushes for a checkpoint or a range compaction
+   * have the same fault, so callers precede those with this one. See
+   * journal/bug-atomic-flush-returns-early.md.
+   */
   void flushMemtables(boolean shouldWait) throws RocksDBException {
     try (var options = new FlushOptions().setWaitForFlush(shouldWait).setAllowWriteStall(true)) {
       rocksDb.flush(options, handles);
+      for (long remainingCount = shouldWait ? countImmutableMemtables() : 0;
+          remainingCount > 0 && countImmutableMemtables() > 0;
+          remainingCount--) {
+        rocksDb.flush(options, handles);
+      }
     }
+  }
+
+  private long countImmutableMemtables() throws RocksDBException {
+    return rocksDb.getAggregatedLongProperty("rocksdb.num-immutable-mem-table");
   }
 
   /**

@@ -13,12 +13,7 @@ import org.rocksdb.RocksDBException;
  */
 final class ShardOptions {
   /** The files in level 0 at which compaction starts. A range scan seeks in each of them. */
-  private static final int SERVING_FILE_COUNT = 6;
-
-  /**
-   * A little higher, so that a copied shard is not compacted at once, yet reads well when ready.
-   */
-  private static final int JOINING_FILE_COUNT = 8;
+  private static final int TRIGGER_FILE_COUNT = 6;
 
   /** While that family is small, its compaction is cheap, and most reads use it. */
   private static final int BUSY_FILE_COUNT = 3;
@@ -42,17 +37,17 @@ final class ShardOptions {
    */
   record FamilyOptions(
       int compactionTrigger, long tableBytes, boolean hasWholeFilters, boolean isTiered) {
-    /** Returns those with which each family is opened. */
-    static FamilyOptions createInitial(StorageSizes sizes) {
-      return new FamilyOptions(JOINING_FILE_COUNT, sizes.minTableBytes(), true, false);
+    /** Returns those with which the shard in {@code directory} opens {@code family}. */
+    static FamilyOptions createInitial(Path directory, Family family, StorageSizes sizes) {
+      return new FamilyOptions(
+          chooseTrigger(directory, family, family == Family.BUSY),
+          sizes.minTableBytes(),
+          true,
+          false);
     }
 
-    /** Omits the table format, which cannot share a cache if it is created from text. */
-    Map<String, String> formatLevelOptions() {
-      return Map.of(
-          "level0_file_num_compaction_trigger", String.valueOf(compactionTrigger),
-          "target_file_size_base", String.valueOf(tableBytes),
-          "max_compaction_bytes", String.valueOf(MAX_OVERLAP_FILE_COUNT * tableBytes));
+    long getMaxCompactionBytes() {
+      return MAX_OVERLAP_FILE_COUNT * tableBytes;
     }
   }
 
@@ -71,7 +66,8 @@ final class ShardOptions {
     this.openFileLimit = openFileLimit;
     this.isCompactionEnabled = isCompactionEnabled;
     for (Family family : Family.values()) {
-      optionsByFamily.put(family, FamilyOptions.createInitial(settings.getSizes()));
+      optionsByFamily.put(
+          family, FamilyOptions.createInitial(directory, family, settings.getSizes()));
     }
   }
 
@@ -132,8 +128,6 @@ final class ShardOptions {
   private FamilyOptions chooseOptions(Family family, long familyBytes, long flushedFileCount) {
     StorageSizes sizes = settings.getSizes();
     boolean isSmall = family == Family.BUSY && familyBytes <= sizes.maxBusyBytes();
-    // Shards flush at the same interval, so equal triggers would make all of them compact at once.
-    int offset = Math.floorMod(directory.toString().hashCode() + family.ordinal(), 3) - 1;
     // The thresholds for leaving are wider than those for entering.
     boolean wasTiered = getOptions(family).isTiered();
     boolean isTiered =
@@ -142,15 +136,29 @@ final class ShardOptions {
             && familyBytes >= sizes.minTieredBytes() / (wasTiered ? 2 : 1)
             && flushedFileCount < MAX_TIERED_FILE_COUNT / (wasTiered ? 1 : 2);
     return new FamilyOptions(
-        !isServing ? JOINING_FILE_COUNT : isSmall ? BUSY_FILE_COUNT : SERVING_FILE_COUNT + offset,
+        chooseTrigger(directory, family, isSmall),
         sizes.getTableBytes(familyBytes),
         isSmall || settings.getFilterBudget().shouldWriteWholeFilters(),
         isTiered);
   }
 
+  /**
+   * Shards flush at the same interval, so equal triggers would make all of them compact at once.
+   */
+  private static int chooseTrigger(Path directory, Family family, boolean isSmall) {
+    return isSmall
+        ? BUSY_FILE_COUNT
+        : TRIGGER_FILE_COUNT
+            + Math.floorMod(directory.toString().hashCode() + family.ordinal(), 3)
+            - 1;
+  }
+
   private void applyOptions(ShardDatabase database, Family family, FamilyOptions options)
       throws RocksDBException {
-    Map<String, String> values = new HashMap<>(options.formatLevelOptions());
+    Map<String, String> values = new HashMap<>();
+    values.put("level0_file_num_compaction_trigger", String.valueOf(options.compactionTrigger()));
+    values.put("target_file_size_base", String.valueOf(options.tableBytes()));
+    values.put("max_compaction_bytes", String.valueOf(options.getMaxCompactionBytes()));
     values.put(
         "block_based_table_factory",
         options.hasWholeFilters()

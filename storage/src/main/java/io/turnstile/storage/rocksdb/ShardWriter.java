@@ -8,11 +8,11 @@ import io.turnstile.storage.buffer.SortedRecords;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDBException;
@@ -151,6 +151,7 @@ final class ShardWriter implements AutoCloseable {
         index++;
         continue;
       }
+      int startIndex = index;
       int endIndex = records.findLowerBound(relation.get().end());
       long putCount = 0;
       long putBytes = 0;
@@ -159,25 +160,43 @@ final class ShardWriter implements AutoCloseable {
         putCount += sizeBytes > 0 ? 1 : 0;
         putBytes += sizeBytes;
       }
-      mover.recordPuts(relation.get(), putCount, putBytes);
+      mover.recordWrite(
+          new RelationMover.RelationWrite(
+              relation.get(),
+              putCount,
+              putBytes,
+              endIndex - startIndex,
+              offset -> records.copyKey(startIndex + offset)));
     }
   }
 
   private void recordPuts(List<Mutation> mutations) throws RocksDBException {
-    NavigableMap<KeyRange, LongSummaryStatistics> sizesByRelation =
+    NavigableMap<KeyRange, PutSummary> summaryByRelation =
         new TreeMap<>(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned));
-    for (Mutation mutation : mutations) {
-      if (mutation.kind() == Mutation.Kind.PUT) {
-        RelationMover.findRelation(mutation.key())
-            .ifPresent(
-                relation ->
-                    sizesByRelation
-                        .computeIfAbsent(relation, _ -> new LongSummaryStatistics())
-                        .accept(mutation.getEncodedSizeBytes()));
+    for (int index = 0; index < mutations.size(); index++) {
+      Mutation mutation = mutations.get(index);
+      Optional<KeyRange> relation = RelationMover.findRelation(mutation.key());
+      if (mutation.kind() == Mutation.Kind.PUT && relation.isPresent()) {
+        PutSummary summary =
+            summaryByRelation.computeIfAbsent(relation.get(), _ -> new PutSummary());
+        summary.indexes.add(index);
+        summary.sizeBytes += mutation.getEncodedSizeBytes();
       }
     }
-    for (Map.Entry<KeyRange, LongSummaryStatistics> entry : sizesByRelation.entrySet()) {
-      mover.recordPuts(entry.getKey(), entry.getValue().getCount(), entry.getValue().getSum());
+    for (Map.Entry<KeyRange, PutSummary> entry : summaryByRelation.entrySet()) {
+      int[] indexes = entry.getValue().indexes.build().toArray();
+      mover.recordWrite(
+          new RelationMover.RelationWrite(
+              entry.getKey(),
+              indexes.length,
+              entry.getValue().sizeBytes,
+              indexes.length,
+              offset -> mutations.get(indexes[offset]).key()));
     }
+  }
+
+  private static final class PutSummary {
+    final IntStream.Builder indexes = IntStream.builder();
+    long sizeBytes;
   }
 }

@@ -12,10 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -158,18 +155,10 @@ final class SpaceReclaimer {
   /** Returns empty for a deleted range that is too small for a compaction of its own. */
   private Optional<PendingRange> measureRange(Family family, KeyRange range, long sequence) {
     Optional<KeyRange> requested = KeyLayout.findRangeToCompact(range);
-    try (var start = new Slice(requested.orElse(range).start());
-        var end = new Slice(requested.orElse(range).end())) {
-      long sizeBytes =
-          database.rocksDb()
-              .getApproximateSizes(
-                  database.getHandle(family),
-                  List.of(new Range(start, end)),
-                  SizeApproximationFlag.INCLUDE_FILES)[0];
-      return requested.isPresent() || sizeBytes >= MIN_DELETED_BYTES
-          ? Optional.of(new PendingRange(family, range, sizeBytes, sequence))
-          : Optional.empty();
-    }
+    long sizeBytes = database.estimateBytes(family, requested.orElse(range));
+    return requested.isPresent() || sizeBytes >= MIN_DELETED_BYTES
+        ? Optional.of(new PendingRange(family, range, sizeBytes, sequence))
+        : Optional.empty();
   }
 
   private void compactRecordedRanges(Family family) throws RocksDBException {
@@ -201,6 +190,7 @@ final class SpaceReclaimer {
     executor.execute(
         () -> {
           try {
+            guard.run(() -> database.flushMemtables(/* shouldWait= */ true));
             ranges.forEach(range -> compactRange(family, range));
             onCompacted.run();
           } catch (ShardException e) {
@@ -214,7 +204,8 @@ final class SpaceReclaimer {
   private void compactRange(Family family, KeyRange range) {
     try (var options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
       // A tombstone can have reached the last level while a snapshot still needed its rows.
-      options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      // The optimized mode skips the output of a compaction that began beside that snapshot.
+      options.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
       guard.run(
           () ->
               database

@@ -32,8 +32,8 @@ final class TieredPicker {
   /** The files at both ends of a slice widen it, so a slice has many. */
   private static final int SLICE_FILE_COUNT = 16;
 
-  /** A file joins a slice only if it overlaps at most this fraction of the slice's last level. */
-  private static final int SLICE_FRACTION = 2;
+  /** A file joins a slice only if it widens that by at most this fraction. */
+  private static final int SLICE_FRACTION = 4;
 
   private final List<List<TableFile>> levels;
   private final int lastLevel;
@@ -127,8 +127,10 @@ final class TieredPicker {
     long sliceBytes = measureOverlap(lastLevel, firstKey, lastKey);
     for (int level : runs.subList(0, runs.size() - 1)) {
       for (TableFile file : findOverlapped(level, firstKey, lastKey)) {
-        if (measureOverlap(lastLevel, file.firstKey(), file.lastKey())
-            <= sliceBytes / SLICE_FRACTION) {
+        byte[] start =
+            Arrays.compareUnsigned(file.firstKey(), firstKey) < 0 ? file.firstKey() : firstKey;
+        byte[] end = Arrays.compareUnsigned(file.lastKey(), lastKey) > 0 ? file.lastKey() : lastKey;
+        if (measureOverlap(lastLevel, start, end) - sliceBytes <= sliceBytes / SLICE_FRACTION) {
           files.add(file);
         }
       }

@@ -35,7 +35,7 @@ import org.rocksdb.RocksDBException;
 final class ColumnFamilyTest {
   private static final Path NATIVE_DIRECTORY = Path.of("target", "native");
   private static final StorageSizes SIZES =
-      new StorageSizes(64 << 10, 32 << 10, 32 << 10, 64 << 10, 4 << 10, 16 << 10, Long.MAX_VALUE);
+      new StorageSizes(64 << 10, 32 << 10, 32 << 10, 64 << 10, 2 << 10, 128 << 10, Long.MAX_VALUE);
   private static final KeyRange ALL_KEYS = new KeyRange(new byte[] {1}, new byte[] {(byte) 0xFF});
   private static final int NARROW_ID = 20;
   private static final int WIDE_ID = 21;
@@ -146,6 +146,28 @@ final class ColumnFamilyTest {
     assertThat(lostWriteCount).isPositive();
     assertThat(observedLayouts)
         .contains(List.of(Family.DEFAULT, Family.WIDE), List.of(Family.BUSY));
+  }
+
+  @Test
+  void flushAndCheckpointIncludeTheWritesAfterAnUnfinishedFlush() {
+    var random = new Random(1);
+    for (int shardIndex = 0; shardIndex < 4; shardIndex++) {
+      RocksDbEngine engine = factory.openDatabase(directory.resolve("shard" + shardIndex), true);
+      for (int i = 0; i < 12; i++) {
+        // The default family has had more memtables, and only it is in the second flush.
+        engine.write(List.of(createPut(WIDE_ID, i, 50_000, random)), encodeState(-1));
+        engine.startFlush();
+        engine.write(List.of(), encodeState(i));
+        if (i % 2 == 0) {
+          engine.flush();
+          assertThat(decodeState(engine.getDurableState())).isEqualTo(i);
+        } else {
+          Path checkpoint = directory.resolve("checkpoint" + shardIndex + "-" + i);
+          assertThat(decodeState(engine.createCheckpoint(checkpoint))).isEqualTo(i);
+          assertThat(decodeState(factory.readCheckpointState(checkpoint))).isEqualTo(i);
+        }
+      }
+    }
   }
 
   @Test

@@ -73,6 +73,26 @@ final class CompactionTest {
   }
 
   @Test
+  void slowsCompactionUntilTheShardServesAndThenChangesNoOption() {
+    var settings = new RocksDbSettings(2 << 20);
+    Path shard = directory.resolve("shard");
+    try (var otherFactory = new RocksDbEngineFactory(NATIVE_DIRECTORY, 256 << 10, () -> settings)) {
+      otherFactory.createEngine(shard, STATE);
+      ShardEngine engine = otherFactory.openEngine(shard);
+      engine.runMaintenance();
+      assertThat(settings.getPacer().getLimiter().getBytesPerSecond())
+          .isEqualTo(CompactionPacer.WAITING_BYTES_PER_SECOND);
+      List<Path> optionsFiles = new SystemDisk().listDirectory(shard, "OPTIONS-\\d+");
+
+      engine.setServing(true);
+      engine.runMaintenance();
+      assertThat(settings.getPacer().getLimiter().getBytesPerSecond())
+          .isEqualTo(CompactionPacer.MIN_BYTES_PER_SECOND);
+      assertThat(new SystemDisk().listDirectory(shard, "OPTIONS-\\d+")).isEqualTo(optionsFiles);
+    }
+  }
+
+  @Test
   void keepsSmallRelationsInFewFiles() {
     Path shard = directory.resolve("shard");
     factory.createEngine(shard, STATE);

@@ -55,11 +55,7 @@ final class TieredCompactionTest {
         IntStream.range(0, ROW_COUNT)
             .mapToObj(i -> createPut(TABLE_ID, i, ROW_BYTES, random))
             .toList());
-    try (var options = new CompactRangeOptions()) {
-      options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
-      ShardDatabase database = engine.getDatabase();
-      database.rocksDb().compactRange(database.getHandle(Family.WIDE), null, null, options);
-    }
+    compactWideRows();
     IntStream.range(0, Family.values().length).forEach(_ -> runCompactions());
     assertThat(listLevels().getLast().files()).hasSizeGreaterThan(50);
   }
@@ -100,6 +96,30 @@ final class TieredCompactionTest {
   }
 
   @Test
+  void keepsTheFilesOfAStaticTableBetweenTwoBusyOnes() throws RocksDBException {
+    for (int tableId : List.of(TABLE_ID - 1, TABLE_ID + 1)) {
+      engine.write(
+          IntStream.range(0, 500).mapToObj(i -> createPut(tableId, i, ROW_BYTES, random)).toList(),
+          STATE);
+    }
+    compactWideRows();
+    List<String> loadedNames = engine.listTableFiles();
+    for (int flushIndex = 0; flushIndex < 100; flushIndex++) {
+      List<Mutation> mutations = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        mutations.add(createPut(TABLE_ID - 1 + i % 2 * 2, random.nextInt(500), ROW_BYTES, random));
+      }
+      engine.write(mutations, STATE);
+      engine.flush();
+      runCompactions();
+    }
+    // The other two tables have a ninth of the files.
+    assertThat(countRemainingFiles(loadedNames))
+        .isBetween(loadedNames.size() * 3L / 4, loadedNames.size() * 9L / 10);
+    checkRows();
+  }
+
+  @Test
   void movesAppendedRowsToTheLastLevel() {
     for (int flushIndex = 0; flushIndex < 16; flushIndex++) {
       List<Mutation> mutations = new ArrayList<>();
@@ -125,6 +145,14 @@ final class TieredCompactionTest {
     engine.runMaintenance();
     waitUntil(() -> listLevels().getFirst().files().size() < 8);
     checkRows();
+  }
+
+  private void compactWideRows() throws RocksDBException {
+    try (var options = new CompactRangeOptions()) {
+      options.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+      ShardDatabase database = engine.getDatabase();
+      database.rocksDb().compactRange(database.getHandle(Family.WIDE), null, null, options);
+    }
   }
 
   private long countRemainingFiles(List<String> names) {
