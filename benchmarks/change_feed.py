@@ -111,7 +111,8 @@ def main():
                 server.run_sql("INSERT INTO feed_end VALUES (1)")
             audit_rows = int(server.run_sql("SELECT count(*) FROM audit"))
             live = read_result(consumer, audit_rows)
-        backlog_rates = [read_result(server.start_consumer(name, 0), audit_rows)["rows_per_second"] for name in BACKLOG_SLOTS]
+        # The first second is the consumer's warm-up.
+        backlog_rates = [read_result(server.start_consumer(name, 1), audit_rows)["rows_per_second"] for name in BACKLOG_SLOTS]
     summary = {"server": arguments.server, "writes_per_second": round(load["writesPerSecond"]), "live": live}
     print(json.dumps(summary | {"backlog_rows_per_second": backlog_rates}))
 
