@@ -121,6 +121,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Operators' files, a stalled log reader, and readiness](operator-input.md)
 - [Restoring to any moment](log-archive.md)
 - [Retention slots](retention-slots.md)
+- [Row changes in the log](row-changes.md)
+- [The change feed](change-feed.md)
 
 ## Checks
 

@@ -66,7 +66,10 @@ final class SecretsCommand {
               paramLabel = "S",
               description = "The secrets directory.")
           Path directory,
-      @Option(names = "--role", required = true, paramLabel = "admin|read-write|read-only")
+      @Option(
+              names = "--role",
+              required = true,
+              paramLabel = "admin|read-write|read-only|replication")
           String roleName,
       @Parameters(paramLabel = "NAME") String name)
       throws IOException {
@@ -79,7 +82,8 @@ final class SecretsCommand {
             .orElseThrow(
                 () ->
                     Options.createInvalidValueError(
-                        "--role", roleName + " is not admin, read-write or read-only"));
+                        "--role",
+                        roleName + " is not admin, read-write, read-only or replication"));
     var secrets = new SecretsDirectory(directory);
     SecretsGenerator.setUser(secrets, name, role);
     spec.commandLine()

@@ -27,7 +27,6 @@ final class PgOutputParser {
   record Message(
       char type,
       List<String> tableNames,
-      List<String> keyColumnNames,
       Map<String, String> oldRow,
       Map<String, String> newRow,
       long endLsn) {
@@ -40,7 +39,7 @@ final class PgOutputParser {
     }
   }
 
-  private record Relation(String name, List<String> columnNames, List<String> keyColumnNames) {}
+  private record Relation(String name, List<String> columnNames) {}
 
   private final Map<Integer, Relation> relationsByOid = new HashMap<>();
 
@@ -48,7 +47,7 @@ final class PgOutputParser {
   Optional<Message> parseMessage(ByteBuffer input) {
     char type = (char) input.get();
     List<String> tableNames = new ArrayList<>();
-    List<String> keyColumnNames = List.of();
+
     Map<String, String> oldRow = Map.of();
     Map<String, String> newRow = Map.of();
     long endLsn = 0;
@@ -78,7 +77,7 @@ final class PgOutputParser {
       case 'I', 'U', 'D' -> {
         Relation relation = getRelation(input);
         tableNames.add(relation.name);
-        keyColumnNames = relation.keyColumnNames;
+
         if (input.get() != 'N') {
           oldRow = readRow(input, relation);
           if (type == 'U') {
@@ -89,7 +88,7 @@ final class PgOutputParser {
       }
       default -> throw new AssertionError("unexpected message type=" + type);
     }
-    return Optional.of(new Message(type, tableNames, keyColumnNames, oldRow, newRow, endLsn));
+    return Optional.of(new Message(type, tableNames, oldRow, newRow, endLsn));
   }
 
   private Relation getRelation(ByteBuffer input) {
@@ -98,14 +97,12 @@ final class PgOutputParser {
 
   private static Relation readRelation(ByteBuffer input) {
     assertThat(readString(input)).isEqualTo("public");
-    var relation = new Relation(readString(input), new ArrayList<>(), new ArrayList<>());
+    var relation = new Relation(readString(input), new ArrayList<>());
     input.get();
     for (int count = input.getShort(); count > 0; count--) {
-      boolean isKey = input.get() == 1;
+      input.get();
       relation.columnNames.add(readString(input));
-      if (isKey) {
-        relation.keyColumnNames.add(relation.columnNames.getLast());
-      }
+
       input.getLong();
     }
     return relation;

@@ -245,6 +245,10 @@ final class PublisherTest {
       Connection open = beginTransaction(insert);
       execute("CREATE PUBLICATION p FOR TABLE t");
       assertFails(open::commit, "40001");
+      execute("ALTER PUBLICATION p DROP TABLE t");
+      open = beginTransaction(insert);
+      execute("ALTER PUBLICATION p ADD TABLE t");
+      assertFails(open::commit, "40001");
       execute("DROP PUBLICATION p");
     }
     Connection creator = beginTransaction("CREATE TABLE u (id int PRIMARY KEY)");

@@ -61,10 +61,6 @@ final class TableCopies {
     getRows(tableName).clear();
   }
 
-  int getRowCount(String tableName) {
-    return getRows(tableName).size();
-  }
-
   /** Returns the first differences. */
   List<String> listDifferences(TableCopies expected) {
     List<String> differences = new ArrayList<>();

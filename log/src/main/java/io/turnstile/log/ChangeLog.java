@@ -192,6 +192,9 @@ public interface ChangeLog {
    */
   Pin createVoterPin(LogPosition position);
 
+  /** Like {@link #createRevocablePin}, but it never makes a peer wait for damaged entries. */
+  Pin createFeedPin(LogPosition position);
+
   /** Reports the size of the node's shards, which adaptive retention follows. */
   void setDataBytes(long sizeBytes);
 

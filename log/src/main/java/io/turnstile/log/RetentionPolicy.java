@@ -32,7 +32,9 @@ final class RetentionPolicy {
     PEER,
     ARCHIVE,
     /** Also revoked once the log exceeds the data, and never delays the discard of damage. */
-    VOTER
+    VOTER,
+    /** Never delays the discard of damage, for which a voter can be waiting. */
+    FEED
   }
 
   private final class PositionPin implements ChangeLog.Pin {
@@ -96,10 +98,16 @@ final class RetentionPolicy {
     purgeStartNanos = OptionalLong.of(clock.getMonotonicNanos());
   }
 
-  /** Returns whether any pin but a voter's keeps a batch at or before {@code position}. */
+  /**
+   * Returns whether any pin but a voter's or a feed's keeps a batch at or before {@code position}.
+   */
   boolean hasPinBefore(LogPosition position) {
     return pins.stream()
-        .anyMatch(pin -> pin.kind != PinKind.VOTER && pin.position.isBefore(position));
+        .anyMatch(
+            pin ->
+                pin.kind != PinKind.VOTER
+                    && pin.kind != PinKind.FEED
+                    && pin.position.isBefore(position));
   }
 
   boolean hasRevocablePinBefore(LogPosition position) {
@@ -131,7 +139,7 @@ final class RetentionPolicy {
         pin ->
             switch (pin.kind) {
               case LOCAL -> true;
-              case PEER, ARCHIVE -> !arePinsRevoked;
+              case PEER, ARCHIVE, FEED -> !arePinsRevoked;
               case VOTER -> !arePinsRevoked && remainingBytes < usage.dataBytes;
             };
     if (!end.isBefore(durablePosition)

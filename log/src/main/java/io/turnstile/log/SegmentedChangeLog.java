@@ -735,6 +735,11 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
+  public Pin createFeedPin(LogPosition position) {
+    return retention.createPin(position, RetentionPolicy.PinKind.FEED);
+  }
+
+  @Override
   public LogPosition getArchivePinPosition() {
     return retention.getArchivePinPosition();
   }

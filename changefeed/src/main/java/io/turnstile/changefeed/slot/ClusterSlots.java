@@ -174,7 +174,7 @@ public final class ClusterSlots implements ReplicationSlots {
     if (RetentionSlot.findSlot(node.getMembership().slots(), retentionName).isPresent()) {
       throw createDuplicateError(name);
     }
-    ChangeLog.Pin pin = node.changeLog().createRevocablePin(start.position());
+    ChangeLog.Pin pin = node.changeLog().createFeedPin(start.position());
     ReadView view = null;
     try {
       snapshots.waitUntilStagesEnd(stageIds, context);

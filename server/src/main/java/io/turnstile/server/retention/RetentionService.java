@@ -71,7 +71,8 @@ public final class RetentionService {
           kind,
           switch (kind) {
             case ARCHIVE -> changeLog.createArchivePin(LogPosition.MAX);
-            case JOINER, FEED -> changeLog.createRevocablePin(LogPosition.MAX);
+            case FEED -> changeLog.createFeedPin(LogPosition.MAX);
+            case JOINER -> changeLog.createRevocablePin(LogPosition.MAX);
             case VOTER -> changeLog.createVoterPin(LogPosition.MAX);
           });
     }
