@@ -106,6 +106,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Matching PostgreSQL's types and functions](types-and-functions.md)
 - [System catalogs](client-introspection.md)
 - [Threads and memory of SQL connections](connection-threads.md)
+- [A scheduler for statements](statement-scheduler.md)
 - [Traffic for new replicas, and a drain without errors](load-balancing.md)
 - [Reloading users and certificates](secrets-reload.md)
 - [The dashboard's health line and stale figures](dashboard.md)

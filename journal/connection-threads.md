@@ -1,5 +1,7 @@
 # Threads and memory of SQL connections
 
+The thread for each connection, its permits and its monitor have since given way to [a scheduler](statement-scheduler.md).
+
 ## Problem
 
 Statements block on read indexes, locks and commits, so they cannot run on Netty's event loop. A node holds up to 2,000

@@ -55,6 +55,7 @@ connection with unanswered retransmissions or probes after 50 s without an ackno
 after 52 and 54 s, while a paused export continued. HAProxy offers only the socket option: 50 and 52 s, and the paused export fails.
 
 The JDK's sockets, which connections now use, offer no `TCP_INFO`. The same two counters come from `/proc/self/net/tcp` and `tcp6`, and ten consecutive samples replace the time of the last acknowledgment.
+Reading those tables takes 40 ms or more, because the kernel walks its whole hash table, and a sample every 5 s took 4% of an otherwise idle node. A sample now needs a client that has sent nothing for an interval, and whose send queue has not been seen empty since the last write.
 
 ## The slow-statement log
 
