@@ -8,8 +8,10 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks in the order of their submission on as few threads as keep the queue short. A thread
- * that takes tasks from the queue is a runner, and holds one of a fixed number of slots. A task
- * that is about to block gives up the slot and keeps the thread; see {@link BlockingHook}. A
+ * that takes tasks from the queue is a runner, and holds one of a few slots for each processor. A
+ * task that is about to block gives up the slot and keeps the thread; see {@link BlockingHook}. A
  * watchdog takes the slot from one that blocks without that call.
  *
  * <p>Polling the sockets is one element of the queue, which returns to its tail. So one runner at a
@@ -50,6 +52,7 @@ final class Scheduler implements Executor, AutoCloseable {
   private static final long MAX_SAMPLE_NANOS = 500_000;
 
   private static final int SAMPLES_PER_MEAN = 16;
+  private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
   /**
    * Several times what the deepest statement that the planner accepts needs. An overflow could
@@ -107,7 +110,7 @@ final class Scheduler implements Executor, AutoCloseable {
   private final AtomicInteger runnerCount = new AtomicInteger();
 
   private final AtomicInteger threadCount = new AtomicInteger();
-  private final ExecutorService threads = Executors.newCachedThreadPool(RunnerThread::new);
+  private final ExecutorService threads;
   private final Thread watchdog =
       Thread.ofPlatform().name("client-watchdog").daemon().unstarted(this::watchSlots);
   private final AtomicBoolean isPollerWaiting = new AtomicBoolean();
@@ -119,7 +122,16 @@ final class Scheduler implements Executor, AutoCloseable {
   private volatile boolean isWatchdogParked;
   private volatile boolean isClosed;
 
-  Scheduler(SocketPoller poller, int processorCount) {
+  /** A thread beyond {@code maxThreadCount} counts as refused by the operating system. */
+  Scheduler(SocketPoller poller, int processorCount, int maxThreadCount) {
+    threads =
+        new ThreadPoolExecutor(
+            0,
+            maxThreadCount,
+            IDLE_THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            RunnerThread::new);
     this.poller = poller;
     this.processorCount = processorCount;
     slots = Stream.generate(Slot::new).limit((long) SLOTS_PER_PROCESSOR * processorCount).toList();
@@ -210,7 +222,7 @@ final class Scheduler implements Executor, AutoCloseable {
   private void startRunnerIfQueueIsLong(int taskCount) {
     int count = runnerCount.get();
     long maxDelayNanos = count < processorCount ? MAX_QUEUE_DELAY_NANOS : MAX_SATURATED_DELAY_NANOS;
-    if (taskCount * meanTaskNanos > maxDelayNanos * count) {
+    if (taskCount * meanTaskNanos > maxDelayNanos * count && !isThreadRefused.get()) {
       startRunner();
     }
   }
@@ -242,11 +254,9 @@ final class Scheduler implements Executor, AutoCloseable {
     try {
       threads.execute(() -> runTasks(slot));
       isThreadRefused.set(false);
-    } catch (RejectedExecutionException _) {
+    } catch (RejectedExecutionException | OutOfMemoryError e) {
       releaseSlot(slot);
-    } catch (OutOfMemoryError e) {
-      releaseSlot(slot);
-      if (!isThreadRefused.getAndSet(true)) {
+      if (!isThreadRefused.getAndSet(true) && !isClosed) {
         LOGGER.warn("Cannot start a thread for SQL statements: {}", e.getMessage());
       }
     }

@@ -40,7 +40,8 @@ final class ServerContext {
     this.configuration = configuration;
     this.sessions = sessions;
     poller = new SocketPoller();
-    scheduler = new Scheduler(poller, Runtime.getRuntime().availableProcessors());
+    scheduler =
+        new Scheduler(poller, Runtime.getRuntime().availableProcessors(), Integer.MAX_VALUE);
     timer.setRemoveOnCancelPolicy(true);
   }
 

@@ -19,13 +19,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class SchedulerTest {
-  private final SocketPoller poller = new SocketPoller();
-  @AutoClose private Scheduler scheduler = startScheduler(1);
+  private SocketPoller poller;
+  @AutoClose private Scheduler scheduler;
 
-  SchedulerTest() throws IOException {}
+  @BeforeEach
+  void startDefaultScheduler() throws IOException {
+    startScheduler(1, Integer.MAX_VALUE);
+  }
 
   @Test
   void hookLeavesTheQueueToAnotherThread() throws Exception {
@@ -78,8 +82,7 @@ final class SchedulerTest {
   @Test
   void losesNoWakeUpAndOverlapsNoRunsDuringHandoffs() throws Exception {
     scheduler.close();
-    scheduler = new Scheduler(new SocketPoller(), 3);
-    scheduler.start();
+    startScheduler(3, Integer.MAX_VALUE);
     var hasOverlapped = new AtomicBoolean();
     var finishedCount = new AtomicInteger();
     final class Chain {
@@ -108,9 +111,22 @@ final class SchedulerTest {
     assertThat(hasOverlapped).isFalse();
   }
 
-  private Scheduler startScheduler(int slotCount) {
-    var started = new Scheduler(poller, slotCount);
-    started.start();
-    return started;
+  @Test
+  void reportsAHandoffWithoutAnotherThreadAndThenContinues() throws Exception {
+    scheduler.close();
+    startScheduler(1, 1);
+    var mayBlock = new CompletableFuture<Boolean>();
+    scheduler.execute(
+        () -> {
+          boolean hasOtherRunner = BlockingHook.tryPrepareToBlock();
+          scheduler.execute(() -> mayBlock.complete(hasOtherRunner));
+        });
+    assertThat(mayBlock.get(30, TimeUnit.SECONDS)).isFalse();
+  }
+
+  private void startScheduler(int processorCount, int maxThreadCount) throws IOException {
+    poller = new SocketPoller();
+    scheduler = new Scheduler(poller, processorCount, maxThreadCount);
+    scheduler.start();
   }
 }

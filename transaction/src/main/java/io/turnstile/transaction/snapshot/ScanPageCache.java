@@ -2,6 +2,7 @@ package io.turnstile.transaction.snapshot;
 
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
+import io.turnstile.runtime.BlockingHook;
 import io.turnstile.storage.KeyValueIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +45,10 @@ final class ScanPageCache {
         return page;
       }
       // Transactions that share a read index start together, and would all read the same page.
-      readLock.lock();
+      if (!readLock.tryLock()) {
+        BlockingHook.prepareToBlock();
+        readLock.lock();
+      }
       try {
         page = findPage(range.start());
         return page != null ? page : readPage(snapshot, range, maxEntryCount);
