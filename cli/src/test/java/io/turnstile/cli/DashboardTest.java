@@ -79,6 +79,12 @@ final class DashboardTest {
     waitUntilShown("#health", "Out of date");
     browser.evaluateExpression("scrollTo(0, document.body.scrollHeight)");
     browser.saveScreenshot("phone-stale");
+    assertThat(browser.getText("#health")).containsPattern("Node \\d ");
+    assertThat(
+            browser.evaluateExpression("[...health.querySelectorAll('a')].map(link => link.host)"))
+        .contains(
+            cluster.getNode(1).getHttpAddress().toString(),
+            cluster.getNode(2).getHttpAddress().toString());
     assertThat(
             browser.evaluateExpression(
                 "[scrollY > 0, Math.round(health.getBoundingClientRect().top), getComputedStyle(document.querySelector('main')).filter]"))
@@ -114,7 +120,7 @@ final class DashboardTest {
     LocalNode joiner = cluster.addNodes(1, slowCopy).getFirst();
     waitUntilShown("#joins", "\tcopying\t");
     waitUntil("a third is copied", () -> getProgress() > 0.33);
-    assertThat(browser.getText("#health")).contains("Nodes [2] do not serve yet");
+    assertThat(browser.getText("#health")).contains("Not serving yet: node 2.");
     browser.saveScreenshot("desktop-joining");
     joiner.kill();
     waitUntilShown("#joins", "\tunreachable\t");
@@ -134,31 +140,74 @@ final class DashboardTest {
   /** Renders fixed reports with the page's own script, which needs no node. */
   @Test
   void statesNothingFalseAboutNodesThatDoNotServe() throws Exception {
-    browser.openPage("about:blank");
-    browser.evaluateExpression(
-        "(document.documentElement.innerHTML = "
-            + readResourceAsJson("dashboard.html")
-            + ").length");
-    browser.evaluateExpression(
-        "(0, eval)('fetch = () => new Promise(() => {});' + "
-            + readResourceAsJson("dashboard.js")
-            + ") && 0");
-
+    openPageWithoutNode();
     renderSecondNode("{ member: {}, status: {} }");
     assertThat(browser.getText("#health")).contains("Every node serves");
     renderSecondNode("{ member: { leaving: true }, status: {} }");
     assertThat(browser.getText("#health"))
-        .contains("Nodes [2] are being removed")
+        .contains("Being removed: node 2.")
         .doesNotContain("Every node");
     renderSecondNode("{ member: { liveness: 'DISPLACED' } }");
     assertThat(browser.getText("#health"))
-        .contains("Nodes [2] have lost their address")
+        .contains("Address taken by another node: node 2.")
         .doesNotContain("Every node");
     renderSecondNode(
         "{ member: { voter: true }, status: { state: 'RECOVERING', diskBytes: 0, appliedPosition: 0 } }");
     assertThat(browser.getText("#nodes tbody tr:last-child [data-label=Applied]"))
         .isEqualTo("unknown");
     assertThat(browser.getText("#joins")).doesNotContain("0 B / 0 B");
+  }
+
+  @Test
+  void showsNoLatencyWithoutWritesAndNoCommitsWithoutAMajority() throws Exception {
+    openPageWithoutNode();
+    renderSecondNode(
+        "{ member: {}, status: { state: 'JOINING', waitReason: 'not yet: phase=STARTING_TAIL' } }");
+    assertThat(browser.getText("#nodes [data-label=\"Write p99\"]")).isEqualTo("-");
+    assertThat(browser.getText("#nodes")).contains("not yet: starting tail");
+    renderSecondNode("{ member: { voter: true } }");
+    assertThat(browser.getText("#health")).contains("Unavailable");
+  }
+
+  @Test
+  void summarizesTwoHundredJoinersByZone() throws Exception {
+    openPageWithoutNode();
+    // Node 100 is unreachable, and the joiners with higher IDs have copied less.
+    renderOtherNodes(
+        """
+        Array.from({ length: 211 }, (_, index) => index + 2).map((nodeId) => ({
+          member: { nodeId, zone: 'abc'[nodeId % 3], voter: nodeId <= 5, joining: nodeId > 12 },
+          status: nodeId <= 12 ? {} : nodeId === 100 ? undefined : { state: 'JOINING', phase: 'COPYING', waitReason: 'the node is not serving yet: phase=COPYING',
+            copiedBytes: (300 - nodeId) * 2 ** 30, totalBytes: 400 * 2 ** 30, bytesPerSecond: 2 ** 28, remainingMillis: nodeId * 1000,
+            installedShardCount: 4, shardCount: 16, copyLimit: 'NETWORK', sourceNodeIds: [6, 9] } }))""");
+    browser.saveScreenshot("desktop-200-joiners");
+
+    assertThat(browser.getText("#health")).contains("nodes 13, 14,", "and 189 more");
+    assertThat(browser.getText("#joins"))
+        .contains("Zone b 67 joining, 1 without a status, 22% to 71% copied, 16.5 GiB/s in total");
+    assertThat(browser.getText("#nodes")).contains("Zone b 66 joining, 3 serving, 1 unreachable");
+    String listNodeIds =
+        "[...joins.querySelectorAll('tbody:nth-of-type(2) [data-label=Node]')].map(cell => cell.textContent)";
+    assertThat(browser.evaluateExpression(listNodeIds)).isEqualTo("100,211,208,205,202");
+    assertThat(browser.evaluateExpression("document.querySelectorAll('tr:has(td)').length"))
+        .isEqualTo("31");
+
+    browser.evaluateExpression("joins.querySelectorAll('button')[1].click() ?? 0");
+    assertThat(browser.evaluateExpression(listNodeIds + ".length")).isEqualTo("67");
+  }
+
+  private void openPageWithoutNode() throws Exception {
+    browser.openPage("about:blank");
+    browser.evaluateExpression(
+        "(document.documentElement.innerHTML = "
+            + readResourceAsJson("dashboard.html")
+            + " + '<style>' + "
+            + readResourceAsJson("dashboard.css")
+            + " + '</style>').length");
+    browser.evaluateExpression(
+        "(0, eval)('fetch = () => new Promise(() => {});' + "
+            + readResourceAsJson("dashboard.js")
+            + ") && 0");
   }
 
   private static String readResourceAsJson(String name) throws IOException {
@@ -168,10 +217,12 @@ final class DashboardTest {
     }
   }
 
-  /**
-   * Shows a serving sequencer, and a node that differs from a serving replica by {@code changes}.
-   */
   private void renderSecondNode(String changes) throws Exception {
+    renderOtherNodes("[" + changes + "]");
+  }
+
+  /** Shows a serving sequencer, and nodes that differ from a serving replica by {@code changes}. */
+  private void renderOtherNodes(String changes) throws Exception {
     browser.evaluateExpression(
 """
 ((changes) => {
@@ -179,9 +230,9 @@ final class DashboardTest {
   const status = { nodeId: 1, members: [{ nodeId: 1 }], state: 'SERVING', phase: 'SERVING', waitReason: '', lastRestartReason: '',
     appliedPosition: 7, diskBytes: 7, lagMillis: 0, writesPerSecond: 0, writeP99Millis: 0, snapshotBytesSent: 0, copiedBytes: 0,
     totalBytes: 0, bytesPerSecond: 0, reusedBytes: 0, copyLimit: 'NONE', sourceNodeIds: [], barrierPosition: 0, copyRestartCount: 0 };
-  const nodes = [{ member: { ...member, nodeId: 1, sequencer: true }, status },
-    { member: { ...member, ...changes.member }, status: changes.status && { ...status, ...changes.status } }];
-  renderCluster({ clusterId: 'c', problems: [], nodes }, status);
+  const nodes = [{ member: { ...member, nodeId: 1, sequencer: true, voter: true }, status },
+    ...changes.map((node) => ({ member: { ...member, ...node.member }, status: node.status && { ...status, ...node.status } }))];
+  renderCluster({ clusterId: 'c', problems: [], nodes }, status, []);
   renderHealth();
   return 0;
 })

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Summarizes the members' statuses for {@code node list} and the dashboard. */
 final class ClusterHealth {
@@ -18,6 +19,8 @@ final class ClusterHealth {
           CopyLimit.DISK_SPACE,
           CopyLimit.FILE_DESCRIPTORS,
           CopyLimit.DISK_ERROR);
+
+  private static final int MAX_LISTED_NODE_COUNT = 10;
 
   private ClusterHealth() {}
 
@@ -32,9 +35,9 @@ final class ClusterHealth {
         listNodeIds(nodes, node -> node.member().voter() && node.status() == null);
     if (!silentVoterIds.isEmpty()) {
       problems.add(
-          "Voters "
-              + silentVoterIds
-              + " do not answer; commits need "
+          "No answer from "
+              + formatNodeIds("voter", silentVoterIds)
+              + "; commits need "
               + (voterCount / 2 + 1)
               + " of the "
               + voterCount
@@ -51,7 +54,8 @@ final class ClusterHealth {
                         .formatted(majority.zone(), majority.voterCount(), voterCount)));
     addProblem(
         problems,
-        "Replicas %s do not answer.",
+        "No answer from %s.",
+        "replica",
         listNodeIds(
             nodes,
             node ->
@@ -61,12 +65,14 @@ final class ClusterHealth {
                     && !node.running()));
     addProblem(
         problems,
-        "Nodes %s are running, but did not report their status in time.",
+        "Running, but late with the status: %s.",
+        "node",
         listNodeIds(
             nodes, node -> node.status() == null && node.running() && !node.member().joining()));
     addProblem(
         problems,
-        "The copies of nodes %s have stopped.",
+        "The copy has stopped on %s.",
+        "node",
         listNodeIds(
             nodes,
             node ->
@@ -75,7 +81,8 @@ final class ClusterHealth {
                         || node.status().waitReason().startsWith(JoinStallDetector.STALL_REASON))));
     addProblem(
         problems,
-        "Nodes %s are recovering, and do not serve.",
+        "Recovering, and not serving: %s.",
+        "node",
         listNodeIds(nodes, ClusterHealth::isRecovering));
     return problems;
   }
@@ -93,10 +100,22 @@ final class ClusterHealth {
     return member.voter() || status.phaseMillis().containsKey(JoinStatus.Phase.SERVING);
   }
 
-  private static void addProblem(List<String> problems, String template, List<Integer> nodeIds) {
+  private static void addProblem(
+      List<String> problems, String template, String noun, List<Integer> nodeIds) {
     if (!nodeIds.isEmpty()) {
-      problems.add(template.replace("%s", nodeIds.toString()));
+      problems.add(template.replace("%s", formatNodeIds(noun, nodeIds)));
     }
+  }
+
+  /** Returns "node 2", or "nodes 2, 5, 6". A long list ends with the number of the other nodes. */
+  private static String formatNodeIds(String noun, List<Integer> nodeIds) {
+    int omittedCount = nodeIds.size() - MAX_LISTED_NODE_COUNT;
+    return (nodeIds.size() == 1 ? noun + " " : noun + "s ")
+        + nodeIds.stream()
+            .limit(MAX_LISTED_NODE_COUNT)
+            .map(String::valueOf)
+            .collect(Collectors.joining(", "))
+        + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
   }
 
   private static List<Integer> listNodeIds(List<Entry> nodes, Predicate<Entry> filter) {

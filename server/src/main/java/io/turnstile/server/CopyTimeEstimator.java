@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates the remaining time of a copy from its last ten seconds, because the rate of a single
- * second varies fiftyfold while joiners wait for each other's chunks. Thread-safe.
+ * Estimates the rate and the remaining time of a copy from its last ten seconds, because the rate
+ * of a single second varies fiftyfold while joiners wait for each other's chunks. Thread-safe.
  */
 final class CopyTimeEstimator {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -28,18 +28,27 @@ final class CopyTimeEstimator {
     }
   }
 
+  /** Returns the last second's rate from {@code status} until the copy has two samples. */
+  synchronized long estimateBytesPerSecond(JoinStatus status) {
+    if (samples.size() < 2 || status.phase() != JoinStatus.Phase.COPYING) {
+      return status.bytesPerSecond();
+    }
+    Sample first = samples.getFirst();
+    Sample last = samples.getLast();
+    return Math.round(
+        (last.receivedBytes() - first.receivedBytes()) * 1e9 / (last.nanos() - first.nanos()));
+  }
+
   /** Returns null unless bytes are arriving. */
   synchronized @Nullable Long estimateRemainingMillis(JoinStatus status) {
-    if (samples.isEmpty()
+    long bytesPerSecond = estimateBytesPerSecond(status);
+    if (samples.size() < 2
+        || bytesPerSecond == 0
         || !status.copyWaitReason().isEmpty()
         || status.phase() != JoinStatus.Phase.COPYING) {
       return null;
     }
-    long receivedBytes = samples.getLast().receivedBytes() - samples.getFirst().receivedBytes();
-    double millis = (samples.getLast().nanos() - samples.getFirst().nanos()) / 1e6;
-    return receivedBytes == 0
-        ? null
-        : Math.round(
-            millis * Math.max(0, status.totalBytes() - status.copiedBytes()) / receivedBytes);
+    return Math.round(
+        1e3 * Math.max(0, status.totalBytes() - status.copiedBytes()) / bytesPerSecond);
   }
 }

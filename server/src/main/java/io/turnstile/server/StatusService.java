@@ -188,7 +188,7 @@ public final class StatusService {
         join.reusedBytes(),
         join.totalBytes(),
         join.unsyncedBytes(),
-        join.bytesPerSecond(),
+        copyTimeEstimator.estimateBytesPerSecond(join),
         join.copyLimit(),
         copyTimeEstimator.estimateRemainingMillis(join),
         join.sourceNodeIds(),

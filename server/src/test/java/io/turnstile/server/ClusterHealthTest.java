@@ -25,11 +25,11 @@ final class ClusterHealthTest {
       value = {
         "'status': {'state': 'JOINING', 'copyLimit': 'NETWORK'} | \"\"",
         "'status': {'state': 'JOINING', 'copyLimit': 'NETWORK', 'copyRestartCount': 1, 'phaseMillis': {'COPYING': 1}} | \"\"",
-        "'status': {'state': 'JOINING', 'copyLimit': 'NETWORK', 'copyRestartCount': 1, 'phaseMillis': {'SERVING': 1}} | Nodes [4] are recovering, and do not serve.",
+        "'status': {'state': 'JOINING', 'copyLimit': 'NETWORK', 'copyRestartCount': 1, 'phaseMillis': {'SERVING': 1}} | Recovering, and not serving: node 4.",
         "'running': true | \"\"",
-        "'running': false | Replicas [4] do not answer.",
-        "'status': {'state': 'JOINING', 'copyLimit': 'DISK_SPACE'} | The copies of nodes [4] have stopped.",
-        "'status': {'state': 'RECOVERING', 'copyLimit': 'NONE'} | Nodes [4] are recovering, and do not serve.",
+        "'running': false | No answer from replica 4.",
+        "'status': {'state': 'JOINING', 'copyLimit': 'DISK_SPACE'} | The copy has stopped on node 4.",
+        "'status': {'state': 'RECOVERING', 'copyLimit': 'NONE'} | Recovering, and not serving: node 4.",
       })
   void describesAReplicaThatDoesNotServe(String fields, String expectedProblem) {
     List<ClusterStatus.Entry> nodes =
@@ -64,7 +64,7 @@ final class ClusterHealthTest {
     assertThat(
             ClusterHealth.listProblems(
                 List.of(new ClusterStatus.Entry(parseJoiner(), status, true))))
-        .contains("The copies of nodes [4] have stopped.");
+        .contains("The copy has stopped on node 4.");
     detector.takeSample(timeoutNanos + 1, createJoinStatus(1), 2);
     assertThat(detector.explainWait("copying")).isEqualTo("copying");
   }

@@ -4,11 +4,19 @@ const REQUEST_TIMEOUT_MILLIS = 5000;
 // A poll takes 2 s while a member does not answer, and its age counts from its start.
 const MAX_AGE_MILLIS = 6000;
 const MAX_LISTED_SOURCES = 6;
+const MAX_LISTED_NODES = 10;
+const MAX_LINKED_NODES = 5;
+// A longer table shows only some rows of each zone, until the user expands that zone.
+const MAX_FULL_TABLE_ROWS = 32;
+const MAX_COLLAPSED_ROWS = 5;
 const HEALTH_TITLES = { healthy: "Healthy", joining: "Joining", degraded: "Degraded", unavailable: "Unavailable", stale: "Out of date" };
 
 let lastUpdateTime = null;
 let lastFailure = null;
 let lastHealth = null;
+let lastReport = null;
+// Each element is a section's ID, a space and a zone.
+const expandedZoneKeys = new Set();
 
 /** Makes the children of parent equal to newChildren. Unchanged text stays, and so does its selection. */
 function patchChildren(parent, newChildren) {
@@ -44,6 +52,20 @@ function formatMillis(millis) {
   return millis < 120_000 ? `${(millis / 1000).toFixed(1)} s` : `${Math.round(millis / 60_000)} min`;
 }
 
+/** Returns "node 2", or "nodes 2, 5, 6", like the problems that a node reports. */
+function formatNodeIds(nodeIds) {
+  const omittedCount = nodeIds.length - MAX_LISTED_NODES;
+  const listedIds = nodeIds.slice(0, MAX_LISTED_NODES).join(", ");
+  return `${nodeIds.length === 1 ? "node" : "nodes"} ${listedIds}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}`;
+}
+
+const formatWaitReason = (reason) => reason.replace(/\bphase=([A-Z_]+)/g, (_, phase) => formatName(phase));
+
+// A node without recent writes reports zero.
+const formatWriteP99 = (millis) => (millis > 0 ? formatMillis(millis) : "-");
+
+const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
+
 function formatSources({ sourceNodeIds }) {
   const omittedCount = sourceNodeIds.length - MAX_LISTED_SOURCES;
   return sourceNodeIds.slice(0, MAX_LISTED_SOURCES).join(", ") + (omittedCount > 0 ? ` +${omittedCount}` : "");
@@ -71,7 +93,7 @@ function createStateLabel(node) {
 function createNote({ member, status }) {
   if (!status) return member.liveness === "DISPLACED" ? "another node has its address" : "";
   if (status.verifyMismatch) return createElement("span", "mismatch", "verify disputes data");
-  if (status.waitReason) return status.waitReason;
+  if (status.waitReason) return formatWaitReason(status.waitReason);
   if (member.voteRestriction && !member.voter) return `does not vote: ${member.voteRestriction}`;
   return status.lastRestartReason && `copied again: ${status.lastRestartReason}`;
 }
@@ -94,7 +116,7 @@ const NODE_COLUMNS = [
   ["Applied", "number", fromStore((status) => formatCount(status.appliedPosition))],
   ["Lag", "number", fromStore((status) => formatMillis(status.lagMillis))],
   ["Writes/s", "number", fromStatus((status) => formatCount(status.writesPerSecond))],
-  ["Write p99", "number", fromStatus((status) => formatMillis(status.writeP99Millis))],
+  ["Write p99", "number", fromStatus((status) => formatWriteP99(status.writeP99Millis))],
   ["Data", "number", fromStatus(({ state, diskBytes }) => (diskBytes === 0 && state !== "SERVING" ? "not open yet" : formatSize(diskBytes)))],
   ["Uploaded", "number", fromStatus((status) => formatSize(status.snapshotBytesSent))],
   ["Note", "", createNote],
@@ -129,42 +151,110 @@ const SLOT_COLUMNS = [
   ["Note", "", ({ lost }) => (lost ? createElement("span", "mismatch", "lost: drop it and copy again") : "")],
 ];
 
-function renderTable(sectionId, columns, rows) {
-  const createCell = (row, [heading, className, format]) => {
+const getCopiedFraction = ({ status }) => (status?.totalBytes > 0 ? status.copiedBytes / status.totalBytes : 0);
+
+// How the tables of nodes summarize a zone, and which of its rows stay visible: the lowest ranks.
+const NODE_GROUPING = {
+  summarize(nodes) {
+    const nodesByState = Map.groupBy(nodes, getState);
+    return [...nodesByState.keys()].sort().map((state) => `${nodesByState.get(state).length} ${state}`);
+  },
+  getRank(node) {
+    const isFaulty = ["unreachable", "not ready", "recovering"].includes(getState(node)) || node.status?.verifyMismatch;
+    return (isFaulty ? 0 : 4) + (node.member.voter ? 0 : getState(node) === "serving" ? 1 : 2);
+  },
+};
+
+const JOIN_GROUPING = {
+  summarize(joins) {
+    const statuses = joins.map(({ status }) => status).filter(Boolean);
+    const percents = joins.filter(({ status }) => status).map((join) => Math.floor(100 * Math.min(1, getCopiedFraction(join))));
+    const remainingMillis = statuses.map((status) => status.remainingMillis).filter((millis) => millis != null);
+    return [
+      `${joins.length} joining`,
+      statuses.length < joins.length && `${joins.length - statuses.length} without a status`,
+      statuses.length > 0 && `${Math.min(...percents)}% to ${Math.max(...percents)}% copied`,
+      statuses.length > 0 && `${formatSize(sumValues(statuses, (status) => status.bytesPerSecond))}/s in total`,
+      remainingMillis.length > 0 && `up to ${formatMillis(Math.max(...remainingMillis))} remaining`,
+    ].filter(Boolean);
+  },
+  // Joiners that do not advance come first, and then the slowest.
+  getRank: (join) => getCopiedFraction(join) + (join.status?.bytesPerSecond > 0 ? 1 : 0),
+};
+
+function createRow(columns, row) {
+  const cells = columns.map(([heading, className, format]) => {
     const content = format(row);
     const cell = createElement("td", className, ...(content === "" ? [] : [content]));
     cell.dataset.label = heading;
     return cell;
-  };
+  });
+  return createElement("tr", "", ...cells);
+}
+
+function renderTableBodies(sectionId, columns, bodies) {
   const headings = columns.map(([heading, className]) => createElement("th", className, heading));
-  const createRow = (row) => createElement("tr", "", ...columns.map((column) => createCell(row, column)));
-  renderInto(
-    `#${sectionId} table`,
-    createElement("thead", "", createElement("tr", "", ...headings)),
-    createElement("tbody", "", ...rows.map(createRow)),
-  );
+  renderInto(`#${sectionId} table`, createElement("thead", "", createElement("tr", "", ...headings)), ...bodies);
+}
+
+function renderTable(sectionId, columns, rows) {
+  renderTableBodies(sectionId, columns, [createElement("tbody", "", ...rows.map((row) => createRow(columns, row)))]);
+}
+
+/** Like renderTable, but with a summary of each zone if there are several zones or many nodes. */
+function renderNodeTable(sectionId, columns, nodes, { summarize, getRank }) {
+  const nodesByZone = Map.groupBy(nodes, ({ member }) => member.zone);
+  const isLong = nodes.length > MAX_FULL_TABLE_ROWS;
+  if (!isLong && nodesByZone.size <= 1) return renderTable(sectionId, columns, nodes);
+  const createBody = (zone) => {
+    const zoneNodes = nodesByZone.get(zone);
+    const name = zone ? `Zone ${zone}` : nodesByZone.size > 1 ? "No zone" : "All nodes";
+    const heading = createElement("th", "", createElement("strong", "", name), ` ${summarize(zoneNodes).join(", ")} `);
+    heading.colSpan = columns.length;
+    let visibleNodes = zoneNodes;
+    if (isLong && zoneNodes.length > MAX_COLLAPSED_ROWS) {
+      const zoneKey = `${sectionId} ${zone}`;
+      const isExpanded = expandedZoneKeys.has(zoneKey);
+      if (!isExpanded) visibleNodes = zoneNodes.toSorted((a, b) => getRank(a) - getRank(b)).slice(0, MAX_COLLAPSED_ROWS);
+      const button = createElement("button", "", isExpanded ? "Show fewer" : `Show all ${zoneNodes.length}`);
+      button.dataset.zoneKey = zoneKey;
+      heading.append(button);
+    }
+    return createElement("tbody", "", createElement("tr", "zone", heading), ...visibleNodes.map((node) => createRow(columns, node)));
+  };
+  renderTableBodies(sectionId, columns, [...nodesByZone.keys()].sort().map(createBody));
+}
+
+function toggleZone({ target }) {
+  const zoneKey = target.dataset?.zoneKey;
+  if (zoneKey === undefined) return;
+  if (!expandedZoneKeys.delete(zoneKey)) expandedZoneKeys.add(zoneKey);
+  renderCluster(...lastReport);
 }
 
 /** Returns the level of health, and the sentences that explain it. */
 function assessHealth(problems, nodes, ownStatus) {
   if (!ownStatus.members.some(({ nodeId }) => nodeId === ownStatus.nodeId)) {
-    return ["unavailable", [`This node has not joined a cluster yet: ${ownStatus.waitReason}`]];
+    return ["unavailable", [`This node has not joined a cluster yet: ${formatWaitReason(ownStatus.waitReason)}`]];
   }
   const describeNodes = (filter, text) => {
     const nodeIds = nodes.filter(filter).map(({ member }) => member.nodeId);
-    return nodeIds.length > 0 ? [`Nodes [${nodeIds.join(", ")}] ${text}.`] : [];
+    return nodeIds.length > 0 ? [`${text}: ${formatNodeIds(nodeIds)}.`] : [];
   };
   const sentences = [
     ...problems,
-    ...describeNodes(({ status }) => status?.verifyMismatch, "verify disputes data"),
-    ...describeNodes((node) => getState(node) === "not ready", "are not ready"),
+    ...describeNodes(({ status }) => status?.verifyMismatch, "Data disputed by verify"),
+    ...describeNodes((node) => getState(node) === "not ready", "Not ready"),
   ];
-  const canCommit = nodes.some(({ member }) => member.sequencer) && nodes.some((node) => getState(node) === "serving");
+  // The nodes name their sequencer for 3 s after its majority is lost.
+  const voters = nodes.filter(({ member }) => member.voter);
+  const hasMajority = 2 * voters.filter(({ status, running }) => status || running).length > voters.length;
+  const canCommit = hasMajority && nodes.some(({ member }) => member.sequencer) && nodes.some((node) => getState(node) === "serving");
   if (!canCommit) return ["unavailable", sentences];
-  const joining = describeNodes((node) => ["joining", "slow"].includes(getState(node)), "do not serve yet");
+  const joining = describeNodes((node) => ["joining", "slow"].includes(getState(node)), "Not serving yet");
   const departing = [
-    ...describeNodes((node) => getState(node) === "leaving", "are being removed"),
-    ...describeNodes(({ member, status }) => !status && member.liveness === "DISPLACED", "have lost their address to another node"),
+    ...describeNodes((node) => getState(node) === "leaving", "Being removed"),
+    ...describeNodes(({ member, status }) => !status && member.liveness === "DISPLACED", "Address taken by another node"),
   ];
   if (sentences.length > 0) return ["degraded", [...sentences, ...joining, ...departing]];
   if (nodes.every((node) => getState(node) === "serving")) return ["healthy", ["Every node serves, and writes commit."]];
@@ -172,6 +262,7 @@ function assessHealth(problems, nodes, ownStatus) {
 }
 
 function renderCluster({ clusterId, problems, nodes: members }, ownStatus, slots) {
+  lastReport = [...arguments];
   // A node that is still registering is in no view, so only its own page can show it.
   const isMember = members.some(({ member, status }) => status && member.nodeId === ownStatus.nodeId);
   const ownNode = { member: { nodeId: "this node", sqlAddress: "", zone: "", joining: true }, status: ownStatus };
@@ -179,15 +270,14 @@ function renderCluster({ clusterId, problems, nodes: members }, ownStatus, slots
   const statuses = nodes.map(({ status }) => status).filter(Boolean);
   const serving = nodes.filter((node) => getState(node) === "serving").map(({ status }) => status);
   const joins = nodes.filter(({ member, status }) => (status ? status.state !== "SERVING" : member.joining));
-  const formatWorst = (field) =>
-    serving.length > 0 ? formatMillis(Math.max(...serving.map((status) => status[field]))) : "-";
+  const getWorst = (field) => Math.max(0, ...serving.map((status) => status[field]));
   const summary = [
     ["Serving", `${serving.length} / ${nodes.length}`],
     ["Joining", joins.length],
     ["Unreachable", nodes.filter((node) => getState(node) === "unreachable").length],
-    ["Writes/s", formatCount(statuses.reduce((sum, status) => sum + status.writesPerSecond, 0))],
-    ["Worst write p99", formatWorst("writeP99Millis")],
-    ["Worst serving lag", formatWorst("lagMillis")],
+    ["Writes/s", formatCount(sumValues(statuses, (status) => status.writesPerSecond))],
+    ["Worst write p99", formatWriteP99(getWorst("writeP99Millis"))],
+    ["Worst serving lag", serving.length > 0 ? formatMillis(getWorst("lagMillis")) : "-"],
   ];
   renderInto("#cluster-id", clusterId ? `cluster ${clusterId}` : "not in a cluster yet");
   renderInto(
@@ -195,11 +285,30 @@ function renderCluster({ clusterId, problems, nodes: members }, ownStatus, slots
     ...summary.map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))),
   );
   document.getElementById("joins").hidden = joins.length === 0;
-  renderTable("joins", JOIN_COLUMNS, joins);
+  renderNodeTable("joins", JOIN_COLUMNS, joins, JOIN_GROUPING);
   document.getElementById("slots").hidden = slots.length === 0;
   renderTable("slots", SLOT_COLUMNS, slots);
-  renderTable("nodes", NODE_COLUMNS, nodes);
+  renderNodeTable("nodes", NODE_COLUMNS, nodes, NODE_GROUPING);
   lastHealth = assessHealth(problems, nodes, ownStatus);
+}
+
+function getOwnName() {
+  const nodeId = lastReport?.[1].nodeId;
+  return nodeId > 0 ? `Node ${nodeId}` : "This node";
+}
+
+/** Links to the dashboards of some other nodes that served at the last poll. */
+function createNodeLinks() {
+  const [{ nodes }, ownStatus] = lastReport ?? [{ nodes: [] }];
+  const links = nodes
+    .filter((node) => getState(node) === "serving" && node.member.nodeId !== ownStatus.nodeId)
+    .slice(0, MAX_LINKED_NODES)
+    .map(({ member }) => {
+      const link = createElement("a", "", `node ${member.nodeId}`);
+      link.href = `${location.protocol}//${member.httpAddress}/`;
+      return link;
+    });
+  return links.flatMap((link, index) => [index === 0 ? " Other dashboards: " : ", ", link]);
 }
 
 /** Also runs between polls, because a request can hang and a device can sleep. */
@@ -207,10 +316,10 @@ function renderHealth() {
   const isStale = lastFailure !== null || (lastUpdateTime !== null && Date.now() - lastUpdateTime > MAX_AGE_MILLIS);
   if (!isStale && lastHealth === null) return;
   const age = lastUpdateTime === null ? [] : [`The figures are from ${new Date(lastUpdateTime).toLocaleTimeString()}.`];
-  const [level, sentences] = isStale ? ["stale", [lastFailure ?? "This node has not answered yet.", ...age]] : lastHealth;
+  const [level, sentences] = isStale ? ["stale", [lastFailure ?? `${getOwnName()} has not answered yet.`, ...age]] : lastHealth;
   document.body.dataset.health = level;
   document.title = `${HEALTH_TITLES[level]} - Turnstile`;
-  renderInto("#health", createElement("strong", "", HEALTH_TITLES[level]), " ", sentences.join(" "));
+  renderInto("#health", createElement("strong", "", HEALTH_TITLES[level]), " ", sentences.join(" "), ...(isStale ? createNodeLinks() : []));
 }
 
 // Unlike the document's URL, location.href never has credentials, which fetch would refuse.
@@ -232,13 +341,14 @@ async function pollCluster() {
     // After a 401 the browser holds the request for its login dialog, so the page sees only a timeout.
     const isLive = await sendRequest("livez").then(({ ok }) => ok, () => false);
     lastFailure = isLive
-      ? "This node is running, but sends no status. If the password has changed, log in again."
-      : `This node does not answer (${failure.message}); open another node's page.`;
+      ? `${getOwnName()} is running, but sends no status. If the password has changed, log in again.`
+      : `${getOwnName()} does not answer (${failure.message}).`;
   }
   renderHealth();
   setTimeout(pollCluster, POLL_INTERVAL_MILLIS);
 }
 
+document.addEventListener("click", toggleZone);
 document.addEventListener("visibilitychange", renderHealth);
 setInterval(renderHealth, POLL_INTERVAL_MILLIS);
 pollCluster();
