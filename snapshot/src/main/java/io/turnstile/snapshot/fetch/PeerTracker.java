@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -37,6 +38,9 @@ final class PeerTracker {
 
   /** By node ID, as of the last poll. A peer that did not answer holds nothing. */
   private final Map<Integer, BitSet> heldChunks = new HashMap<>();
+
+  /** By node ID, the claims in the session that stands for the peer in {@link #tracker}. */
+  private final Map<Integer, Long> claimCounts = new HashMap<>();
 
   private long lastPollNanos;
 
@@ -104,19 +108,32 @@ final class PeerTracker {
     pendingNodeIds.remove(peer.nodeId());
     var chunks = new BitSet();
     ranges.forEachIndex(download.getChunkCount(), chunks::set);
-    if (!chunks.equals(heldChunks.put(peer.nodeId(), chunks))) {
-      var _ =
-          applyClaim(
-              new Claim(
-                  download.getManifest().snapshotId(),
-                  peer.nodeId(),
-                  peer.isInSameZone() ? LOCAL_GROUP_ID : REMOTE_GROUP_ID,
-                  /* sessionId= */ 0,
-                  /* sequenceNumber= */ 0,
-                  new SnapshotProtocol.Report(
-                      ChunkRanges.EMPTY, ranges, ChunkRanges.EMPTY, ChunkRanges.EMPTY),
-                  SnapshotProtocol.Demand.NONE));
+    BitSet previousChunks =
+        Objects.requireNonNullElseGet(heldChunks.put(peer.nodeId(), chunks), BitSet::new);
+    if (chunks.equals(previousChunks)) {
+      return;
     }
+    var newChunks = (BitSet) chunks.clone();
+    newChunks.andNot(previousChunks);
+    // Only a new session can withdraw chunks.
+    boolean hasLostChunks =
+        previousChunks.cardinality() + newChunks.cardinality() > chunks.cardinality();
+    long sequenceNumber = hasLostChunks ? 0 : claimCounts.getOrDefault(peer.nodeId(), 0L);
+    claimCounts.put(peer.nodeId(), sequenceNumber + 1);
+    var _ =
+        applyClaim(
+            new Claim(
+                download.getManifest().snapshotId(),
+                peer.nodeId(),
+                peer.isInSameZone() ? LOCAL_GROUP_ID : REMOTE_GROUP_ID,
+                /* sessionId= */ 0,
+                sequenceNumber,
+                new SnapshotProtocol.Report(
+                    ChunkRanges.EMPTY,
+                    hasLostChunks ? ranges : ChunkRanges.of(newChunks),
+                    ChunkRanges.EMPTY,
+                    ChunkRanges.EMPTY),
+                SnapshotProtocol.Demand.NONE));
   }
 
   private Grant applyClaim(Claim claim) {
