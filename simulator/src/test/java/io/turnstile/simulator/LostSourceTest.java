@@ -55,6 +55,22 @@ final class LostSourceTest {
   }
 
   @Test
+  void joinerThatWasPausedCopiesAtOnceFromItsFormerRelay() {
+    var join = new MassJoin(1, 50, NODE_ZONES, 0);
+    join.startJoiners(List.of("", ""), Duration.ofMillis(20));
+    SimulatedNode paused = join.joiners.getLast();
+    join.waitUntilCopied(paused, 0.1);
+    List<SimulatedNode> sources = join.listSources(paused);
+    paused.getProcess().setPaused(true);
+    join.simulation.runFor(Duration.ofSeconds(10));
+    // Their later shards now come from the other joiner.
+    sources.forEach(join.cluster::retireNode);
+    paused.getProcess().setPaused(false);
+
+    assertThat(join.simulation.pollUntil(paused::isServing, Duration.ofSeconds(8))).isTrue();
+  }
+
+  @Test
   void lossOfASourceAndTwoRelaysAtNinetyPercentDelaysTheOthersByAQuarterAtMost() {
     assertThat(measureJoinSeconds(/* hasLosses= */ true))
         .isLessThan(1.25 * measureJoinSeconds(/* hasLosses= */ false));

@@ -103,7 +103,7 @@ final class ChunkFetch {
     link.recordSuccess();
     link.endRequest(connectionIndex, isOverdue);
     if (isRelayed && latencyNanos > window.getOverdueNanos()) {
-      suspendLink(2 * latencyNanos);
+      link.suspendRelayUntil(context.getNowNanos() + 2 * latencyNanos);
     }
     // The request stays in the window until the write ends, so a slow disk bounds the memory used.
     session

@@ -168,6 +168,14 @@ final class Link {
     relaySuspensionNanos = MIN_RELAY_SUSPENSION_NANOS;
   }
 
+  /**
+   * Avoids a slow relay, but not as a source, which has no alternative. A pause of this process
+   * makes every relay look slow.
+   */
+  void suspendRelayUntil(long deadlineNanos) {
+    relaySuspendedUntilNanos = Math.max(relaySuspendedUntilNanos, deadlineNanos);
+  }
+
   void suspendUntil(long deadlineNanos) {
     suspendedUntilNanos = Math.max(suspendedUntilNanos, deadlineNanos);
   }

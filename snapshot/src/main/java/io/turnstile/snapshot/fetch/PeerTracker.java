@@ -3,6 +3,7 @@ package io.turnstile.snapshot.fetch;
 import io.turnstile.snapshot.ChunkRanges;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.SnapshotProtocol.Claim;
+import io.turnstile.snapshot.SnapshotProtocol.Demand;
 import io.turnstile.snapshot.SnapshotProtocol.Grant;
 import io.turnstile.snapshot.SnapshotProtocol.GroupId;
 import io.turnstile.snapshot.TransferContext;
@@ -65,10 +66,7 @@ final class PeerTracker {
 
   /** Returns whether a peer holds a chunk that the download lacks. */
   boolean hasMissingChunks() {
-    var chunks = new BitSet();
-    heldChunks.values().forEach(chunks::or);
-    chunks.andNot(download.getContents().storedChunks);
-    return !chunks.isEmpty();
+    return hasMissingChunksWithout(List.of());
   }
 
   Grant grantChunks(Claim claim) {
@@ -76,6 +74,7 @@ final class PeerTracker {
       lastPollNanos = context.getNowNanos();
       peers.forEach(this::pollPeer);
     }
+    Demand demand = claim.demand();
     return applyClaim(
         new Claim(
             claim.snapshotId(),
@@ -84,7 +83,27 @@ final class PeerTracker {
             claim.sessionId(),
             claim.sequenceNumber(),
             claim.report(),
-            claim.demand()));
+            new Demand(
+                demand.chunkCount(),
+                demand.windowSize(),
+                demand.offeredCount(),
+                demand.linkLoads(),
+                // No source can replace a slow holder.
+                hasMissingChunksWithout(demand.excludedNodeIds())
+                    ? demand.excludedNodeIds()
+                    : List.of())));
+  }
+
+  private boolean hasMissingChunksWithout(List<Integer> excludedNodeIds) {
+    var chunks = new BitSet();
+    heldChunks.forEach(
+        (nodeId, held) -> {
+          if (!excludedNodeIds.contains(nodeId)) {
+            chunks.or(held);
+          }
+        });
+    chunks.andNot(download.getContents().storedChunks);
+    return !chunks.isEmpty();
   }
 
   private void pollPeer(ChunkScheduler.Peer peer) {
@@ -133,7 +152,7 @@ final class PeerTracker {
                     hasLostChunks ? ranges : ChunkRanges.of(newChunks),
                     ChunkRanges.EMPTY,
                     ChunkRanges.EMPTY),
-                SnapshotProtocol.Demand.NONE));
+                Demand.NONE));
   }
 
   private Grant applyClaim(Claim claim) {

@@ -153,7 +153,8 @@ public final class ChunkTracker {
       boolean isRateLimited =
           grant.getFreeCount() > 0
               && demand.offeredCount() <= windows.getMaxOfferedCount()
-              && !group.isCongested(session, nowNanos)
+              && !remainingChunks.isEmpty()
+              && group.admitSeedDemand(session, nowNanos)
               && !addSeeds(tryReserveUpload);
       grant
           .getRuns()

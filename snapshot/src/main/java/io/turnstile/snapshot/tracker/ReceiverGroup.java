@@ -26,10 +26,14 @@ final class ReceiverGroup {
 
   private long lastGrowthNanos;
 
+  /** When a receiver that was not congested last asked for seeds. */
+  private long lastSeedDemandNanos;
+
   ReceiverGroup(ReceiverZone zone, int index, long nowNanos) {
     this.zone = zone;
     this.index = index;
     lastGrowthNanos = nowNanos;
+    lastSeedDemandNanos = nowNanos;
   }
 
   int getSize() {
@@ -83,8 +87,20 @@ final class ReceiverGroup {
     return extracted;
   }
 
+  /**
+   * Records that {@code session} asks for seeds, and returns whether it may have some. A congested
+   * relay leaves them to the others, unless all that ask are congested.
+   */
+  boolean admitSeedDemand(ReceiverSession session, long nowNanos) {
+    if (isCongested(session, nowNanos)) {
+      return nowNanos - lastSeedDemandNanos >= CLAIM_VALIDITY_NANOS;
+    }
+    lastSeedDemandNanos = nowNanos;
+    return true;
+  }
+
   /** Returns whether a quarter of the group, and at least two, wait for {@code relay}. */
-  boolean isCongested(ReceiverSession relay, long nowNanos) {
+  private boolean isCongested(ReceiverSession relay, long nowNanos) {
     int waitingCount = 0;
     for (ReceiverSession session : sessions) {
       if (nowNanos - session.lastClaimNanos < CLAIM_VALIDITY_NANOS

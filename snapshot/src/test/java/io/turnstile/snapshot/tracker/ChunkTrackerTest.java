@@ -251,6 +251,22 @@ class ChunkTrackerTest {
   }
 
   @Test
+  void receiversThatAllExcludeEachOtherStillGetChunksFromTheSource() {
+    List<Receiver> receivers =
+        IntStream.range(2, 5)
+            .mapToObj(receiverId -> new Receiver(receiverId, CHUNK_COUNT))
+            .toList();
+    receivers.getFirst().claimChunks(0);
+    nowNanos += TimeUnit.SECONDS.toNanos(1);
+    for (Receiver receiver : receivers) {
+      receiver.excludedNodeIds =
+          IntStream.range(2, 5).filter(nodeId -> nodeId != receiver.receiverId).boxed().toList();
+      receiver.claimChunks(0);
+    }
+    assertThat(receivers).noneMatch(receiver -> receiver.claimChunks(4).fromSource().isEmpty());
+  }
+
+  @Test
   void receiverThatIsBehindGetsNoChunksFromTheSource() {
     var receiver = new Receiver(2, 1);
     receiver.offeredCount = 1000;
