@@ -75,6 +75,9 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Rejoining by the log or by the files](rejoin-choice.md)
 - [Storage generations: build the successor first, and delete last](storage-generations.md)
 - [Distributing chunks: claims, chains or trees](chunk-distribution.md)
+- [Zones and groups of joiners](copy-groups.md)
+- [Finishing a shard without its source](lost-source.md)
+- [Membership traffic with 200 joiners](membership-traffic.md)
 - [Mechanisms of the join: verdicts](join-deletions.md)
 - [Deciding which copy is right](verify-disputes.md)
 - [What a node does when `verify` finds it wrong](verify-repair.md)
@@ -293,6 +296,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 
 ### Joins, storage and repair
 
+- [Replicas kept a slow source of their tail](bug-replica-stays-on-slow-tail-source.md)
+- [Joiners that had been paused avoided each other, and got no chunks](bug-paused-joiners-avoid-each-other.md)
 - [A node that caught up filled its disk with log](bug-backlog-fills-disk.md)
 - [A backlog of compressible rows ended a restarted node or a joiner](bug-compressible-backlog.md)
 - [A read error made a node delete its intact log](bug-read-error-discarded-log.md)
@@ -493,7 +498,6 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Repeated loads kept a commit with slow reads from ending](bug-loads-starve-slow-commit.md)
 - [A load on a slow disk never ended, and kept its table lock](bug-heartbeats-starve-slow-load.md)
 - [Purged voters copied their shards forever beside a restarted leader](bug-successor-ahead-of-leader.md)
-- [Open: replicas keep a slow source of their tail](bug-replica-stays-on-slow-tail-source.md)
 - [Two development builds in one cluster lost a write](bug-mixed-builds-lose-write.md)
 - [The floor of `SerializabilityTest` failed after a change to staging](serializability-test-floor.md)
 - [After an outage, other nodes deleted a live origin's stages](bug-stages-taken-over-after-outage.md)

@@ -16,4 +16,7 @@ The gate and the rule that a learner must catch up are unchanged.
 **It returned** with [storage generations](storage-generations.md). An installation can end a stall before 15 s: after 9 s in the test, whose limit had been raised from 3 s to a minute, and the promotion followed 24 s later.
 A commit that is pending for 1 s now suspends the timeout for silence. That is the rejected option, but the timeout for catching up continues, so a dead candidate still yields after 5 s.
 
+The test then passed only if a planning tick fell in the 50 ms before the installing voter served again; otherwise no replacement is due until the paused voter has been silent for 15 s.
+It now allows 1 s from that time, and still fails without the suspension.
+
 **Tests.** `PendingDiscardTest.replicaReplacesTheAbsentVoterAfterTheInstallation`, `LaggingLearnerTest.faultyReplicaDoesNotBlockAHealthyOneWhileCommitsAreSlow`.

@@ -35,6 +35,12 @@ Joiners form their own tree with two subscriptions to existing nodes, so 20 join
 Nodes subscribe only to nodes earlier in one total order, unless another node has batches that they lack. Stale
 views can still form a cycle briefly; it is then lag like any other.
 
+## Zones
+
+Half of the subscriptions crossed between two zones. The same shape is now built for each zone, below its own followers. A zone without one has a *head*, its oldest node,
+which alone subscribes elsewhere. The heads form a tree of their own, because a hundred zone names would otherwise put a hundred children on four followers. A zone whose only voter
+is the sequencer has a head too: one crossing was preferred to a fifth stream on the sequencer's link. A head adds one hop for its zone.
+
 ## Push or poll
 
 Plain long polling delays a batch by up to a round trip and sends a request per batch. Plain push needs its own
