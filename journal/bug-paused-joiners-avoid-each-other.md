@@ -7,7 +7,7 @@ Found in 30 simulated joins of 30 to 64 nodes with random faults. With a pause o
 | Rule | Effect | Now |
 |---|---|---|
 | The suspension covered the node as a source too | A former relay that had begun to serve sent nothing | It covers only relaying |
-| A relay that a quarter of the group waits for or excludes gets no seeds | Joiners that all excluded each other got none. A firewall between joiners has the same effect | It gets them once no other joiner has asked for 500 ms |
+| A relay that a quarter of the group waits for or excludes gets no seeds | Joiners that all excluded each other got none. A firewall between six joiners had the same effect, for over two minutes | It gets them once no other joiner has asked for 500 ms |
 | Excluded holders are never named | The last holder of a shard whose source was lost went unused | Without a source, exclusions end when no other holder remains |
 
 The three runs now take 9 to 10 s.
