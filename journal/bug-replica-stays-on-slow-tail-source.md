@@ -19,5 +19,4 @@ Repeating the rejoin planner's comparison: its only witness is the slow node, wh
 
 **Cost.** A replica whose own link is too slow copies needlessly, if some node has purged its position. The copy does not catch up either.
 
-**Tests.** `SlowTailSourceTest`, whose two cases of a copy fail without the fix. The fix applied to `9a585079` passes the seed: the successors start again after 10 s, and both replicas serve at 23 s.
-No directed test covers that restart of a successor.
+**Tests.** `SlowTailSourceTest`, whose three cases of a copy fail without the fix. The fix applied to `9a585079` passes the seed: the successors start again after 10 s, and both replicas serve at 23 s.

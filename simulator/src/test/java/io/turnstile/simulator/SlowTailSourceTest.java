@@ -82,6 +82,29 @@ final class SlowTailSourceTest {
     assertThat(getStatus().copyRestartCount()).isZero();
   }
 
+  @Test
+  void restartsASuccessorWhoseLogBeganAtTheSnapshotOfASlowNode() {
+    SimulatedNode replica = getReplica();
+    replica.markFaulted();
+    replica.killProcess();
+    cluster.retireNode(nodes.get(3));
+    simulation.runFor(Duration.ofSeconds(8));
+    // This join leaves a snapshot that its source advertises for ten seconds.
+    SimulatedNode leader = cluster.findLeader().orElseThrow();
+    cluster.addNonVoters(1, 0);
+    simulation.runUntil(nodes.getLast()::isServing, TIMEOUT);
+    cluster.retireNode(nodes.getLast());
+    nodes.subList(0, 3).stream()
+        .filter(node -> !node.equals(leader))
+        .forEach(node -> node.getProcess().setTaskDelay("tail-reader", Duration.ofSeconds(5)));
+    simulation.runFor(Duration.ofSeconds(7));
+    replica.startProcess();
+
+    assertServes();
+    assertThat(getStatus().copyRestartCount()).isEqualTo(2);
+    assertThat(getStatus().lastRestartReason()).contains("only slow nodes continue its log");
+  }
+
   private void restartReplicaBehindRetention(Duration readDelay, List<SimulatedNode> fastHolders) {
     SimulatedNode leader = cluster.findLeader().orElseThrow();
     SimulatedNode slowVoter = nodes.get(leader.equals(nodes.get(1)) ? 2 : 1);
