@@ -95,6 +95,9 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [I/O errors, directory syncs and permissions](disk-errors.md)
 - [Dividing a node's memory](node-memory.md)
 - [Reads of a table that exceeds memory](cold-reads.md)
+- [Column families](column-families.md)
+- [Wide rows at 2 TB: blob files, leveled, universal or tiered](tiered-compaction.md)
+- [Freeing the space of dead rows](space-reclamation.md)
 
 ## SQL and operations
 
@@ -497,6 +500,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A large transaction's `COMMIT` never ended](bug-heartbeat-starves-staged-commit.md)
 - [Repeated loads kept a commit with slow reads from ending](bug-loads-starve-slow-commit.md)
 - [A load on a slow disk never ended, and kept its table lock](bug-heartbeats-starve-slow-load.md)
+- [A checkpoint lacked the last writes](bug-atomic-flush-returns-early.md)
 - [Purged voters copied their shards forever beside a restarted leader](bug-successor-ahead-of-leader.md)
 - [Two development builds in one cluster lost a write](bug-mixed-builds-lose-write.md)
 - [The floor of `SerializabilityTest` failed after a change to staging](serializability-test-floor.md)

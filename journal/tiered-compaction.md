@@ -1,0 +1,55 @@
+# Wide rows at 2 TB: blob files, leveled, universal or tiered
+
+## Problem
+
+At 2 TB, `shop` compacted 4.1 KB for each write on every node, and replaced 6% of the files in an hour. The targets were 1.5 KB and 3%. Keeping wide rows in blob files was proposed, at the price of more bytes for each joiner.
+
+## Roofline
+
+A transaction flushes 112 bytes of appended orders, 112 of refunded ones at random keys, and about 50 of narrow entries. Appends need one rewrite at most. **The refunds are the cost**, not the appends, as I had first assumed.
+Whatever the layout, removing dead rows at a share *d* of the place where they lie rewrites 1/*d* times their bytes. A sweep meets twice the mean share, so a mean of 11% costs about 5 x 112 bytes, or 80 GB of the oldest files an hour.
+So no design keeps 97% of its files in a steady state without doubling the dead rows that every joiner copies. It can only do so until the dead rows have built up, which takes 14 hours at 40,000 txn/s.
+Above that last merge, each of three levels costs about six rewrites, and a tier costs one.
+
+## Options
+
+`ShopModelBenchmark` ([docs/storage.md](../docs/storage.md#benchmarks)): one shard with everything divided by 256, which starts fully compacted. One run each; these are byte counts, and a projection. Each cell has the bytes compacted for a write, and the bytes in files that
+survive an hour. "Later" is hours 15 to 24, to 36 with garbage collection, and to 60 for the last row. Blob rows are 379 random bytes, the size that a trained dictionary gave for real rows; compression at the origin was not built.
+
+| Layout | Hours 8 to 12 | Later | Size at 0, 12 and 24 hours, MB | To fetch after an hour, in hours 8 to 12, MB |
+|---|---|---|---|---|
+| One family, a flush for each 256 MiB of log (before) | 4,080, 93.9% | 5,180, 90.9% | 468, 579, 653 | 43 |
+| [Families](column-families.md), a flush for each 2 GiB | 2,190, 95.2% | 3,170, 91.3% | 468, 578, 655 | 36 |
+| And universal compaction of wide rows | 1,690, 94.9% | 3,310, 86.5% | 467, 578, 607 | 37 |
+| Or blob files, never collected | 830, 98.5% | 1,020, 98.0% | 530, 656, 781 | 20 |
+| Or blob files, the oldest quarter collected | 930, 97.8% | 1,280, 96.2% | 530, 654, 749 | 24 |
+| **Or tiered** | **1,220, 97.6%** | **1,930, 94.2%** | 467, 579, 650 | 23 |
+
+Universal compaction rewrote the whole family in hour 22, which left 12% of the files.
+
+At 5.3 GB, where rows are leveled, three intervals of 200 s, side by side:
+
+| Layout | Size at the start and the end, MB | Compacted, bytes | Background CPU, us | Reads, us | To fetch after 200 s, MB |
+|---|---|---|---|---|---|
+| **Table files** | 315, 608 | 920 | 24 | 136 | 269 |
+| Blob files, never collected | 360, 795 | 250 | 14 | 104 | 194 |
+| Blob files, the oldest tenth collected | 360, 738 | 380 | 15 | 108 | 256 |
+
+The blob rows' reads omit their decompression, and the origin's 8 us to compress a row. With collection, 16% of the bytes were still dead, against 10% in table files.
+
+## Decision
+
+**Tiered table files.** Time to serve is bytes over the link's rate. At 2 TB and 10 Gbit/s, in hour 12, an empty join would take 32 minutes with table files and 36 with blob files that are never collected. A node that missed an hour would fetch for 75 s and 66 s.
+Blob files would win only if returning nodes outnumbered empty ones thirty to one, and with collection they fetch no less. At 5.3 GB an empty join copies 14 to 31% more.
+**The price is throughput:** blob files would save a quarter of the reads and 40% of the background work there. They are options of the benchmark; the product's inventory does not know them.
+
+Commit 8b6d8212 has the first version. Below 8 GiB in a shard there are too few levels for tiers to gain, by calculation, so RocksDB's leveled compaction stays there. It also takes over if level 0 overflows, because only it can stall writes.
+
+The cost is about ten sorted runs instead of seven, or three more filter probes in a lookup; that was not timed. Nothing has run on a real shard of that size.
+
+## Wrong guesses
+
+- **Trivial moves.** Leveled compaction already moves appended rows after one rewrite. The Java binding cannot move a chosen file, so tiers rewrite them twice, and still win.
+- **Slices of one file** of the oldest run cost 2,550 bytes in the later hours: the files of the other runs end elsewhere, so each slice rewrote its neighbors too. Slices of 16 files of a quarter of the size cost 1,900 to 2,000.
+- I took a spike of 6 KB for a slice across a gap. It was one file with the last refunded order and the first appended one, which spans all orders in between. `compactFiles` cannot end a file there, so that part of a table is rewritten once or twice in each sweep.
+  Wide files now end at relation boundaries, so that a static table between two busy ones is not.
