@@ -66,3 +66,35 @@ had a load average of 49 to 126 from other work, so only the direction counts.
 The p99 is lower in every pair, and the median ratio falls from 4.6 to 1.9, **which still misses 1.5**. On separate 4-core machines, in one run each, the p99 fell from 469 to 250 ms
 (10.3 and 7.1 times an old node's), and the time to serve rose from 36.8 to 38.6 s; the joiners reached 500 to 900 rounds. It stays on for that price. The likely bottleneck is the compiler: the
 rounds reach only C1's code with profiling, and C2 needs 5,000 calls and processors that the copy and then the clients use. Joiners that share a machine skip the warm-up; its cost there was not measured.
+
+## Why a new replica stalled for three seconds
+
+A new replica's write p99 in its first 5 s was 2.2 to 4.5 s. I gave one joiner the benchmark's probe (440 writes and 1,167 seat maps a second, 128 connections) from a generator that was already warm, and profiled it.
+The machine was busy with other work, so the shares count and the times do not.
+
+| Samples of the statements' threads, without a warm-up | First 2 s | Seconds 5 and 6 |
+|---|---|---|
+| Interpreted | 43% | 8% |
+| Planning, in any tier | 29% | 2% |
+| Reading blocks and opening table files | 4% | 2% |
+| Loading and linking classes | 2% | 0% |
+
+The write p99 was 3.2 to 3.4 s in four of five runs, whatever else the machine did, and in one of them the statements used only 1.2 CPU seconds in the first 2 s. That pointed to a timer, not to slow code.
+
+| Cause | Change |
+|---|---|
+| **The pacing of long statements.** A statement was long after 5 ms of elapsed time, and was then charged up to 50 ms of its wait in the run queue. 128 cold statements, at 0.85 of two processors, are 3.8 s of pauses. Any node on a busy machine could get there. | Only processor time makes a statement long. The longest write of a cold replica fell from 3.3 to 1.5 s, in one run each. |
+| Every connection planned the same statements at once, in the interpreter. | One plans, and the others wait for at most 500 ms. Alone it left the 3.3 s. |
+| C1 had the priority of each of those 128 threads, and got 0.4 of the first 2 s. | It outranks them. Not measured alone. |
+| The warm-up did not run: a machine that joins is above 60% of load, and any idle connection ended it. | It runs at nice 16, without syncs, until real transactions arrive. With 200 rounds the write p99 of the first three seconds was 545, 65 and 54 ms, beside an old node's 147, 55 and 40. |
+
+The warm-up has 300 rounds instead of 1,000. They take about 1.5 CPU seconds, and 0.8 more in C1; further rounds only feed C2, whose code is 16% cheaper. `/readyz` waits for it, for at most 5 s.
+`turnstile prepare` now records a copy during a sale and the warm-up, which leaves 830 classes outside the cache instead of 1,220. Of those, over 300 are lambda forms, and picocli's class files are too old to be cached.
+
+| Tried or considered | Verdict |
+|---|---|
+| Loading the source's hottest blocks first | Not built. Block reads are 4% of the first seconds. That may differ for a hot set of gigabytes. |
+| Sending the source's statements, to plan them early | Not built. With one planner for each statement, a dozen plans remain. |
+| Compiling at 16 calls instead of 128 (`Tier0InvokeNotifyFreqLog=4`) | 0.5 CPU seconds more in the join, and no shorter stall. |
+| Compiling at 512 calls | C1 saves 0.2 s in the join. Within the noise of the total. |
+| `ArchiveRelocationMode=0` | 1.64 CPU seconds to the first claim instead of 1.67. |
