@@ -16,18 +16,22 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
+from statistics import mean, median
 
 SAMPLES_PER_SECOND = 49
 MIN_REPORTED_SHARE = 0.015
-MAX_COLUMN_COUNT = 20
+MAX_COLUMN_COUNT = 24
+MACHINE_ROW_NAMES = "idle cores", "stolen", "written MB/s", "read", "discarded", "disk queue"
 PROGRESS_LINE = re.compile(r" *(-?\d+) s (\w+) .*?p99 ([\d.]+),(?:.*; (\d+)% copied)?")
 
 
 def read_machine_counters():
-    """Returns the idle and stolen core seconds, and the megabytes that the disks have written."""
+    """Returns the totals whose rates are `MACHINE_ROW_NAMES`."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    sectors = sum(int(path.read_text().split()[6]) for path in Path("/sys/block").glob("*/stat"))
-    return (ticks[3] + ticks[4]) / 100, ticks[7] / 100, sectors * 512 / 1e6
+    disks = [map(int, path.read_text().split()) for path in Path("/sys/block").glob("*/stat")]
+    disk = [sum(column) for column in zip(*disks)]
+    written, read, discarded = (disk[index] * 512 / 1e6 for index in (6, 2, 13))
+    return (ticks[3] + ticks[4]) / 100, ticks[7] / 100, written, read, discarded, disk[10] / 1000
 
 
 def read_node_indexes(directory):
@@ -62,13 +66,9 @@ def run_benchmark(command):
 def print_seconds(rows):
     step = -(-len(rows) // MAX_COLUMN_COUNT)
     groups = [rows[index : index + step] for index in range(0, len(rows), step)]
-
-    def compute_mean(values):
-        return sum(values) / len(values)
-
     columns = zip(
-        ("second", "copied %", "p99 ms", "idle cores", "stolen cores", "disk MB/s"),
-        (max, max, max, compute_mean, compute_mean, compute_mean),
+        ("second", "copied %", "p99 ms", *MACHINE_ROW_NAMES),
+        (max, max, max, *[mean] * len(MACHINE_ROW_NAMES)),
     )
     for index, (name, combine) in enumerate(columns):
         print(name, *(f"{combine([row[index] for row in group]):.0f}" for group in groups))
@@ -102,6 +102,9 @@ def print_figures(report):
         f"sustained {report['rateSustained']}, write p99 before, during",
         *(report[window]["writeLatency"]["p99Millis"] for window in ("before", "during")),
     )
+    phases = [joiner["phaseMillis"] for joiner in report["joiners"]]
+    medians = (f"{name} {median(x.get(name, 0) for x in phases):.0f}" for name in phases[0])
+    print("median phase start, ms:", ", ".join(medians))
     if replica:
         latencies = replica["writeLatency"], replica["existingNodeWriteLatency"]
         print("write p99 of the new replica, an existing node", *(x["p99Millis"] for x in latencies))

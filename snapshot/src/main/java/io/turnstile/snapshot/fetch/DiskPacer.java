@@ -14,7 +14,13 @@ import java.util.concurrent.TimeUnit;
  * and a commit's fsync waits only for that queue. See journal/join-deletions.md.
  */
 final class DiskPacer implements Executor {
-  private static final int TARGET_QUEUE_LENGTH = 3;
+  private static final int MIN_QUEUE_LENGTH = 3;
+  private static final int MAX_QUEUE_LENGTH = Integer.getInteger("maxQueue", 12);
+
+  /** The queue length times the duration of a write, so that a slower disk gets a shorter queue. */
+  private static final double QUEUE_NANOS = Integer.getInteger("queueMillis", 60) * 1e6;
+
+  private static final int SAMPLES_PER_MEAN = 8;
 
   /** Bounds the pause after a write that measured a stall of the disk or of this process. */
   private static final long MAX_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,6 +36,9 @@ final class DiskPacer implements Executor {
   /** Belongs to the thread that has the first of {@link #writes}. */
   private long nextStartNanos;
 
+  /** Of recent writes. Belongs to the same thread. */
+  private long meanBlockedNanos;
+
   private volatile long joinerCount;
 
   DiskPacer(TransferContext context) {
@@ -42,7 +51,7 @@ final class DiskPacer implements Executor {
   }
 
   boolean isPacing() {
-    return joinerCount > TARGET_QUEUE_LENGTH;
+    return joinerCount > MIN_QUEUE_LENGTH;
   }
 
   @Override
@@ -80,11 +89,12 @@ final class DiskPacer implements Executor {
     // On a busy machine, most of the elapsed time would be the wait for a processor.
     long startBlockedNanos = clock.getThreadBlockedNanos();
     write.run();
+    long blockedNanos = Math.max(0, clock.getThreadBlockedNanos() - startBlockedNanos);
+    meanBlockedNanos += (blockedNanos - meanBlockedNanos) / SAMPLES_PER_MEAN;
+    double queueLength =
+        Math.clamp(QUEUE_NANOS / Math.max(1, meanBlockedNanos), MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH);
     long periodNanos =
-        Math.clamp(
-            (clock.getThreadBlockedNanos() - startBlockedNanos) * joinerCount / TARGET_QUEUE_LENGTH,
-            0,
-            MAX_PERIOD_NANOS);
+        Math.min(MAX_PERIOD_NANOS, (long) ((double) (blockedNanos * joinerCount) / queueLength));
     nextStartNanos =
         startNanos - Math.min(startNanos - nextStartNanos, MAX_CREDIT_NANOS) + periodNanos;
   }
