@@ -59,14 +59,17 @@ public final class SnapshotProtocol {
    *     tells how far it is behind them
    * @param linkLoads over all its snapshots; nodes from which it awaits nothing are omitted
    * @param excludedNodeIds nodes, possibly the source, that are slow or failing for this receiver
+   * @param isDiskBound whether more links would gain it nothing, so that it prefers waiting for a
+   *     cached chunk to having another holder read its disk
    */
   public record Demand(
       int chunkCount,
       int windowSize,
       int offeredCount,
       List<LinkLoad> linkLoads,
-      List<Integer> excludedNodeIds) {
-    public static final Demand NONE = new Demand(0, 0, 0, List.of(), List.of());
+      List<Integer> excludedNodeIds,
+      boolean isDiskBound) {
+    public static final Demand NONE = new Demand(0, 0, 0, List.of(), List.of(), false);
   }
 
   /**

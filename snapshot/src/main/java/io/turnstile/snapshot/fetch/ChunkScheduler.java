@@ -153,11 +153,7 @@ public final class ChunkScheduler {
     if (!limiter.getDelay().isZero()) {
       return CopyLimit.MAX_COPY_RATE;
     }
-    if (2
-            * entries.stream()
-                .mapToInt(entry -> entry.session().getDownload().getPendingWriteCount())
-                .sum()
-        >= window.getSize()) {
+    if (areWritesQueued()) {
       return CopyLimit.DISK;
     }
     return entries.stream()
@@ -167,6 +163,14 @@ public final class ChunkScheduler {
         .orElse(CopyLimit.NETWORK);
   }
 
+  private boolean areWritesQueued() {
+    int pendingCount = 0;
+    for (Entry entry : entries) {
+      pendingCount += entry.session().getDownload().getPendingWriteCount();
+    }
+    return 2 * pendingCount >= window.getSize();
+  }
+
   private void sendClaims() {
     int offeredCount = 0;
     for (Entry entry : entries) {
@@ -174,11 +178,15 @@ public final class ChunkScheduler {
     }
     long allowedCount =
         Math.ceilDiv(limiter.getAvailableBytes(), context.limits().chunkSizeBytes());
+    // On a shared disk, a holder's read takes the place of a write.
+    boolean isDiskBound = diskPacer.isPacing() || areWritesQueued();
     for (Entry entry : entries) {
       SourceSession session = entry.session();
       boolean canFetch = !isBlocked && session.getDownload().canAcceptChunks();
       session.claimIfDue(
-          canFetch ? (int) Math.min(allowedCount, window.getClaimableCount()) : 0, offeredCount);
+          canFetch ? (int) Math.min(allowedCount, window.getClaimableCount()) : 0,
+          offeredCount,
+          isDiskBound);
     }
   }
 

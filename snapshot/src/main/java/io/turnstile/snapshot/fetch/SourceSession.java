@@ -145,7 +145,7 @@ final class SourceSession {
    *
    * @param totalOfferedCount the sum of {@link #getOfferedCount} over the receiver's sessions
    */
-  void claimIfDue(int chunkCount, int totalOfferedCount) {
+  void claimIfDue(int chunkCount, int totalOfferedCount, boolean isDiskBound) {
     Duration delay = hasUrgentReport ? Duration.ZERO : chunkCount > 0 ? claimDelay : RENEWAL_PERIOD;
     if (!isClaimPending && context.hasElapsed(delay, lastAnswerNanos)) {
       sendClaim(
@@ -154,7 +154,8 @@ final class SourceSession {
               window.getSize(),
               totalOfferedCount,
               links.listLoads(),
-              links.listExcludedNodeIds(download.getManifest().sourceNodeId())));
+              links.listExcludedNodeIds(download.getManifest().sourceNodeId()),
+              isDiskBound));
     }
   }
 

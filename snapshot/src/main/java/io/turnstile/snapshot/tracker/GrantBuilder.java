@@ -19,10 +19,12 @@ final class GrantBuilder {
   private final RandomGenerator random;
   private final Map<Integer, Integer> linkLoads = new HashMap<>();
   private final List<GrantedRun> runs = new ArrayList<>();
+  private final boolean isDiskBound;
   private int freeCount;
 
   GrantBuilder(SnapshotProtocol.Demand demand, Windows windows, RandomGenerator random) {
     freeCount = demand.chunkCount();
+    isDiskBound = demand.isDiskBound();
     this.windows = windows;
     this.random = random;
     demand.linkLoads().forEach(load -> linkLoads.put(load.nodeId(), load.chunkCount()));
@@ -117,11 +119,14 @@ final class GrantBuilder {
     }
   }
 
-  /** A holder that must read its disk gets only half of a window, if another need not. */
+  /**
+   * If another holder need not read its disk, one that must gets half of a window, and none from a
+   * receiver that the disk limits. See journal/shared-disk.md.
+   */
   private int getDiskCost(int chunkIndex, List<ReceiverSession> holders) {
     for (ReceiverSession holder : holders) {
       if (holder.cachedChunks.get(chunkIndex)) {
-        return windows.getLinkSize() / 2;
+        return isDiskBound ? windows.getLinkSize() : windows.getLinkSize() / 2;
       }
     }
     return 0;

@@ -49,6 +49,8 @@ class ChunkTrackerTest {
     GroupId groupId = new GroupId("", 0);
     int windowSize = 4;
     int offeredCount;
+    boolean isDiskBound;
+    boolean isCaching = true;
     long sequenceNumber;
 
     /** Creates a receiver that lacks the chunks below {@code neededCount}. */
@@ -59,10 +61,16 @@ class ChunkTrackerTest {
 
     Grant sendClaim(int chunkCount) {
       ChunkRanges stored = ChunkRanges.of(unreportedChunks);
-      var report = new Report(ChunkRanges.of(neededChunks), stored, stored, ChunkRanges.EMPTY);
+      var report =
+          new Report(
+              ChunkRanges.of(neededChunks),
+              stored,
+              isCaching ? stored : ChunkRanges.EMPTY,
+              ChunkRanges.EMPTY);
       neededChunks.clear();
       unreportedChunks.clear();
-      var demand = new Demand(chunkCount, windowSize, offeredCount, linkLoads, excludedNodeIds);
+      var demand =
+          new Demand(chunkCount, windowSize, offeredCount, linkLoads, excludedNodeIds, isDiskBound);
       return tracker.grantChunks(
           new Claim(
               new UUID(0, 0), receiverId, groupId, sessionId, sequenceNumber++, report, demand),
@@ -115,6 +123,32 @@ class ChunkTrackerTest {
     }
     assertThat(receivers).allMatch(receiver -> receiver.storedChunks.cardinality() == CHUNK_COUNT);
     assertThat(tracker.getUploadCount()).isEqualTo(CHUNK_COUNT);
+  }
+
+  @Test
+  void diskBoundReceiverWaitsForTheCachedCopyUnlessItsHolderIsExcluded() {
+    var cachingHolder = new Receiver(2, 0);
+    var readingHolder = new Receiver(3, 0);
+    readingHolder.isCaching = false;
+    for (Receiver holder : List.of(cachingHolder, readingHolder)) {
+      IntStream.range(0, 3).forEach(holder::storeChunk);
+      holder.claimChunks(0);
+    }
+    var receiver = new Receiver(4, 3);
+    receiver.linkLoads = List.of(new LinkLoad(cachingHolder.receiverId, 96));
+    assertThat(receiver.claimChunks(1).relayed())
+        .extracting(GrantedChunk::holderNodeId)
+        .containsExactly(readingHolder.receiverId);
+
+    receiver.isDiskBound = true;
+    Answer answer = receiver.claimChunks(2);
+    assertThat(answer.relayed()).isEmpty();
+    assertThat(answer.fromSource()).isEmpty();
+
+    receiver.excludedNodeIds = List.of(cachingHolder.receiverId);
+    assertThat(receiver.claimChunks(2).relayed())
+        .extracting(GrantedChunk::holderNodeId)
+        .containsExactly(readingHolder.receiverId, readingHolder.receiverId);
   }
 
   @Test

@@ -54,7 +54,7 @@ final class TrackerBenchmark {
               stored,
               stored,
               ChunkRanges.EMPTY),
-          new Demand(CLAIM_SIZE, WINDOW_SIZE, offeredCount, List.of(), excludedNodeIds));
+          new Demand(CLAIM_SIZE, WINDOW_SIZE, offeredCount, List.of(), excludedNodeIds, false));
     }
   }
 
