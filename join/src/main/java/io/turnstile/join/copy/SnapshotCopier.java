@@ -385,6 +385,12 @@ public final class SnapshotCopier {
     }
 
     @Override
+    public boolean hasOtherJoiners() {
+      return context.getMembership().members().stream()
+          .anyMatch(member -> member.isJoining() && member.nodeId() != getReceiverId());
+    }
+
+    @Override
     public long countJoinersOnSharedDisk() {
       List<Member> localMembers =
           context.getMembership().members().stream()

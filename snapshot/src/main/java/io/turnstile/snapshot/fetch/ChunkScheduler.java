@@ -59,6 +59,11 @@ public final class ChunkScheduler {
       return false;
     }
 
+    /** Returns whether another node is likely to copy the same snapshots. */
+    default boolean hasOtherJoiners() {
+      return false;
+    }
+
     /** Returns how many joiners probably share this node's disk with a serving node. */
     default long countJoinersOnSharedDisk() {
       return 0;
@@ -192,7 +197,7 @@ public final class ChunkScheduler {
 
   private void fetchRun(SourceSession session, GrantedRun run) {
     for (int chunkIndex = run.firstChunkIndex(); chunkIndex < run.getEndIndex(); chunkIndex++) {
-      if (session.tryStartGrant(chunkIndex, run.isSeed())) {
+      if (session.tryStartGrant(chunkIndex, run)) {
         fetchChunk(session, chunkIndex, run.holderNodeId());
       }
     }

@@ -31,6 +31,9 @@ final class SourceSession {
   /** Three timeouts of a chunk request, which take a minute, span this. */
   private static final long MAX_FAILURE_SPAN_NANOS = TimeUnit.SECONDS.toNanos(35);
 
+  /** Bounds the page cache that is spent on joiners that never claim. */
+  private static final int MAX_EARLY_SEED_COUNT = 128;
+
   private final TransferContext context;
   private final Download download;
   private final RequestWindow window;
@@ -55,6 +58,7 @@ final class SourceSession {
   private long sequenceNumber;
   private boolean isClaimPending;
   private boolean hasUrgentReport;
+  private long exclusiveChunkCount;
   private boolean isClosed;
   private int offeredCount;
   private Duration claimDelay = Duration.ZERO;
@@ -111,14 +115,24 @@ final class SourceSession {
   /**
    * Returns whether to request a chunk of a grant, which then lasts until {@link #releaseChunk}.
    */
-  boolean tryStartGrant(int chunkIndex, boolean isSeed) {
+  boolean tryStartGrant(int chunkIndex, GrantedRun run) {
     if (isClosed || download.isStored(chunkIndex) || grantedChunks.get(chunkIndex)) {
       return false;
     }
     grantedChunks.set(chunkIndex);
     neededChunks.clear(chunkIndex);
-    seedChunks.set(chunkIndex, isSeed);
+    seedChunks.set(chunkIndex, run.isSeed() || isEarlySeed(run));
     return true;
+  }
+
+  /**
+   * The source knows only the joiners that have claimed, so it grants no seeds to the first. The
+   * others would read those chunks from this node's disk. See journal/shared-disk.md.
+   */
+  private boolean isEarlySeed(GrantedRun run) {
+    return run.holderNodeId() == download.getManifest().sourceNodeId()
+        && exclusiveChunkCount++ < MAX_EARLY_SEED_COUNT
+        && receiver.hasOtherJoiners();
   }
 
   /** Ends the grant of a chunk. The source grants it again unless it is stored. */
