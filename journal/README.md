@@ -70,6 +70,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Twenty joins on one machine: where the CPU time goes](one-machine-cpu.md)
 - [The cost of compilation](compiler-cost.md)
 - [Thread priorities across processes](thread-priorities.md)
+- [Twenty joiners on one disk](shared-disk.md)
 - [Reusing files in the transfer](file-reuse.md)
 - [Reuse without the original source](range-digests.md)
 - [Rejoining by the log or by the files](rejoin-choice.md)

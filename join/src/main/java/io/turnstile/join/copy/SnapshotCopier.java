@@ -43,10 +43,10 @@ public final class SnapshotCopier {
   /**
    * Few shards are in flight, so that a lease and a shard's backlog last only a part of the copy.
    */
-  private static final int MAX_DOWNLOAD_COUNT = Integer.getInteger("downloads", 4);
+  private static final int MAX_DOWNLOAD_COUNT = 4;
 
   /** Includes the shards whose download is nearly or fully done. */
-  private static final int MAX_COPY_COUNT = MAX_DOWNLOAD_COUNT + 4;
+  private static final int MAX_COPY_COUNT = 8;
 
   /** A shard with less left makes way for the next, whose checkpoint takes about as long. */
   private static final long NEARLY_DONE_CHUNK_COUNT = 16;

@@ -9,22 +9,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs a joiner's direct writes, and spaces them while many joiners share a serving node's disk. By
- * Little's law, if each of N joiners writes for Q/N of the time, the disk's mean queue length is Q,
- * and a commit's fsync waits only for that queue. See journal/join-deletions.md.
+ * Runs a joiner's direct writes, and spaces them while many joiners share a serving node's disk.
+ * See {@link WritePeriod}.
  */
 final class DiskPacer implements Executor {
-  private static final int MIN_QUEUE_LENGTH = 3;
-  private static final int MAX_QUEUE_LENGTH = Integer.getInteger("maxQueue", 12);
-
-  /** The queue length times the duration of a write, so that a slower disk gets a shorter queue. */
-  private static final double QUEUE_NANOS = Integer.getInteger("queueMillis", 60) * 1e6;
-
-  private static final int SAMPLES_PER_MEAN = 8;
-
-  /** Bounds the pause after a write that measured a stall of the disk or of this process. */
-  private static final long MAX_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** A write that starts late, for lack of a processor or a chunk, lets later ones start early. */
   private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -36,8 +24,8 @@ final class DiskPacer implements Executor {
   /** Belongs to the thread that has the first of {@link #writes}. */
   private long nextStartNanos;
 
-  /** Of recent writes. Belongs to the same thread. */
-  private long meanBlockedNanos;
+  /** Belongs to the same thread. */
+  private final WritePeriod period = new WritePeriod();
 
   private volatile long joinerCount;
 
@@ -51,7 +39,7 @@ final class DiskPacer implements Executor {
   }
 
   boolean isPacing() {
-    return joinerCount > MIN_QUEUE_LENGTH;
+    return joinerCount > WritePeriod.MIN_QUEUE_LENGTH;
   }
 
   @Override
@@ -90,11 +78,7 @@ final class DiskPacer implements Executor {
     long startBlockedNanos = clock.getThreadBlockedNanos();
     write.run();
     long blockedNanos = Math.max(0, clock.getThreadBlockedNanos() - startBlockedNanos);
-    meanBlockedNanos += (blockedNanos - meanBlockedNanos) / SAMPLES_PER_MEAN;
-    double queueLength =
-        Math.clamp(QUEUE_NANOS / Math.max(1, meanBlockedNanos), MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH);
-    long periodNanos =
-        Math.min(MAX_PERIOD_NANOS, (long) ((double) (blockedNanos * joinerCount) / queueLength));
+    long periodNanos = period.recordWrite(blockedNanos, joinerCount);
     nextStartNanos =
         startNanos - Math.min(startNanos - nextStartNanos, MAX_CREDIT_NANOS) + periodNanos;
   }
