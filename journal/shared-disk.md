@@ -4,7 +4,7 @@
 
 With [cheaper compilation](compiler-cost.md) and [priorities](thread-priorities.md), a joiner took 11.8 CPU seconds instead of 26, and twenty joins still took 42.5 s. Up to 13 cores were idle, and the disk
 wrote 300 to 900 MB/s. `daa5eab` took 19 to 25 s for the same 16 GB. It kept half of them in the page cache and served before their sync, which [was deleted](join-deletions.md): **that is the regression**,
-together with what the deletion uncovered below. My first suspect, the log's segment index, costs a joiner under 0.1 CPU seconds.
+together with what the deletion uncovered below. My first suspect, the log's segment index, costs a joiner about 0.1 CPU seconds.
 
 ## The disk also read most of the copy
 
