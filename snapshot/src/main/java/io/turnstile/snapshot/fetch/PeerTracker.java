@@ -91,7 +91,8 @@ final class PeerTracker {
                 // No source can replace a slow holder.
                 hasMissingChunksWithout(demand.excludedNodeIds())
                     ? demand.excludedNodeIds()
-                    : List.of())));
+                    : List.of(),
+                demand.isDiskBound())));
   }
 
   private boolean hasMissingChunksWithout(List<Integer> excludedNodeIds) {
