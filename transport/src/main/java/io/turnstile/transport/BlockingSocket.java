@@ -7,7 +7,6 @@ import io.netty.channel.unix.UnixChannel;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.channels.NotYetConnectedException;
 import java.nio.channels.SocketChannel;
 
@@ -40,11 +39,6 @@ abstract sealed class BlockingSocket {
     }
 
     @Override
-    void sendSlice(FileSlice slice) throws IOException {
-      LinuxCalls.sendFile(socket.intValue(), slice.file(), slice.offset(), slice.lengthBytes());
-    }
-
-    @Override
     void shutDownSocket() throws IOException {
       socket.shutdown();
     }
@@ -67,20 +61,6 @@ abstract sealed class BlockingSocket {
     @Override
     void send(ByteBuffer source) throws IOException {
       socket.write(source);
-    }
-
-    @Override
-    void sendSlice(FileSlice slice) throws IOException {
-      try (FileChannel file = FileChannel.open(slice.file())) {
-        for (long sentBytes = 0; sentBytes < slice.lengthBytes(); ) {
-          long byteCount =
-              file.transferTo(slice.offset() + sentBytes, slice.lengthBytes() - sentBytes, socket);
-          if (byteCount == 0) {
-            throw new EOFException("slice=" + slice + " is outside its file");
-          }
-          sentBytes += byteCount;
-        }
-      }
     }
 
     @Override
@@ -133,9 +113,6 @@ abstract sealed class BlockingSocket {
   abstract int receive(ByteBuffer target) throws IOException;
 
   abstract void send(ByteBuffer source) throws IOException;
-
-  /** Sends from the page cache without a copy. */
-  abstract void sendSlice(FileSlice slice) throws IOException;
 
   abstract void shutDownSocket() throws IOException;
 }

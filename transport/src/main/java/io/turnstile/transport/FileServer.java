@@ -201,16 +201,6 @@ final class FileServer implements FileTransferResources.Connection {
       sendFailure(response.failureReason, Futures.unwrapFailure(e));
       return;
     }
-    if (!slice.isUncached() && !stream.isEncrypted()) {
-      try {
-        reader.readPart(slice, 0, ByteBuffer.allocate(0));
-      } catch (IOException e) {
-        sendFailure(Reason.HANDLER_FAILED, e);
-        return;
-      }
-      stream.writeSlice(header, slice);
-      return;
-    }
     // A disk needs large reads, but parts of the page cache are best sent from the CPU's cache.
     boolean isReadWhole = slice.isUncached() && resources.tryReserveWholeSlice();
     try {

@@ -129,16 +129,6 @@ final class FrameStream {
     }
   }
 
-  boolean isEncrypted() {
-    return cipher != null;
-  }
-
-  /** Writes {@code head} and then {@code slice} without a copy. Not for an encrypted stream. */
-  synchronized void writeSlice(ByteBuffer head, FileSlice slice) throws IOException {
-    writeFrames(head);
-    socket.sendSlice(slice);
-  }
-
   /** Fails the reads and writes that are blocked, and later ones. */
   void abort() {
     socket.abort();
