@@ -63,7 +63,7 @@ final class FrameStream {
     if (handler != null) {
       ReferenceCountUtil.retain(handler.engine());
       channel.pipeline().remove(handler);
-      cipher = RecordCipher.takeOver(handler.engine());
+      cipher = new RecordCipher(handler.engine());
     }
     return new FrameStream(resources, socket, cipher, receivesFiles);
   }
@@ -155,10 +155,10 @@ final class FrameStream {
     }
     ByteBuffer records = ciphertext.bytes;
     for (int start = target.position(); target.position() == start; ) {
-      if (!cipher.canDecrypt(records)) {
+      if (!RecordCipher.hasCompleteRecord(records)) {
         socket.readAvailable(records.compact());
         records.flip();
-      } else if (!cipher.decryptRecords(records, target)) {
+      } else if (!cipher.decryptRecord(records, target)) {
         writeFrames(NO_BYTES.duplicate());
       }
     }

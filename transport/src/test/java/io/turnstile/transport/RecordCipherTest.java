@@ -101,7 +101,7 @@ class RecordCipherTest {
     assertThat(handler.handshakeFuture().isSuccess()).isTrue();
     ReferenceCountUtil.retain(handler.engine());
     channel.pipeline().remove(handler);
-    return RecordCipher.takeOver(handler.engine());
+    return new RecordCipher(handler.engine());
   }
 
   private static ByteBuffer encryptMessage(RecordCipher cipher, byte[] message)
@@ -118,8 +118,10 @@ class RecordCipherTest {
     for (records.limit(0); records.limit() < endOffset; ) {
       records.limit(
           Math.min(endOffset, records.limit() + 1 + random.nextInt(1 << random.nextInt(17))));
-      while (cipher.canDecrypt(records)) {
-        assertThat(cipher.decryptRecords(records, message)).isTrue();
+      while (RecordCipher.hasCompleteRecord(records)) {
+        if (!cipher.decryptRecord(records, message)) {
+          cipher.encryptRecords(ByteBuffer.allocate(0), ByteBuffer.allocateDirect(MESSAGE_BYTES));
+        }
       }
     }
     return message.flip();
