@@ -21,6 +21,12 @@ final class RecordCipher {
 
   private final SSLEngine engine;
 
+  /** Whether the session has a message of its own to send: a key update, or an alert. */
+  private volatile boolean needsWrap;
+
+  /** Whether the last decryption consumed nothing. Of the decrypting thread. */
+  private boolean isStalled;
+
   /** Takes over one reference to {@code engine}, which must hold no unread bytes. */
   RecordCipher(SSLEngine engine) {
     this.engine = engine;
@@ -33,8 +39,8 @@ final class RecordCipher {
   /** Encrypts as much of {@code source} as fits into {@code records}. */
   void encryptRecords(ByteBuffer source, ByteBuffer records) throws SSLException {
     int limit = source.limit();
-    while (records.remaining() >= MIN_SPACE_BYTES
-        && (source.hasRemaining() || engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP)) {
+    while (records.remaining() >= MIN_SPACE_BYTES && (source.hasRemaining() || needsWrap)) {
+      needsWrap = false;
       source.limit(Math.min(limit, source.position() + MAX_PLAINTEXT_BYTES));
       handleResult(engine.wrap(source, records));
       source.limit(limit);
@@ -52,7 +58,15 @@ final class RecordCipher {
     SSLEngineResult result = engine.unwrap(records, target);
     records.limit(limit);
     handleResult(result);
-    return result.getHandshakeStatus() != HandshakeStatus.NEED_WRAP;
+    if (isStalled && result.bytesConsumed() == 0) {
+      throw new SSLException("the TLS session accepts no further record: " + result);
+    }
+    isStalled = result.bytesConsumed() == 0;
+    if (result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+      needsWrap = true;
+      return false;
+    }
+    return true;
   }
 
   /** No other call may be running or follow. */
