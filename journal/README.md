@@ -76,6 +76,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Rejoining by the log or by the files](rejoin-choice.md)
 - [Storage generations: build the successor first, and delete last](storage-generations.md)
 - [Distributing chunks: claims, chains or trees](chunk-distribution.md)
+- [The bulk path: from file to file](bulk-path.md)
 - [Zones and groups of joiners](copy-groups.md)
 - [Finishing a shard without its source](lost-source.md)
 - [Membership traffic with 200 joiners](membership-traffic.md)

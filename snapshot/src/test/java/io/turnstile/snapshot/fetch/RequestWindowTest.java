@@ -50,7 +50,7 @@ final class RequestWindowTest {
   private void receiveChunks(RequestWindow window, int chunksPerSecond, int roundTripMillis) {
     for (int tick = 0; tick < 120; tick++) {
       for (int i = 0; i < chunksPerSecond / 40; i++) {
-        window.recordLatency(2 * roundTripMillis * MILLISECOND_NANOS);
+        window.recordLatency(2L * roundTripMillis * MILLISECOND_NANOS);
       }
       nowNanos += 25 * MILLISECOND_NANOS;
       window.updateEstimate(roundTripMillis * MILLISECOND_NANOS, nowNanos);
