@@ -61,4 +61,6 @@ reach 18 times the reads of one only if their CPUs are the limit. That, and the 
   My first bounds, three reads and two rounds on every node, did not finish in 40 s.
 - `ReadIndexTreeTest` compares each index with the last acknowledged position, and detects `READ_INDEX_OF_RUNNING_ROUND`. It checks the index, not the snapshot, which is usually newer.
 - With a killed, paused, hung or cut-off parent, no read index there takes over 40 ms.
+- Ten real nodes with a budget of 0.1 answered 48,806 strict reads of a counter, beside a paused and then a killed follower. None was stale, and the slowest took 249 ms.
+  With the default budget, nine replicas on loopback with six closed-loop readers each relayed under 1% of their rounds.
 - Half of the simulator's seeds have almost no budget, because their few reads would otherwise never be relayed.
