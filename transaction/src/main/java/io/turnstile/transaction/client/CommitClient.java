@@ -368,15 +368,26 @@ public final class CommitClient implements SessionClient.Listener {
   private PendingOperation enqueue(Operation operation, long recoveryCount) {
     var pending = new PendingOperation(operation, recoveryCount, context.getNowNanos());
     submitted.add(pending);
-    if (!isSendScheduled.getAndSet(true)) {
-      context.eventLoop().execute(this::scheduleSend);
-    }
+    requestSend();
     return pending;
   }
 
+  private void requestSend() {
+    if (!isSendScheduled.getAndSet(true)) {
+      context.eventLoop().execute(this::scheduleSend);
+    }
+  }
+
+  /** Calls are paced only while a reply is awaited. */
+  private long getSendDelayNanos() {
+    return awaitingReply.isEmpty() && quorumCommits.isEmpty()
+        ? 0
+        : nextSendNanos - context.getNowNanos();
+  }
+
   private void scheduleSend() {
-    long delayNanos = nextSendNanos - context.getNowNanos();
-    if (delayNanos > 0 && !(awaitingReply.isEmpty() && quorumCommits.isEmpty())) {
+    long delayNanos = getSendDelayNanos();
+    if (delayNanos > 0) {
       cancelSendTimer();
       sendTimer = context.eventLoop().schedule(Duration.ofNanos(delayNanos), this::sendSubmitted);
     } else {
@@ -393,12 +404,21 @@ public final class CommitClient implements SessionClient.Listener {
 
   private void sendSubmitted() {
     cancelSendTimer();
-    isSendScheduled.set(false);
-    for (PendingOperation pending; (pending = submitted.poll()) != null; ) {
+    int submittedCount = 0;
+    for (PendingOperation pending; (pending = submitted.poll()) != null; submittedCount++) {
       restoreSessionLosses(pending);
       sendQueue.addLast(pending);
     }
     sendUnsent();
+    // At this rate the next operation will wait for the call interval, so it need not wake the
+    // loop.
+    boolean isNextCallExpected = submittedCount > 1 && getSendDelayNanos() > 0;
+    isSendScheduled.set(isNextCallExpected);
+    if (isNextCallExpected) {
+      scheduleSend();
+    } else if (!submitted.isEmpty()) {
+      requestSend();
+    }
   }
 
   private void sendUnsent() {
