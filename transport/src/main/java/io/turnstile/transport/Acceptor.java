@@ -109,7 +109,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
           channel.config().setAutoRead(true);
           channel.pipeline().remove(earlyRequests);
         };
-    EventLoopGroup group = resources.getGroup(getServingClass(peer.trafficClass()));
+    EventLoopGroup group = resources.getServingGroup(peer.trafficClass());
     continueAfter(
         channel,
         resources.startTls(channel, /* isClient= */ false),
@@ -120,15 +120,6 @@ final class Acceptor extends ChannelInitializer<Channel> {
               channel.deregister(),
               () -> continueAfter(channel, group.register(channel), serve));
         });
-  }
-
-  /**
-   * Returns the class whose thread serves incoming connections of {@code trafficClass}. The
-   * sequencer and consensus run on the log's thread, so that one thread takes a commit from its
-   * socket to the followers' sockets. The commit thread is left to this node's own origin.
-   */
-  private static TrafficClass getServingClass(TrafficClass trafficClass) {
-    return trafficClass == TrafficClass.COMMIT ? TrafficClass.LOG : trafficClass;
   }
 
   private static void continueAfter(

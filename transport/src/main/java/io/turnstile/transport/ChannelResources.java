@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 final class ChannelResources implements AutoCloseable {
 
   private static final int MAX_BULK_THREAD_COUNT = 4;
+  private static final int MIN_ORIGIN_THREAD_PROCESSOR_COUNT = 8;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(512 << 10, 1 << 20);
 
@@ -44,6 +45,16 @@ final class ChannelResources implements AutoCloseable {
   // One thread each, because protocol event loops run on them.
   private final EventLoopGroup commitGroup = createGroup("peer-commit", 1);
   private final EventLoopGroup logGroup = createGroup("peer-log", 1);
+
+  /**
+   * Reads, decrypts and decodes the origins' calls, and sends the replies. The sequencer's one
+   * thread limits the cluster, but the handoffs cost CPU time, so a small node leaves this to that
+   * thread. See journal/peer-threads.md.
+   */
+  private final EventLoopGroup originGroup =
+      Runtime.getRuntime().availableProcessors() >= MIN_ORIGIN_THREAD_PROCESSOR_COUNT
+          ? createGroup("peer-commit-in", 1)
+          : logGroup;
 
   /** Also dials the file connections. */
   private final EventLoopGroup bulkGroup =
@@ -84,9 +95,21 @@ final class ChannelResources implements AutoCloseable {
   EventLoopGroup getGroup(TrafficClass trafficClass) {
     return switch (trafficClass) {
       case CONTROL -> controlGroup;
-      case COMMIT, READ_INDEX -> commitGroup;
+      case COMMIT, READ_INDEX, ACKNOWLEDGMENT -> commitGroup;
       case LOG -> logGroup;
       case BULK, FILE_TRANSFER -> bulkGroup;
+    };
+  }
+
+  /**
+   * Returns the threads for incoming connections. The sequencer and consensus run on the log's
+   * thread, and the commit thread is left to this node's own origin.
+   */
+  EventLoopGroup getServingGroup(TrafficClass trafficClass) {
+    return switch (trafficClass) {
+      case COMMIT -> originGroup;
+      case ACKNOWLEDGMENT -> logGroup;
+      case CONTROL, LOG, BULK, READ_INDEX, FILE_TRANSFER -> getGroup(trafficClass);
     };
   }
 
@@ -123,7 +146,9 @@ final class ChannelResources implements AutoCloseable {
   /** Closes all channels. */
   @Override
   public void close() {
-    Stream.concat(Stream.of(acceptGroup), Arrays.stream(TrafficClass.values()).map(this::getGroup))
+    Stream.concat(
+            Stream.of(acceptGroup, originGroup),
+            Arrays.stream(TrafficClass.values()).map(this::getGroup))
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(shutdown -> shutdown.awaitUninterruptibly(5, TimeUnit.SECONDS));

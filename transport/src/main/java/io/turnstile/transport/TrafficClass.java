@@ -13,5 +13,7 @@ public enum TrafficClass {
   /** Between origins and voters, which serve it apart from the thread that acknowledges appends. */
   READ_INDEX,
   /** Every {@link BulkMethod}, and no other. Each connection has a blocking thread at both ends. */
-  FILE_TRANSFER
+  FILE_TRANSFER,
+  /** From followers to origins. It is served on the thread that acknowledges appends. */
+  ACKNOWLEDGMENT
 }

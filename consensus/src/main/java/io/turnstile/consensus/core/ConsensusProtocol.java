@@ -73,7 +73,7 @@ public final class ConsensusProtocol {
   public static final RpcMethod<AcknowledgmentPoll, EntryId> AWAIT_ACKNOWLEDGMENT =
       RpcMethod.of(
           "consensus.awaitAcknowledgment",
-          TrafficClass.COMMIT,
+          TrafficClass.ACKNOWLEDGMENT,
           AcknowledgmentPoll.class,
           EntryId.class);
 
