@@ -32,6 +32,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 ## Commits
 
 - [The commit path on one loop](commit-path.md)
+- [The CPU time of the peer and log threads](peer-threads.md)
 - [Origins that count the majority](origin-quorum.md)
 - [The protocol between origins and the sequencer](commit-protocol.md)
 - [The round trips and waits of a transaction](round-trips.md)

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -119,6 +120,7 @@ public final class CommitPathBenchmark {
     long startQuorumCommitCount = sumQuorumCommits();
     long[] latenciesNanos = runLoad(rate, seconds);
     double count = latenciesNanos.length;
+    var logThreadNanos = new LongSummaryStatistics();
     Map<String, double[]> totalsByName = new TreeMap<>();
     sampleThreads()
         .forEach(
@@ -127,6 +129,9 @@ public final class CommitPathBenchmark {
               double[] totals = totalsByName.computeIfAbsent(end.name(), _ -> new double[2]);
               totals[0] += (end.cpuNanos() - start.cpuNanos()) / 1e3 / count;
               totals[1] += (end.switchCount() - start.switchCount()) / count;
+              if (end.name().equals("peer-log")) {
+                logThreadNanos.accept(end.cpuNanos() - start.cpuNanos());
+              }
             });
     totalsByName.forEach(
         (name, totals) -> {
@@ -137,8 +142,9 @@ public final class CommitPathBenchmark {
     Arrays.sort(latenciesNanos);
     System.out.printf(
         Locale.ROOT,
-        "(us/switches)%nrate=%d batchesPerSecond=%d earlyShare=%.2f p50Millis=%.1f p99Millis=%.1f%n",
+        "(us/switches)%nrate=%d sequencerMicros=%.1f batchesPerSecond=%d earlyShare=%.2f p50Millis=%.1f p99Millis=%.1f%n",
         rate,
+        logThreadNanos.getMax() / 1e3 / count,
         (batchCount.get() - startBatchCount) / seconds,
         (sumQuorumCommits() - startQuorumCommitCount) / count,
         latenciesNanos[(int) (0.5 * count)] / 1e6,
