@@ -368,26 +368,15 @@ public final class CommitClient implements SessionClient.Listener {
   private PendingOperation enqueue(Operation operation, long recoveryCount) {
     var pending = new PendingOperation(operation, recoveryCount, context.getNowNanos());
     submitted.add(pending);
-    requestSend();
-    return pending;
-  }
-
-  private void requestSend() {
     if (!isSendScheduled.getAndSet(true)) {
       context.eventLoop().execute(this::scheduleSend);
     }
-  }
-
-  /** Calls are paced only while a reply is awaited. */
-  private long getSendDelayNanos() {
-    return awaitingReply.isEmpty() && quorumCommits.isEmpty()
-        ? 0
-        : nextSendNanos - context.getNowNanos();
+    return pending;
   }
 
   private void scheduleSend() {
-    long delayNanos = getSendDelayNanos();
-    if (delayNanos > 0) {
+    long delayNanos = nextSendNanos - context.getNowNanos();
+    if (delayNanos > 0 && !(awaitingReply.isEmpty() && quorumCommits.isEmpty())) {
       cancelSendTimer();
       sendTimer = context.eventLoop().schedule(Duration.ofNanos(delayNanos), this::sendSubmitted);
     } else {
@@ -404,21 +393,12 @@ public final class CommitClient implements SessionClient.Listener {
 
   private void sendSubmitted() {
     cancelSendTimer();
-    int submittedCount = 0;
-    for (PendingOperation pending; (pending = submitted.poll()) != null; submittedCount++) {
+    isSendScheduled.set(false);
+    for (PendingOperation pending; (pending = submitted.poll()) != null; ) {
       restoreSessionLosses(pending);
       sendQueue.addLast(pending);
     }
     sendUnsent();
-    // At this rate the next operation will wait for the call interval, so it need not wake the
-    // loop.
-    boolean isNextCallExpected = submittedCount > 1 && getSendDelayNanos() > 0;
-    isSendScheduled.set(isNextCallExpected);
-    if (isNextCallExpected) {
-      scheduleSend();
-    } else if (!submitted.isEmpty()) {
-      requestSend();
-    }
   }
 
   private void sendUnsent() {
