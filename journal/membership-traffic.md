@@ -16,6 +16,7 @@ refreshed the view, and got 13 whole copies of it.
 | Time | 8.4 s | 10.5 s | 8.3 s | 9.2 s | 9.6 s |
 
 With 2,400 chunks and an earlier election the ratio was 2.24. A view of over 32 members now comes from only one of the queried nodes, at the cost of a round trip. That gave 676 against 373 KB, or **1.81**, and 503 against 327 ms of CPU.
+At the end, two seeds gave 1.78 and 1.99 for the bytes, 1.45 and 1.37 for the CPU, and 1.20 and 1.18 for the time. A larger copy should lower the first, since claims then dominate.
 What remains grows with the view: 114 KB from identifying ten seeds, 38 KB of replies to the joiner's own changes, and about twenty records.
 
 ## Deltas, or fewer records
@@ -24,7 +25,7 @@ Deltas were not built. A log can start at any cursor: on a joiner, in a successo
 changes without a base, and the fallback to the stored view would be silently stale. A sequencer that starts from a stale view drops members and reuses node IDs. Each of those starts would need the base handed over, in a new stored format.
 
 Instead, above 32 members the registrations and announcements of non-voters are released every 2 ms for each member. That only delays a request, as the network could, and changes no format.
-It bounds their log at 65 KB a second up to 1,000 members, under 1% of the sale's. It costs a joiner among 200 up to 0.4 s twice. **Joins that are seconds apart still log two whole views each,** and removals are not paced.
+It bounds their log at 65 KB a second up to 1,000 members, under 1% of the sale's. It costs a joiner among 200 up to 0.4 s twice. The last ones of a wave are released at once, because that wait had taken 200 joiners to 1.25 times the time of twenty. **Joins that are seconds apart still log two whole views each,** and removals are not paced.
 
 ## Pings
 

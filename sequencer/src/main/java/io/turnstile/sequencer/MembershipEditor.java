@@ -492,21 +492,29 @@ final class MembershipEditor {
     }
     deferredEdits.add(edit);
     if (!isJoinIntervalRunning) {
+      startJoinInterval();
+    } else if (deferredEdits.size()
+        >= members.values().stream().filter(Member::isJoining).count()) {
+      // No further joiner is expected, so the last ones of a wave need not wait.
       releaseDeferredEdits();
     }
   }
 
   private void releaseDeferredEdits() {
+    deferredEdits.forEach(this::enqueueEdit);
+    deferredEdits.clear();
+  }
+
+  private void startJoinInterval() {
     isJoinIntervalRunning = !deferredEdits.isEmpty();
     if (isJoinIntervalRunning) {
-      deferredEdits.forEach(this::enqueueEdit);
-      deferredEdits.clear();
+      releaseDeferredEdits();
       var _ =
           eventLoop.schedule(
               Collections.min(
                   List.of(
                       JOIN_INTERVAL_PER_MEMBER.multipliedBy(members.size()), MAX_JOIN_INTERVAL)),
-              this::releaseDeferredEdits);
+              this::startJoinInterval);
     }
   }
 

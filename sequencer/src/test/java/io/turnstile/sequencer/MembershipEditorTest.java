@@ -94,6 +94,17 @@ final class MembershipEditorTest {
   }
 
   @Test
+  void lastJoinerOfALargeClusterDoesNotWaitForOthers() {
+    for (int nodeId = 3; nodeId <= 100; nodeId++) {
+      execute(new Command.StartNode(createDescriptor(nodeId, nodeId), Optional.empty()));
+      long startNanos = simulation.getNowNanos();
+      execute(new Command.SetServing(nodeId, getMember(nodeId).incarnation(), true));
+      assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+          .isLessThan(Duration.ofMillis(20));
+    }
+  }
+
+  @Test
   void displacedMemberReturnsOnlyByALaterMove() {
     execute(new Command.StartNode(createDescriptor(3, 2), Optional.empty()));
     assertThat(getMember(2).liveness()).isEqualTo(Liveness.DISPLACED);
