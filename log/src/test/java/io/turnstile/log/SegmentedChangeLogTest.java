@@ -910,6 +910,20 @@ class SegmentedChangeLogTest {
   }
 
   @Test
+  void aFeedPinKeepsLogBeyondTheDataAndDelaysNoRepair() {
+    configuration = new ChangeLogConfiguration(20_000, Duration.ofDays(1), 4_000, 8_000, 0);
+    createLog(1, 600, 300);
+    ChangeLog.Pin pin = log.createFeedPin(LogPosition.ZERO);
+    log.setDataBytes(1);
+    appendAll(chain);
+    advanceOneSecond();
+    assertThat(getBounds().start()).isEqualTo(INITIAL);
+    assertThat(log.isStartRevocablyPinned()).isFalse();
+    pin.cancel();
+    assertRetainedBytes(20_000);
+  }
+
+  @Test
   void adaptiveRetentionFollowsTheDataAndTheFreeSpace() {
     configuration = new ChangeLogConfiguration(20_000, Duration.ofDays(1), 4_000, 8_000, 0, true);
     createLog(1, 600, 300);

@@ -33,6 +33,16 @@ public final class BinaryWriter {
     buffer[sizeBytes++] = (byte) value;
   }
 
+  public void writeShort(int value) {
+    writeByte(value >> Byte.SIZE);
+    writeByte(value);
+  }
+
+  /** Replaces the four bytes that were written at {@code offset}. */
+  public void overwriteInt(int offset, int value) {
+    INTS.set(buffer, offset, value);
+  }
+
   public void writeInt(int value) {
     reserveBytes(Integer.BYTES);
     INTS.set(buffer, sizeBytes, value);

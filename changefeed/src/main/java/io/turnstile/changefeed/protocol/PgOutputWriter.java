@@ -1,7 +1,6 @@
 package io.turnstile.changefeed.protocol;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.replication.Lsns;
@@ -32,7 +31,7 @@ final class PgOutputWriter {
 
   private final boolean isBinary;
   private final OutputStyle style;
-  private ByteBuf buffer = Unpooled.buffer(INITIAL_CAPACITY_BYTES);
+  private BinaryWriter buffer = new BinaryWriter(INITIAL_CAPACITY_BYTES);
   private int messageStart;
 
   /** The clock when the buffer received its first message. */
@@ -44,41 +43,43 @@ final class PgOutputWriter {
   }
 
   int getSizeBytes() {
-    return buffer.writerIndex();
+    return buffer.getSizeBytes();
   }
 
   /** Passes the buffered messages, if there are any, to {@code sink}. */
   void flushTo(Consumer<ByteBuffer> sink) {
     if (getSizeBytes() > 0) {
-      sink.accept(ByteBuffer.wrap(buffer.array(), 0, getSizeBytes()));
-      buffer =
-          buffer.capacity() > INITIAL_CAPACITY_BYTES
-              ? Unpooled.buffer(INITIAL_CAPACITY_BYTES)
-              : buffer.clear();
+      sink.accept(buffer.asByteBuffer());
+      if (getSizeBytes() > INITIAL_CAPACITY_BYTES) {
+        buffer = new BinaryWriter(INITIAL_CAPACITY_BYTES);
+      }
+      buffer.clear();
     }
   }
 
   void writeKeepalive(long lsn, boolean shouldReply) {
     startCopyData('k');
-    buffer.writeLong(lsn).writeLong(sendTimestamp).writeBoolean(shouldReply);
+    buffer.writeLong(lsn);
+    buffer.writeLong(sendTimestamp);
+    buffer.writeByte(shouldReply ? 1 : 0);
     endMessage();
   }
 
   /** The transaction's ID is the low 32 bits of {@code position}. */
   void writeBegin(long position, long commitEpochMicros) {
-    startMessage('B', Lsns.getBeginLsn(position))
-        .writeLong(Lsns.getCommitLsn(position))
-        .writeLong(commitEpochMicros - EPOCH_2000_MICROS)
-        .writeInt((int) position);
+    startMessage('B', Lsns.getBeginLsn(position));
+    buffer.writeLong(Lsns.getCommitLsn(position));
+    buffer.writeLong(commitEpochMicros - EPOCH_2000_MICROS);
+    buffer.writeInt((int) position);
     endMessage();
   }
 
   void writeCommit(long position, long commitEpochMicros) {
-    startMessage('C', Lsns.getEndLsn(position))
-        .writeByte(0)
-        .writeLong(Lsns.getCommitLsn(position))
-        .writeLong(Lsns.getEndLsn(position))
-        .writeLong(commitEpochMicros - EPOCH_2000_MICROS);
+    startMessage('C', Lsns.getEndLsn(position));
+    buffer.writeByte(0);
+    buffer.writeLong(Lsns.getCommitLsn(position));
+    buffer.writeLong(Lsns.getEndLsn(position));
+    buffer.writeLong(commitEpochMicros - EPOCH_2000_MICROS);
     endMessage();
   }
 
@@ -86,20 +87,24 @@ final class PgOutputWriter {
   void writeRelation(PublishedTable table) {
     for (PublishedTable.Column column : table.columns()) {
       if (!column.enumTypeName().isEmpty()) {
-        startMessage('Y', NO_LSN).writeInt(column.typeOid());
+        startMessage('Y', NO_LSN);
+        buffer.writeInt(column.typeOid());
         writeString(table.schemaName());
         writeString(column.enumTypeName());
         endMessage();
       }
     }
-    startMessage('R', NO_LSN).writeInt((int) table.oid());
+    startMessage('R', NO_LSN);
+    buffer.writeInt((int) table.oid());
     writeString(table.schemaName());
     writeString(table.name());
-    buffer.writeByte(table.identity().getCode()).writeShort(table.columns().size());
+    buffer.writeByte(table.identity().getCode());
+    buffer.writeShort(table.columns().size());
     for (PublishedTable.Column column : table.columns()) {
-      buffer.writeBoolean(column.isKey());
+      buffer.writeByte(column.isKey() ? 1 : 0);
       writeString(column.name());
-      buffer.writeInt(column.typeOid()).writeInt(column.typeModifier().orElse(TypeModifiers.NONE));
+      buffer.writeInt(column.typeOid());
+      buffer.writeInt(column.typeModifier().orElse(TypeModifiers.NONE));
     }
     endMessage();
   }
@@ -110,7 +115,8 @@ final class PgOutputWriter {
     @Nullable Object[] newRow = change.newRow();
     char code =
         change.operation() == Publication.Operation.INSERT ? 'I' : newRow == null ? 'D' : 'U';
-    startMessage(code, lsn).writeInt((int) table.oid());
+    startMessage(code, lsn);
+    buffer.writeInt((int) table.oid());
     if (oldRow != null) {
       writeRow(
           table.identity() == TableReplication.Identity.FULL ? 'O' : 'K', table, types, oldRow);
@@ -122,13 +128,16 @@ final class PgOutputWriter {
   }
 
   void writeTruncate(Collection<Long> tableOids, int options, long lsn) {
-    startMessage('T', lsn).writeInt(tableOids.size()).writeByte(options);
+    startMessage('T', lsn);
+    buffer.writeInt(tableOids.size());
+    buffer.writeByte(options);
     tableOids.forEach(oid -> buffer.writeInt(oid.intValue()));
     endMessage();
   }
 
   private void writeRow(char code, PublishedTable table, SqlType[] types, @Nullable Object[] row) {
-    buffer.writeByte(code).writeShort(row.length);
+    buffer.writeByte(code);
+    buffer.writeShort(row.length);
     for (int i = 0; i < row.length; i++) {
       Object value = row[i];
       if (value == null) {
@@ -141,32 +150,40 @@ final class PgOutputWriter {
           isBinaryValue
               ? BinaryFormat.encode(types[i], value)
               : types[i].formatText(value, style).getBytes(StandardCharsets.UTF_8);
-      buffer.writeByte(isBinaryValue ? 'b' : 't').writeInt(bytes.length).writeBytes(bytes);
+      buffer.writeByte(isBinaryValue ? 'b' : 't');
+      buffer.writeInt(bytes.length);
+      buffer.writeRaw(bytes, 0, bytes.length);
     }
   }
 
   private void writeString(String text) {
-    buffer.writeCharSequence(text, StandardCharsets.UTF_8);
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    buffer.writeRaw(bytes, 0, bytes.length);
     buffer.writeByte(0);
   }
 
   /**
    * Starts {@code XLogData}. A subscriber confirms its second LSN, so that is not the log's end.
    */
-  private ByteBuf startMessage(char code, long lsn) {
+  private void startMessage(char code, long lsn) {
     startCopyData('w');
-    return buffer.writeLong(lsn).writeLong(lsn).writeLong(sendTimestamp).writeByte(code);
+    buffer.writeLong(lsn);
+    buffer.writeLong(lsn);
+    buffer.writeLong(sendTimestamp);
+    buffer.writeByte(code);
   }
 
   private void startCopyData(char code) {
-    messageStart = buffer.writerIndex();
+    messageStart = buffer.getSizeBytes();
     if (messageStart == 0) {
       sendTimestamp = DateTimes.fromInstant(Instant.now());
     }
-    buffer.writeByte('d').writeInt(0).writeByte(code);
+    buffer.writeByte('d');
+    buffer.writeInt(0);
+    buffer.writeByte(code);
   }
 
   private void endMessage() {
-    buffer.setInt(messageStart + 1, buffer.writerIndex() - messageStart - 1);
+    buffer.overwriteInt(messageStart + 1, buffer.getSizeBytes() - messageStart - 1);
   }
 }
