@@ -25,5 +25,8 @@ also report a violation thousands of lines late. I had expected the checks to be
 
 ## What remains
 
+512 MiB on six shared cores, alternating, as wall seconds / the node's processor seconds: release 0.3.1 took 17.5 / 57 and 22.1 / 60, this build 11.8 / 36 and 23.6 / 41, and PostgreSQL 15
+8.3 and 9.5 s. The load takes a third less CPU, and still **misses** PostgreSQL's time.
+
 The profile is flat: parsing 7%, the write set 4%, garbage collection 9 to 13%, the sequencer and the commit's encoding 13%, apply and flush 16 to 18%, compilation 7 to 10%.
 A large gain needs a load that writes sorted files once, and does not pass each row through the log.
