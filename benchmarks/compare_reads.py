@@ -10,6 +10,7 @@ import os
 import re
 import subprocess
 import tempfile
+import time
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -19,6 +20,8 @@ from local_cluster import BASE_PORT, start_local_cluster
 DIRECTORY = Path(__file__).parent
 POSTGRES_PORT = BASE_PORT + 199
 CLIENT_COUNT = 96
+# A backend's CPU time counts once the postmaster has waited for it.
+BACKEND_EXIT_SECONDS = 0.5
 STALE_OPTIONS = " options=-cturnstile.max_staleness=500ms"
 
 
@@ -99,6 +102,7 @@ def main():
                 for name, (connection_strings, process_ids) in targets.items():
                     start_cpu_seconds = read_cpu_seconds(process_ids)
                     read_count, rate = run_pgbench(connection_strings, script, arguments.seconds)
+                    time.sleep(BACKEND_EXIT_SECONDS)
                     cpu_micros = (read_cpu_seconds(process_ids) - start_cpu_seconds) * 1e6 / read_count
                     results_by_name[name].append(f"{rate:.0f}/s {cpu_micros:.0f} us")
             for name, results in results_by_name.items():

@@ -35,7 +35,7 @@ So none of the changes since the release explains a rise by itself.
 | Change | Without | With | Verdict |
 |---|---|---|---|
 | The origins' sockets, TLS and decoding on a thread of their own: the sequencer's thread | 22.7, 25.0, 30.1 | 20.4, 17.7, 18.4 | **Kept from eight processors on.** The new thread takes 12 to 14 us, so the total rises by about 6 us |
-| The origin arms its send timer after a busy call, so that the next commit wakes no thread: `peer-commit` | 39.5, 44.1, 37.9 | 39.0, 36.7, 33.7 | Removed: about 1% of the sale. It is the commit "Arm the origin's send timer after a busy call" |
+| The origin arms its send timer after a busy call, so that the next commit wakes no thread: `peer-commit` | 39.5, 44.1, 37.9 | 39.0, 36.7, 33.7 | Removed: about 1% of the sale. It is commit `2d7e8fcb` |
 | Early replies: both peer threads, one pair | 136 | 173 | Unchanged. The median commit fell from 7.1 to 6.2 ms |
 | A batch interval of 125 us for each busy origin instead of 50: all four threads, one pair | 248 | 172 | Not adopted, see below |
 

@@ -33,4 +33,16 @@ saturated cores, open loop, both builds side by side, process CPU time without t
 | Seat map, 2,000 a second | 389, 366, 376 | 351, 331, 335 |
 | Point read, 3,000 a second | 195, 207, 193 | 183, 195, 179 |
 
-Pages now expire only while the cache is nearly full.
+Pages now expire only while the cache is nearly full. `benchmarks/compare_reads.py --nodes 1`, with a temporary switch in the running node: 2 million rows, TLS, 96 closed-loop pgbench clients,
+three cores for the servers and three for pgbench, partly shared with other work. Three alternating windows of 3 s, in 1,000 strict reads a second, with the node's CPU time in us.
+pgbench does not check the answers.
+
+| | Without pages | With pages | PostgreSQL 15 |
+|---|---|---|---|
+| Seat map | 4.1 (392), 6.2 (239), 9.4 (202) | 12.4 (147), 10.9 (139), 12.6 (135) | 11.6, 10.4, 13.4 |
+| Point read | 53.4 (56), 58.2 (52), 51.5 (49) | 54.8 (55), 49.1 (50), 55.4 (52) | 33.1, 35.9, 40.4 |
+
+Seat maps take a third less CPU time than in the best window without pages; the first two of those were probably still compiling. They reach PostgreSQL's rate on one node, where a read index needs no
+network. Three nodes, PostgreSQL 18, and reads beside the sale were not measured. With all 200,000 rows of a smaller table in pages, storage is 10% of a seat map's thread, and encoding the rows 14%.
+
+**Point reads gained nothing here**, and 6% in the first comparison. They are spread over 62,500 groups, which do not all fit in the cache's 64 MiB; I did not measure the hit ratio.
