@@ -61,6 +61,22 @@ One node pinned to two cores, TLS, 64 writers in a closed loop, alternating with
 **`interactive` lost there.** Its peer threads took 20% more for a transaction, presumably for smaller batches. No setting helped: switched every 2 s under one load, delays of 0.2 to 4 ms, no runners beyond the processors, and no prediction
 all gave 1,170 to 1,280 txn/s, against 1,380 with the defaults.
 
+Reads of one node and of PostgreSQL 18.6 on the same six shared cores, with TLS and 64 prepared pgbench clients, in three alternating, unchecked runs of 3 s. One node needs no round trip for a read index, so strict reads of a cluster cost more.
+
+| 1,000 reads/s; us of the server's CPU | PostgreSQL | Strict | Bounded-stale |
+|---|---|---|---|
+| Point read | 33, 58, 64; 94, 60, 55 | 75, 84, 103; 44, 36, 30 | 108, 96, 110; 30, 34, 30 |
+| Seat map | 22, 35, 22; 165, 125, 177 | 40, 59, 9; 97, 63, 178 | 45, 64, 18; 88, 64, 128 |
+
+| One node with `--memory 6GiB`, TLS, `purchase.sql`, single runs | txn/s | p99, ms |
+|---|---|---|
+| 64 connections at 3,300 txn/s, before and after | 3,300 | 18, 18 |
+| 10,000 connections at 3,300 txn/s, with 172 threads in the process | 3,300 | 45 |
+| 64 writers in a closed loop, in two series | 33,500 and 11,300; 6,000 | 5 and 22; 40 |
+| 1,950 writers, in the same series | 23,100; 10,300 | 2,440; 860 |
+
+The 10,000 had a heap histogram taken during their run, and shared the cores with pgbench. The p99 of the 1,950 is unexplained. With the sale's own generator, which has a thread for each connection, 10,000 passed the check at a p99 of 586 ms, against 29 ms for 64.
+
 ## What remains
 
 The profile of a warm point read is flat apart from the store and the kernel:

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,16 @@ final class ReportedOutcomeTest extends ServerTestBase {
       client.query("DROP INDEX IF EXISTS by_total");
       remainingCommitCount.set(unusedCount);
     }
+  }
+
+  /** pgjdbc sends BEGIN as a simple query and the next statement at once, and reports any error. */
+  @Test
+  void writeBehindABeginDoesNotAutocommitWhenTheNodeResumesServing() throws IOException {
+    replica.notServingReason = Optional.of("repairing");
+    client.query("BEGIN");
+    replica.notServingReason = Optional.empty();
+    client.addStatement(INCREMENT).sync();
+    assertThat(connect().query("SELECT total FROM items")).contains("D:10 ");
   }
 
   private void cancelClientStatement() {
