@@ -7,6 +7,18 @@ A joiner took 6 to 11 CPU seconds for each GB, where a relay on plain TCP takes 
 
 The figures below are from a machine with a load average of 50 to 170 on 32 cores, unless they are simulated. So they are CPU times from alternating runs, and are higher than on an idle machine.
 
+## Result
+
+`benchmarks/copy_rate.sh` with three joiners, TLS and no start-up cache. All four nodes shared eight busy cores, and the versions ran one after the other. CPU seconds of one joiner:
+
+| | 0.24 GB | 2.44 GB | For each further GB, by the medians | GB/s at 2.44 GB |
+|---|---|---|---|---|
+| 0.3.1 | 8.1, 8.4, 10.3 | 18.4, 18.8, 20.3 | 4.8 | 0.20, 0.26, 0.29 |
+| `a1d96a1e` | 14.1, 14.8, 15.7 | 17.5, 19.8, 24.0 | 2.3 | 0.25, 0.33, 0.45 |
+
+The spread is too large to establish the target of 2.5. The newer build also has other compiler options, and a higher fixed cost, probably its warm-up, which can hide some cost of the copy.
+Twice the rate, 80% at 30 ms over real TCP, and 300 MB/s on separate machines are not shown.
+
 ## Blocking threads
 
 A file connection does its preamble and mutual TLS on Netty like any other, so admission, certificate reloads and error messages exist once. It then leaves its event loop, and a thread at each end uses the socket and the TLS engine directly.
@@ -22,9 +34,9 @@ The receiver decrypts into the aligned buffer from which the chunk is written. T
 | Blocking, plain | 1.15, 1.24, 1.27 | 0.81, 0.84, 0.85 |
 | Blocking, plain, `sendfile` | 0.94, 1.07, 1.22 | 0.63, 0.76, 0.76 |
 
-The transport's methods are now 1.3% of the code that the optimizing compiler emits in a joiner. Of the threads' time with TLS, the kernel has 57%, BoringSSL's ciphers 17%, its three copies 17% and Java 6%.
+The transport's own methods were 1.3% of the code that the optimizing compiler emitted in a joiner of `7929bf11`. Of the threads' time with TLS, the kernel has 57%, BoringSSL's ciphers 17%, its three copies 17% and Java 6%.
 
-- **`sendfile`** (`SENDFILE_COMMIT`) saves 0.09 s/GB, only for cached chunks and only without TLS. That is under 1% of a joiner's CPU in the benchmark on one machine. Removed.
+- **`sendfile`** (`d74e5bd3`) saves 0.09 s/GB, only for cached chunks and only without TLS. That is under 1% of a joiner's CPU in the benchmark on one machine. Removed.
 - **Calling BoringSSL without Netty's engine** (`7929bf11`) was my first design, and the TLS row above has it. Against the engine it took 1.90, 2.14 and 2.31 s/GB instead of 2.18, 2.21 and 2.27 in the first round,
   and 1.52, 1.59 and 1.68 instead of 1.46, 1.58 and 1.83 in the third. That does not pay for an internal API. Removed.
 - **Decrypting into a small buffer first.** I blamed cache misses in the chunk's buffer for the time in BoringSSL's `memcpy`. That time stayed, and the extra copy cost 5%.
@@ -50,7 +62,7 @@ before each write, which it now makes up. Neither was timed alone in a join.
 
 ## Windows
 
-What limited three joiners was the fixed wait of 40 ms after a short grant, in which a fast link could carry 80 chunks. The wait is now the time of twelve chunks, at most 40 ms. The window is 96 chunks, or twelve round trips
+In the simulator, three joiners were limited by the fixed wait of 40 ms after a short grant, in which a fast link could carry 80 chunks. The wait is now the time of twelve chunks, at most 40 ms. The window is 96 chunks, or twelve round trips
 at the measured rate if that is more, within the memory for buffers. It covers the claim's round trip too. A link opens a connection for each chunk in a round trip, up to 32, because Linux lets one send only 4 MiB in that time.
 
 `CopyRoundTripTest` simulates links of 3,000 chunks a second. Chunks a second after the first fifth of the copy:
