@@ -37,14 +37,14 @@ So none of the changes since the release explains a rise by itself.
 | The origins' sockets, TLS and decoding on a thread of their own: the sequencer's thread | 22.7, 25.0, 30.1 | 20.4, 17.7, 18.4 | **Kept from eight processors on.** The new thread takes 12 to 14 us, so the total rises by about 6 us |
 | The origin arms its send timer after a busy call, so that the next commit wakes no thread: `peer-commit` | 39.5, 44.1, 37.9 | 39.0, 36.7, 33.7 | Removed: about 1% of the sale. It is commit `2d7e8fcb` |
 | Early replies: both peer threads, one pair | 136 | 173 | Unchanged. The median commit fell from 7.1 to 6.2 ms |
-| A batch interval of 125 us for each busy origin instead of 50: all four threads, one pair | 248 | 172 | Not adopted, see below |
+| A batch interval of 125 us for each busy origin instead of 50: all four threads, three pairs | 248, 153, 177 | 172, 148, 150 | Not adopted, see below |
 
 The first two rows are the same three alternating pairs, and concern different threads. The sequencer's thread falls by 27%, which would make 11.2 us about 8.2; that is a projection.
 The followers' acknowledgments to origins got a traffic class of their own, so that they still leave from the thread that produces them.
 
 ## What is left
 
-- **The batch interval is the lever on one machine.** Its floor of 50 us for each busy origin is below the 170 us that a batch costs that origin, so batches can take over three cores at any cluster size. In the one pair that was not starved,
-  125 us saved 30% of these threads, and the median commit rose from 5.3 to 8.5 ms. Two starved pairs showed no difference. That trade-off needs the real sale on an idle machine. On the reference network the commit latency sets the interval instead.
+- **The batch interval is the lever on one machine.** Its floor of 50 us for each busy origin is below the 170 us that a batch costs that origin, so batches can take over three cores at any cluster size. With 125 us
+  these threads took 30%, 3% and 15% less, and the median commit went from 5.3 to 8.5 ms, from 7.0 to 6.4, and from 5.7 to 4.6. Two further, starved pairs showed no gain. Few closed-loop clients would lose, so this needs the real sale on an idle machine. On the reference network the commit latency sets the interval instead.
 - Starved nodes on loopback switch early replies on, for 80% of the commits, because the rule cannot tell a wait for a processor from distance.
 - Each reply makes its origin send a call to replace the held one, so calls cannot be rarer than batches, whatever the call interval.
