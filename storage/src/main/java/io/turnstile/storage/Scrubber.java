@@ -33,6 +33,8 @@ final class Scrubber {
   /** Each step lists a part of the shards, because a large node has 65,000 files. */
   private static final int STEP_COUNT_PER_ROUND = 4;
 
+  private static final int MIN_SHARD_COUNT_PER_STEP = 4;
+
   private static final long MIN_SCRUB_BYTES_PER_STEP = 2 << 20;
   private static final Duration REPORT_INTERVAL = Duration.ofMinutes(1);
   private static final Duration SAVE_INTERVAL = Duration.ofMinutes(1);
@@ -73,7 +75,11 @@ final class Scrubber {
     hasSkippedNewFile = false;
     newCreditBytes = Math.min(newCreditBytes, 0) + newRateFactor * NEW_BYTES_PER_STEP;
     scrubCreditBytes = Math.min(scrubCreditBytes, 0) + (isSource ? 0 : scrubBytes);
-    for (int i = Math.ceilDiv(shards.size(), STEP_COUNT_PER_ROUND); i > 0; i--) {
+    int shardCount =
+        Math.max(
+            Math.min(shards.size(), MIN_SHARD_COUNT_PER_STEP),
+            Math.ceilDiv(shards.size(), STEP_COUNT_PER_ROUND));
+    for (int i = 0; i < shardCount; i++) {
       nextShardIndex = (nextShardIndex + 1) % shards.size();
       Shard shard = shards.get(nextShardIndex);
       try {
