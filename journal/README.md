@@ -504,6 +504,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Repeated loads kept a commit with slow reads from ending](bug-loads-starve-slow-commit.md)
 - [A load on a slow disk never ended, and kept its table lock](bug-heartbeats-starve-slow-load.md)
 - [A checkpoint lacked the last writes](bug-atomic-flush-returns-early.md)
+- [The scrub restarted the repair that a failed read had begun](bug-scrub-restarts-repair.md)
 - [Purged voters copied their shards forever beside a restarted leader](bug-successor-ahead-of-leader.md)
 - [Two development builds in one cluster lost a write](bug-mixed-builds-lose-write.md)
 - [The floor of `SerializabilityTest` failed after a change to staging](serializability-test-floor.md)

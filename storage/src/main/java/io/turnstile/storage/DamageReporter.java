@@ -58,12 +58,10 @@ final class DamageReporter {
 
   void reportReadDamage(Shard shard, ShardException failure) {
     int shardIndex = shard.getIndex();
-    long nowNanos = clock.getMonotonicNanos();
-    Long previousNanos = readDamageNanosByShard.get(shardIndex);
-    if (previousNanos != null && nowNanos - previousNanos < READ_DAMAGE_REPORT_INTERVAL.toNanos()) {
+    if (hasRecentReadDamage(shardIndex)) {
       return;
     }
-    readDamageNanosByShard.put(shardIndex, nowNanos);
+    readDamageNanosByShard.put(shardIndex, clock.getMonotonicNanos());
     String reason = String.valueOf(failure.getMessage());
     // The repair's operations follow this one, so they do not reuse the file.
     var _ =
@@ -74,9 +72,26 @@ final class DamageReporter {
     Objects.requireNonNull(owner).onReadFailure(shardIndex, reason);
   }
 
+  /**
+   * A failed read makes the scrub check its file at once, and a second report would restart the
+   * repair that the read has begun. The scrub repeats a report that is omitted here.
+   */
   void reportScrubFailure(int shardIndex, String reason) {
-    recordDamage(shardIndex, reason);
-    damageListeners.forEach(listener -> listener.onScrubFailure(shardIndex, reason));
+    operations
+        .getEventLoop()
+        .execute(
+            () -> {
+              if (!hasRecentReadDamage(shardIndex)) {
+                damageListeners.forEach(listener -> listener.onScrubFailure(shardIndex, reason));
+              }
+              recordDamage(shardIndex, reason);
+            });
+  }
+
+  private boolean hasRecentReadDamage(int shardIndex) {
+    Long reportNanos = readDamageNanosByShard.get(shardIndex);
+    return reportNanos != null
+        && clock.getMonotonicNanos() - reportNanos < READ_DAMAGE_REPORT_INTERVAL.toNanos();
   }
 
   void reportDamage(int shardIndex, String reason) {

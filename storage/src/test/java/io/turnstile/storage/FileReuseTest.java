@@ -281,6 +281,20 @@ final class FileReuseTest {
   }
 
   @Test
+  void scrubDoesNotRepeatTheReportOfAFailedRead() throws IOException {
+    flipBitSilently(findLargestTables(getShardDirectory()).getFirst());
+    Map<Integer, String> scrubReasons = new ConcurrentHashMap<>();
+    joiner.store.addDamageListener(scrubReasons::put);
+    assertThatThrownBy(() -> joiner.checkContents(history)).isInstanceOf(ShardException.class);
+    waitUntil(() -> joiner.lostShards.containsKey(0));
+
+    getResult(joiner.store.setServing(true));
+
+    waitUntil(() -> joiner.store.getDamageCount() >= 2);
+    assertThat(scrubReasons).isEmpty();
+  }
+
+  @Test
   void scrubReadsOnlyNewFilesWhileACheckpointExists() throws IOException {
     Path table = findLargestTables(getShardDirectory()).getFirst();
     Store.Checkpoint checkpoint = joiner.createCheckpoint(1, history.getEndCursor().position());

@@ -1,0 +1,8 @@
+# The scrub restarted the repair that a failed read had begun
+
+**Symptom.** `DamagedFilesTest` counted two copies for one damaged block.
+
+**Cause.** A failed read reports the damage and marks its file as suspected. The scrub reads suspected files first, and runs until the repair has withdrawn the node from service. In those 300 ms it reported the same file, which restarted the copy.
+The race was old. It showed once the scrub visited each shard of a small node every second.
+
+**Fix.** For five seconds after a read's report, the scrub's report of that shard is only logged. The scrub repeats it a minute later if the shard is still there.
