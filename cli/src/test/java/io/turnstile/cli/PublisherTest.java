@@ -407,6 +407,25 @@ final class PublisherTest {
     assertThat(startFeed(0, 0).readChanges()).containsExactly("I t {id=3}");
   }
 
+  /** Together, the slots' copies of the row would exceed the node's heap. */
+  @Test
+  void manySlotsDeliverTheLargestRow() throws Exception {
+    execute("CREATE TABLE u (a bytea, b text, c int); CREATE PUBLICATION p FOR TABLE u");
+    List<FeedClient> feeds = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      createSlot("s" + i);
+      feeds.add(connectFeed(1));
+      feeds.getLast().startStream("s" + i, "p", 0);
+    }
+    execute("INSERT INTO u VALUES (repeat('x', 14000000)::bytea, repeat('é', 9000), 1)");
+    String expected = "I u {a=\\x" + "78".repeat(14_000_000) + ", b=" + "é".repeat(9000) + ", c=1}";
+    List<Future<Boolean>> results = new ArrayList<>();
+    for (FeedClient feed : feeds) {
+      results.add(Tasks.start("consumer", () -> feed.readChanges().equals(List.of(expected))));
+    }
+    assertThat(results).allMatch(Tasks::getResult);
+  }
+
   @Test
   void replicationNeedsItsOwnRole() throws Exception {
     SecretsDirectory secrets = clients.getCluster().getSecrets().orElseThrow();

@@ -58,6 +58,7 @@ public final class Node {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final int FEED_HEAP_DIVISOR = 16;
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
 
   private final NodeConfiguration configuration;
@@ -111,7 +112,8 @@ public final class Node {
                 core.getMembershipView(),
                 core.getSequencerClient(),
                 core.getOrigin(),
-                () -> core.getLifecycle().getStatus().nodeId()));
+                () -> core.getLifecycle().getStatus().nodeId()),
+            Runtime.getRuntime().maxMemory() / FEED_HEAP_DIVISOR);
     removalGuard =
         new RemovalGuard(
             environment,

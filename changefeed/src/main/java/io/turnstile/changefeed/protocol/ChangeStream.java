@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code START_REPLICATION}. It reads the log no faster than the consumer reads the socket, so
- * a stalled consumer holds only this thread and one buffer. Confined to the connection's thread.
+ * a stalled consumer holds only this thread and the batch that it is in. Confined to the
+ * connection's thread.
  */
 final class ChangeStream implements ChangeListener {
   /** Leaves the decoder when the consumer ends the stream, which it can do inside a transaction. */

@@ -14,7 +14,10 @@ import io.turnstile.sql.type.TypeModifiers;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * Encodes the messages of {@code pgoutput} and keepalives, as {@code CopyData}. Not thread-safe.
  */
 final class PgOutputWriter {
+  /** A value that belongs at {@code offset} of the buffer, and is sent without a whole copy. */
+  private record LargeValue(int offset, byte[] bytes, boolean isHex) {}
+
+  private static final int MIN_LARGE_VALUE_BYTES = 8 << 10;
+  private static final int HEX_PIECE_BYTES = 32 << 10;
   private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
 
   /** As in PostgreSQL, a description has no LSN that a consumer could confirm or resume at. */
@@ -32,7 +40,13 @@ final class PgOutputWriter {
   private final boolean isBinary;
   private final OutputStyle style;
   private BinaryWriter buffer = new BinaryWriter(INITIAL_CAPACITY_BYTES);
-  private int messageStart;
+  private final List<LargeValue> largeValues = new ArrayList<>();
+
+  /** What {@link #largeValues} add to the buffer. */
+  private int largeValueBytes;
+
+  private int messageOffset;
+  private int sizeBeforeMessageBytes;
 
   /** The clock when the buffer received its first message. */
   private long sendTimestamp;
@@ -43,17 +57,39 @@ final class PgOutputWriter {
   }
 
   int getSizeBytes() {
-    return buffer.getSizeBytes();
+    return buffer.getSizeBytes() + largeValueBytes;
   }
 
   /** Passes the buffered messages, if there are any, to {@code sink}. */
   void flushTo(Consumer<ByteBuffer> sink) {
     if (getSizeBytes() > 0) {
-      sink.accept(buffer.asByteBuffer());
-      if (getSizeBytes() > INITIAL_CAPACITY_BYTES) {
+      ByteBuffer bytes = buffer.asByteBuffer();
+      int offset = 0;
+      for (LargeValue value : largeValues) {
+        sink.accept(bytes.slice(offset, value.offset - offset));
+        sendLargeValue(value, sink);
+        offset = value.offset;
+      }
+      sink.accept(bytes.position(offset));
+      largeValues.clear();
+      largeValueBytes = 0;
+      if (buffer.getSizeBytes() > INITIAL_CAPACITY_BYTES) {
         buffer = new BinaryWriter(INITIAL_CAPACITY_BYTES);
       }
       buffer.clear();
+    }
+  }
+
+  private static void sendLargeValue(LargeValue value, Consumer<ByteBuffer> sink) {
+    if (!value.isHex) {
+      sink.accept(ByteBuffer.wrap(value.bytes));
+      return;
+    }
+    for (int start = 0; start < value.bytes.length; start += HEX_PIECE_BYTES) {
+      String piece =
+          HexFormat.of()
+              .formatHex(value.bytes, start, Math.min(value.bytes.length, start + HEX_PIECE_BYTES));
+      sink.accept(ByteBuffer.wrap(piece.getBytes(StandardCharsets.US_ASCII)));
     }
   }
 
@@ -144,6 +180,14 @@ final class PgOutputWriter {
         buffer.writeByte('n');
         continue;
       }
+      if (!isBinary && value instanceof byte[] raw && raw.length >= MIN_LARGE_VALUE_BYTES) {
+        buffer.writeByte('t');
+        buffer.writeInt(2 + 2 * raw.length);
+        buffer.writeByte('\\');
+        buffer.writeByte('x');
+        addLargeValue(raw, true);
+        continue;
+      }
       // Each value states its format, and an enum is logged as text.
       boolean isBinaryValue = isBinary && table.columns().get(i).enumTypeName().isEmpty();
       byte[] bytes =
@@ -152,8 +196,17 @@ final class PgOutputWriter {
               : types[i].formatText(value, style).getBytes(StandardCharsets.UTF_8);
       buffer.writeByte(isBinaryValue ? 'b' : 't');
       buffer.writeInt(bytes.length);
-      buffer.writeRaw(bytes, 0, bytes.length);
+      if (bytes.length < MIN_LARGE_VALUE_BYTES) {
+        buffer.writeRaw(bytes, 0, bytes.length);
+      } else {
+        addLargeValue(bytes, false);
+      }
     }
+  }
+
+  private void addLargeValue(byte[] bytes, boolean isHex) {
+    largeValues.add(new LargeValue(buffer.getSizeBytes(), bytes, isHex));
+    largeValueBytes += (isHex ? 2 : 1) * bytes.length;
   }
 
   private void writeString(String text) {
@@ -174,8 +227,9 @@ final class PgOutputWriter {
   }
 
   private void startCopyData(char code) {
-    messageStart = buffer.getSizeBytes();
-    if (messageStart == 0) {
+    messageOffset = buffer.getSizeBytes();
+    sizeBeforeMessageBytes = getSizeBytes();
+    if (messageOffset == 0) {
       sendTimestamp = DateTimes.fromInstant(Instant.now());
     }
     buffer.writeByte('d');
@@ -184,6 +238,6 @@ final class PgOutputWriter {
   }
 
   private void endMessage() {
-    buffer.overwriteInt(messageStart + 1, buffer.getSizeBytes() - messageStart - 1);
+    buffer.overwriteInt(messageOffset + 1, getSizeBytes() - sizeBeforeMessageBytes - 1);
   }
 }

@@ -17,7 +17,7 @@ public interface ReplicationClient {
   /** Sends {@code CopyBothResponse}. */
   void startStream();
 
-  /** Sends complete {@code CopyData} messages, and waits while the client is not reading. */
+  /** Sends bytes of {@code CopyData} messages, and waits while the client is not reading. */
   void sendMessages(ByteBuffer messages);
 
   /**

@@ -1,6 +1,7 @@
 package io.turnstile.changefeed.protocol;
 
 import io.turnstile.changefeed.slot.ClusterSlots;
+import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.function.SystemFunctions;
@@ -30,6 +31,18 @@ public final class ReplicationSession {
   /** No slot continues across a forced recovery, so one timeline suffices. */
   private static final long TIMELINE = 1;
 
+  /**
+   * A slot reserves its own memory, and the connection's account would last as long as the stream.
+   */
+  private static final LargeAllocations.Account NO_ACCOUNT =
+      new LargeAllocations.Account() {
+        @Override
+        public void reserveAtLeast(long sizeBytes) {}
+
+        @Override
+        public void release() {}
+      };
+
   private final ClusterSlots slots;
   private final Session session;
   private final ReplicationClient client;
@@ -55,7 +68,8 @@ public final class ReplicationSession {
       }
       case ReplicationCommand.StartReplication start -> {
         slots.requirePublications(start.publicationNames(), context);
-        new ChangeStream(start, client, context).streamUntilDone(slots);
+        LargeAllocations.runWithAccount(
+            NO_ACCOUNT, () -> new ChangeStream(start, client, context).streamUntilDone(slots));
         client.endStream();
         // PostgreSQL sends both, and its subscriber expects both.
         client.sendCommandComplete("COPY 0");

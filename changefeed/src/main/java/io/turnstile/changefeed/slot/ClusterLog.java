@@ -13,20 +13,52 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the committed log for one slot: from this node, or from a peer where this node has joined
- * later, has purged or has damage. Not thread-safe.
+ * later, has purged or has damage. It reserves the memory for decoding what it returns. Not
+ * thread-safe.
  */
 final class ClusterLog {
+  /** What the slots of a node share. */
+  record Limits(DecodingMemory memory, Semaphore uncachedReads) {
+    /**
+     * A batch's size is unknown before its read, so only two reads at once precede their
+     * reservation.
+     */
+    Limits(long memoryBytes) {
+      this(new DecodingMemory(memoryBytes), new Semaphore(2));
+    }
+  }
+
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** The records, a row's values, and the text of those. */
+  private static final long HEAP_BYTES_PER_RECORD_BYTE = 4;
 
   private final FeedContext node;
   private final String slotName;
   private final ExecutionContext context;
+  private final Semaphore uncachedReads;
+  private final DecodingMemory.Account memory;
   private int lastSourceNodeId;
 
-  ClusterLog(FeedContext node, String slotName, ExecutionContext context) {
+  /** The reservation for the result of {@link #readBatches}. */
+  private long batchBytes;
+
+  /** See {@link DecodingMemory#createAccount} for {@code onContention}. */
+  ClusterLog(
+      FeedContext node,
+      Limits limits,
+      String slotName,
+      ExecutionContext context,
+      Runnable onContention) {
+    uncachedReads = limits.uncachedReads;
+    memory = limits.memory.createAccount(onContention);
     this.node = node;
     this.slotName = slotName;
     this.context = context;
@@ -34,20 +66,93 @@ final class ClusterLog {
 
   /** Returns no batch only if this node has none after {@code cursor} yet. */
   List<Batch> readBatches(Cursor cursor, int maxBytes) {
+    releaseMemory();
+    List<Batch> batches = readAndReserve(cursor, maxBytes, true);
+    batchBytes = estimateHeapBytes(batches);
+    return batches;
+  }
+
+  /**
+   * Reads a batch that {@link #readBatches} has returned before, while its last result is in use.
+   */
+  Batch readBatchAgain(Cursor cursor) {
+    return readAndReserve(cursor, 1, false).getFirst();
+  }
+
+  /** Declares that no returned batch is in use. */
+  void releaseMemory() {
+    batchBytes = 0;
+    var _ = memory.tryResize(0);
+  }
+
+  private List<Batch> readAndReserve(Cursor cursor, int maxBytes, boolean canBeEmpty) {
+    long startNanos = node.getNowNanos();
+    while (true) {
+      Attempt attempt = tryRead(cursor, maxBytes, canBeEmpty);
+      if (attempt.batches != null) {
+        return attempt.batches;
+      }
+      waitForMemory(attempt.sizeBytes, startNanos);
+    }
+  }
+
+  /** {@code batches} is null if their {@code sizeBytes} were not available. */
+  private record Attempt(@Nullable List<Batch> batches, long sizeBytes) {}
+
+  private Attempt tryRead(Cursor cursor, int maxBytes, boolean canBeEmpty) {
+    if (node.changeLog().readCached(cursor, maxBytes).orElse(null)
+            instanceof ChangeLog.ReadResult.Batches(List<Batch> cached)
+        && (canBeEmpty || !cached.isEmpty())) {
+      return tryReserve(cached);
+    }
+    while (!uncachedReads.tryAcquire()) {
+      Waits.sleep(Duration.ofMillis(1), context);
+    }
+    try {
+      return tryReserve(readFromAnyNode(cursor, maxBytes, canBeEmpty));
+    } finally {
+      uncachedReads.release();
+    }
+  }
+
+  private Attempt tryReserve(List<Batch> batches) {
+    long sizeBytes = batchBytes + estimateHeapBytes(batches);
+    return new Attempt(memory.tryResize(sizeBytes) ? batches : null, sizeBytes);
+  }
+
+  private void waitForMemory(long sizeBytes, long startNanos) {
+    while (!memory.tryResize(sizeBytes)) {
+      if (node.getNowNanos() - startNanos > MEMORY_TIMEOUT.toNanos()) {
+        throw new SqlException(
+                SqlState.OUT_OF_MEMORY,
+                "replication slot \"%s\" needs sizeBytes=%d, which the consumers of other slots hold"
+                    .formatted(slotName, sizeBytes))
+            .withHint("Connect again, or to another node.");
+      }
+      Waits.sleep(POLL_INTERVAL, context);
+    }
+  }
+
+  private static long estimateHeapBytes(List<Batch> batches) {
+    long encodedBytes = 0;
+    long maxRecordBytes = 0;
+    for (Batch batch : batches) {
+      encodedBytes += batch.getBytes().length;
+      maxRecordBytes = Math.max(maxRecordBytes, batch.getUncompressedBytes());
+    }
+    return encodedBytes + HEAP_BYTES_PER_RECORD_BYTE * maxRecordBytes;
+  }
+
+  private List<Batch> readFromAnyNode(Cursor cursor, int maxBytes, boolean canBeEmpty) {
     return switch (node.changeLog().read(cursor, maxBytes)) {
-      case ChangeLog.ReadResult.Batches(List<Batch> batches) -> batches;
+      case ChangeLog.ReadResult.Batches(List<Batch> batches) ->
+          canBeEmpty || !batches.isEmpty() ? batches : readFromPeers(cursor, maxBytes, false);
       case ChangeLog.ReadResult.Purged _ -> readFromPeers(cursor, maxBytes, true);
       case ChangeLog.ReadResult.Damaged _ -> readFromPeers(cursor, maxBytes, false);
       case ChangeLog.ReadResult.Diverged _ ->
           throw FeedSlots.createLostError(
               slotName, "this node's log has another history at position=" + cursor.position());
     };
-  }
-
-  /** Reads a batch that {@link #readBatches} has returned before. */
-  Batch readBatchAgain(Cursor cursor) {
-    List<Batch> batches = readBatches(cursor, 1);
-    return (batches.isEmpty() ? readFromPeers(cursor, 1, false) : batches).getFirst();
   }
 
   private List<Batch> readFromPeers(Cursor cursor, int maxBytes, boolean isPurgedHere) {

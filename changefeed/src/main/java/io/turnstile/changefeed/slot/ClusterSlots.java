@@ -63,9 +63,12 @@ public final class ClusterSlots implements ReplicationSlots {
   private final FeedContext node;
   private final SlotSnapshots snapshots;
   private final SlotMonitor monitor;
+  private final ClusterLog.Limits limits;
   private final Map<UUID, SlotReader> readersByEpoch = new ConcurrentHashMap<>();
 
-  public ClusterSlots(FeedContext node) {
+  /** Slots decode within {@code memoryBytes}, and one at a time beyond. */
+  public ClusterSlots(FeedContext node, long memoryBytes) {
+    limits = new ClusterLog.Limits(memoryBytes);
     this.node = node;
     snapshots = new SlotSnapshots(node);
     monitor = new SlotMonitor(node);
@@ -274,7 +277,7 @@ public final class ClusterSlots implements ReplicationSlots {
       RetentionSlot owned = previous.withOwnerEpoch(epoch);
       // Other nodes find the reader as soon as the slot has its epoch.
       var reader =
-          new SlotReader(node, owned, request, context, () -> readersByEpoch.remove(epoch));
+          new SlotReader(node, limits, owned, request, context, () -> readersByEpoch.remove(epoch));
       readersByEpoch.put(epoch, reader);
       boolean isOwner = false;
       try {

@@ -77,6 +77,7 @@ public final class SlotReader implements AutoCloseable {
   /** {@code slot} has this reader's epoch. */
   SlotReader(
       FeedContext node,
+      ClusterLog.Limits limits,
       RetentionSlot slot,
       Request request,
       ExecutionContext context,
@@ -92,7 +93,7 @@ public final class SlotReader implements AutoCloseable {
             slot.cursor().hash().orElseThrow());
     flushedPosition = slot.confirmedPosition().value();
     sentPosition = Math.max(flushedPosition, request.startPosition);
-    log = new ClusterLog(node, request.slotName, context);
+    log = new ClusterLog(node, limits, request.slotName, context, this::disconnectIfSilent);
     restartPoints = new RestartPoints(cursor);
     decoder = new ChangeDecoder(log::readBatchAgain, request.listener, sentPosition);
     identity =
@@ -216,8 +217,13 @@ public final class SlotReader implements AutoCloseable {
 
   /** Ends a connection that has lost the slot while it is blocked in a write. Thread-safe. */
   void disconnectIfReplaced(Membership view) {
-    if (isConsumerSilent()
-        && view.slots().stream().noneMatch(other -> other.ownerEpoch().equals(slot.ownerEpoch()))) {
+    if (view.slots().stream().noneMatch(other -> other.ownerEpoch().equals(slot.ownerEpoch()))) {
+      disconnectIfSilent();
+    }
+  }
+
+  private void disconnectIfSilent() {
+    if (isConsumerSilent()) {
       disconnect.run();
     }
   }
@@ -229,6 +235,7 @@ public final class SlotReader implements AutoCloseable {
   /** Tries to commit the confirmed position, so that the next owner repeats nothing before it. */
   @Override
   public void close() {
+    log.releaseMemory();
     logListener.cancel();
     confirmation.cancel(false);
     try {
