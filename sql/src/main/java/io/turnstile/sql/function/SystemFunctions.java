@@ -19,11 +19,8 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -36,14 +33,6 @@ public final class SystemFunctions {
   public static final String SERVER_VERSION = "15.0";
 
   public static final String DATABASE_NAME = "turnstile";
-
-  private static final int RANDOM_BUFFER_SIZE_BYTES = 4096;
-
-  /** Guarded by itself. One call of the secure generator yields 256 UUIDs. */
-  private static final ByteBuffer RANDOM_BYTES =
-      ByteBuffer.allocate(RANDOM_BUFFER_SIZE_BYTES).position(RANDOM_BUFFER_SIZE_BYTES);
-
-  private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
   private SystemFunctions() {}
 
@@ -92,7 +81,8 @@ public final class SystemFunctions {
         TIMESTAMPTZ,
         VOLATILE,
         (_, _) -> DateTimes.fromInstant(Instant.now()));
-    registry.add("gen_random_uuid", List.of(), SqlType.UUID, VOLATILE, (_, _) -> generateUuid());
+    registry.add(
+        "gen_random_uuid", List.of(), SqlType.UUID, VOLATILE, (_, _) -> RandomUuids.generateUuid());
     registry.add(
         "random", List.of(), FLOAT8, VOLATILE, (_, _) -> ThreadLocalRandom.current().nextDouble());
     for (SqlType type : List.of(INT4, INT8)) {
@@ -171,14 +161,4 @@ public final class SystemFunctions {
   }
 
   /** Returns a version 4 UUID. Applications use these as tokens, so the generator is secure. */
-  private static UUID generateUuid() {
-    synchronized (RANDOM_BYTES) {
-      if (!RANDOM_BYTES.hasRemaining()) {
-        SECURE_RANDOM.nextBytes(RANDOM_BYTES.clear().array());
-      }
-      return new UUID(
-          (RANDOM_BYTES.getLong() & ~0xF000L) | 0x4000L,
-          (RANDOM_BYTES.getLong() >>> 2) | Long.MIN_VALUE);
-    }
-  }
 }
