@@ -68,14 +68,17 @@ Reads of one node and of PostgreSQL 18.6 on the same six shared cores, with TLS 
 | Point read | 33, 58, 64; 94, 60, 55 | 75, 84, 103; 44, 36, 30 | 108, 96, 110; 30, 34, 30 |
 | Seat map | 22, 35, 22; 165, 125, 177 | 40, 59, 9; 97, 63, 178 | 45, 64, 18; 88, 64, 128 |
 
-| One node with `--memory 6GiB`, TLS, `purchase.sql`, single runs | txn/s | p99, ms |
-|---|---|---|
-| 64 connections at 3,300 txn/s, before and after | 3,300 | 18, 18 |
-| 10,000 connections at 3,300 txn/s, with 172 threads in the process | 3,300 | 45 |
-| 64 writers in a closed loop, in two series | 33,500 and 11,300; 6,000 | 5 and 22; 40 |
-| 1,950 writers, in the same series | 23,100; 10,300 | 2,440; 860 |
+| One node with `--memory 6GiB`, TLS, `purchase.sql`, single unchecked runs between two with 64 | txn/s | With 64 | p99, ms | With 64 |
+|---|---|---|---|---|
+| 10,000 connections at 3,300 txn/s, load average about 70 | 3,330 | 3,330, 3,320 | 45 | 18, 18 |
+| The same at about 35 | 3,330 | 3,330, 3,300 | 10.1 | 4.4, 3.0 |
+| 1,950 writers in a closed loop | 31,300 | 28,700, 28,700 | 1,807 | 4.7, 5.0 |
+| The same, with a UUID generator for each thread | 28,600 | 19,400, 12,700 | 118 | 8.6, 13.6 |
 
-The 10,000 had a heap histogram taken during their run, and shared the cores with pgbench. The p99 of the 1,950 is unexplained. With the sale's own generator, which has a thread for each connection, 10,000 passed the check at a p99 of 586 ms, against 29 ms for 64.
+**10,000 connections miss the goal of twice the p99 of 64**, at 2.3 to 3.4 times; pgbench shared their cores. With the sale's own generator, which has a thread for each connection, they passed the check at a p99 of 586 ms, against 29 ms.
+
+**The watchdog feeds a lock convoy.** I took the p99 of 1.8 s for an artifact of pgbench, until a thread dump showed 1,541 threads at the monitor of `gen_random_uuid`. Once its holder had been preempted, the watchdog replaced each runner that queued there.
+New runners overtook the queue, which advanced by one thread for each wake-up. The permits had bounded such a queue. The generator now has no lock, but any other contended monitor on a statement's path can behave like this.
 
 ## What remains
 
