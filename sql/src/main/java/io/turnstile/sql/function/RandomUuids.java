@@ -28,11 +28,14 @@ final class RandomUuids {
     }
   }
 
+  /** Returns a version 4 UUID. Applications use these as tokens, so the generator is secure. */
   static UUID generateUuid() {
-    RandomUuids instance = INSTANCES.get();
-    ByteBuffer bytes = instance.bytes;
+    return INSTANCES.get().takeUuid();
+  }
+
+  private UUID takeUuid() {
     if (!bytes.hasRemaining()) {
-      instance.random.nextBytes(bytes.clear().array());
+      random.nextBytes(bytes.clear().array());
     }
     return new UUID(
         (bytes.getLong() & ~0xF000L) | 0x4000L, (bytes.getLong() >>> 2) | Long.MIN_VALUE);

@@ -159,6 +159,4 @@ public final class SystemFunctions {
         ? random.nextLong()
         : random.nextLong(minimum - 1, maximum) + 1;
   }
-
-  /** Returns a version 4 UUID. Applications use these as tokens, so the generator is secure. */
 }
