@@ -1,0 +1,30 @@
+# Row changes in the log
+
+## Problem
+
+A commit had only final puts and deletes, in key order. A PostgreSQL subscriber skips an `UPDATE` of a missing row and stops at a duplicate `INSERT`, so a put maps to neither,
+and another order of the rows can violate its unique indexes. A key change looked like two rows, a rewrite like a load, and a staged row was logged twice, neither time at its commit.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where changes are | A fourth `Mutation.Kind`; a field beside the mutations | The field. A mutation would get savepoints and flow control for free, but enters the conflict window, the locks and the digest. In the write set a change has a version like a write, so every rollback and restart covers it. |
+| The new row | Refer to the mutation; repeat it | Repeat it. A row that a transaction changes twice has one mutation, and a staged one is in another record. |
+| The schema at a position | A catalog history; a description in every block | The description, 50 to 200 bytes for each table. A history needs its own retention, and a reader that has it: a joiner and `log dump` do not. With descriptions the decoder has no state but open chunks, and `ADD COLUMN` inside a transaction needs no code. An enum is logged as text, so its labels are not repeated. |
+| Where a table's publications are | A key that each writer reads; the table's entry | The entry, which writers read anyway. A transaction that overlaps `CREATE PUBLICATION` then fails the ordinary conflict check, and an unpublished table costs a null check for each row and one byte for each commit. `FOR ALL TABLES` rewrites all entries, and `CREATE TABLE` reads the publications. |
+| Large transactions | Store the changes as staged keys; spill them in each sender; read the log again | Chunks in the log, which the commit refers to. The decoder keeps one cursor for each 256 KiB, and has no spill file that a restart could repeat. |
+| When an uncommitted chunk is dead | A timeout; an abort record; a stage | A stage without entries. It already has heartbeats, takeover and a logged end, and a chunk commits only while it is open. |
+| Rewrites | A flag on each writer; on the frame | The frame of every schema change omits changes, so a new kind of backfill cannot forget it. |
+
+## Costs
+
+One `COPY` of 2 million rows of 200 random characters, on two nodes with 768 MiB on a busy machine, one run each: 26 s unpublished and 32 s published. A published staged row is in the log three times instead of twice.
+The first description took 10 bytes for each absent type modifier, which is -1 in an unsigned varint; the format test showed it.
+
+## What `log dump` still infers
+
+For a published table it takes names and counts from the decoder. An unpublished table has no row changes, so its counts still come from mutations, stages and the catalog's writes.
+A summary in every commit would make those exact too. It was not built: every commit would pay for it, and the inference has to stay for the logs of released versions.
+
+**Tests.** `RowChangeLoggingTest` (random savepoints, staging and failovers), `RowChangeFormatTest`, `LogFormatTest`, `PublisherTest`.
