@@ -31,3 +31,8 @@ A script wrote files of 4 MiB directly and synced each, beside a loop of 4 KiB a
 
 The pacer's queue length was a constant 3, because 4 had once cost a write p99 of 901 ms on a throttled disk. It is now 60 ms divided by the mean duration of a write, between 3 and 12.
 On a disk of B MiB/s that settles at the square root of 0.06 B: 4.6 at 350, and 9.5 at 1,500.
+
+## Not shown
+
+None of these three changes has been timed with twelve nodes on an idle machine, and the constants 60 ms and 12 are estimates. One pair with twenty joiners and three nodes on busy cores, before the two rules for relays, gave 41.8 s with a
+queue of 3 and 34.8 s with the new one. Half of 0.3.1's time needs about 1 GB/s from the fifth second on, beside the 140 MB/s that 32 nodes write anyway.

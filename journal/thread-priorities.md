@@ -17,3 +17,17 @@ Each kind of thread has three values, by what depends on the node (`ThreadRole`)
 - **Threads that write files stay at 8 or 12.** A much lower priority has stalled other processes' syncs ([shared-machine.md](shared-machine.md)).
 
 [join-deletions.md](join-deletions.md) had deleted a similar mechanism, because no write was refused without it. It did not compare the time to serve or the write p99.
+
+## Twenty joins
+
+One run each on an idle 32-core machine, with these priorities and [less inlining](compiler-cost.md) together; neither was timed alone. The first was its machine's first run, and all its threads cost a third more.
+
+| Build | Time to serve, capacity | Write p99 during | CPU of a joiner, a node | New replica's write p99, an old node's |
+|---|---|---|---|---|
+| `b3213cfa` (three runs) | 42.6 to 44.9 s | | 26, 49 s | |
+| With a warm-up of 1,000 rounds | 44.7, 51 s | 369 ms | 20, 24 s | 81, 45 ms |
+| Without a warm-up | 42.5, 48 s | 381 ms | 12, 17 s | 449, 70 ms |
+
+The first row was counted from `/proc`, and the others sampled by `perf`. The time did not fall, because [the disk](shared-disk.md) became the limit.
+
+On cores that other work saturates, the low priority has a price. Joiners' tails lag and change their upstream node every second or two, and the last joiner can serve 10 s after the median one.
