@@ -44,7 +44,9 @@ A node of 1 GiB has two slots. After a handoff, a slot does nothing until the ke
 | A slot for each processor | 1,960, 1,750 | 2,810, 1,870 |
 | Eight, used while the expected delay exceeds 1 ms; predicted handoffs | 2,610, 3,430 | 2,310, 2,820 |
 
-A prepared statement that has handed off twice in a row now does so before it starts, 15 times of 16. The two changes were measured only together, at a load average of 55 to 90.
+A prepared statement that has handed off twice in a row now does so before it starts, 15 times of 16. Those windows ran at a load average of 55 to 90, and **the fix has not run on a quiet machine**.
+Switched every 2 s under one load, in medians of eight windows, `shop` ran 6,090 txn/s with everything, 6,060 without the prediction, and 6,560 if only threads that return from a handoff take the extra slots.
+So the gain comes from those threads. The prediction stays for its 8% in `interactive`, below, which is within this machine's noise; starting runners beyond the processors has shown no gain yet. Both are the first candidates for removal.
 
 ## Results
 
