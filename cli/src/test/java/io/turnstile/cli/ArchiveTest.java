@@ -37,8 +37,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Follows "Undo a mistaken statement" of docs/backup.md, and then loses a majority. */
+@Execution(ExecutionMode.CONCURRENT)
 final class ArchiveTest {
   @RegisterExtension final TestCluster testCluster = new TestCluster();
 

@@ -17,9 +17,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.postgresql.PGConnection;
 
 /** Clients use all kinds of memory at once, on a node whose heap is 384 MiB. */
+@Execution(ExecutionMode.CONCURRENT)
 final class MemoryLimitTest {
   private interface Client {
     void run(Connection connection) throws Exception;
