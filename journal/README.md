@@ -562,3 +562,4 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [Volatile calls ran more or less often than in PostgreSQL](bug-volatile-call-counts.md)
 - [An aggregate called a volatile group key again](bug-volatile-group-key-in-aggregate.md)
 - [An aggregate's `ORDER BY` did not decide its query level](bug-aggregate-level-ignores-order.md)
+- [A move between families failed writes at a damaged block](bug-move-fails-writes-on-damage.md)

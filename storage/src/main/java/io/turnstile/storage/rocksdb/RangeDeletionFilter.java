@@ -58,7 +58,7 @@ final class RangeDeletionFilter implements AutoCloseable {
     boolean coversPut = !coveredKeys.isEmpty();
     coveredKeys.clear();
     return coversPut
-        || (hasStoredKey(startKey, endKey)
+        || (mayHaveStoredKey(startKey, endKey)
             && deletedRanges.add(List.of(ByteBuffer.wrap(startKey), ByteBuffer.wrap(endKey))));
   }
 
@@ -68,12 +68,17 @@ final class RangeDeletionFilter implements AutoCloseable {
     options.close();
   }
 
-  private boolean hasStoredKey(byte[] startKey, byte[] endKey) throws RocksDBException {
+  private boolean mayHaveStoredKey(byte[] startKey, byte[] endKey) throws RocksDBException {
     if (seekKey == null
         || Arrays.compareUnsigned(startKey, seekKey) < 0
         || (foundKey != null && Arrays.compareUnsigned(startKey, foundKey) > 0)) {
       iterator.seek(startKey);
-      iterator.status();
+      try {
+        iterator.status();
+      } catch (RocksDBException e) {
+        RocksDbFailures.ignoreOptionalReadFailure(e);
+        return true;
+      }
       seekKey = startKey;
       foundKey = iterator.isValid() ? iterator.key() : null;
     }

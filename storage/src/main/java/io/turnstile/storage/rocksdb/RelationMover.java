@@ -118,12 +118,36 @@ final class RelationMover {
     if (usage.bytesSinceStep < sizes.minMoveBytes()) {
       return;
     }
-    List<FamilyMap.Segment> parts = familyMap.splitRange(relation);
-    Family target = parts.size() > 1 ? parts.get(1).family() : classify(write, usage);
-    if (target != Family.DEFAULT) {
-      moveLastEntries(parts.getFirst().range(), target, usage.bytesSinceStep);
+    try (var batch = new WriteBatch()) {
+      Optional<FamilyMap.Segment> step = tryCopyNextStep(write, usage, batch);
+      if (step.isPresent()) {
+        writeStep(step.get(), batch);
+      }
     }
     usage.bytesSinceStep = 0;
+  }
+
+  /**
+   * Adds the entries of the next step to {@code batch}, and returns their range and new family.
+   * Returns empty if the relation stays in the default family, or if a read fails.
+   */
+  private Optional<FamilyMap.Segment> tryCopyNextStep(
+      RelationWrite write, Usage usage, WriteBatch batch) throws RocksDBException {
+    try {
+      List<FamilyMap.Segment> parts = familyMap.splitRange(write.relation());
+      Family target = parts.size() > 1 ? parts.get(1).family() : classify(write, usage);
+      if (target == Family.DEFAULT) {
+        return Optional.empty();
+      }
+      KeyRange unmoved = parts.getFirst().range();
+      byte[] firstKey =
+          copyLastEntries(unmoved, usage.bytesSinceStep, batch, database.getHandle(target));
+      KeyRange moved = firstKey == null ? unmoved : new KeyRange(firstKey, unmoved.end());
+      return Optional.of(new FamilyMap.Segment(moved, target));
+    } catch (RocksDBException e) {
+      RocksDbFailures.ignoreOptionalReadFailure(e);
+      return Optional.empty();
+    }
   }
 
   private Family classify(RelationWrite write, Usage usage) throws RocksDBException {
@@ -142,19 +166,14 @@ final class RelationMover {
     return storedCount >= SAMPLED_KEY_COUNT * 3 / 4 ? Family.BUSY : Family.DEFAULT;
   }
 
-  private void moveLastEntries(KeyRange unmoved, Family target, long maxBytes)
-      throws RocksDBException {
-    try (var batch = new WriteBatch()) {
-      byte[] firstKey = copyLastEntries(unmoved, maxBytes, batch, database.getHandle(target));
-      KeyRange moved = firstKey == null ? unmoved : new KeyRange(firstKey, unmoved.end());
-      if (batch.count() > 0) {
-        reclaimer.deleteRange(batch, Family.DEFAULT, moved);
-      }
-      FamilyMap nextMap = familyMap.assignRange(moved, target);
-      batch.put(MAP_KEY, nextMap.encode());
-      database.rocksDb().write(writeOptions, batch);
-      familyMap = nextMap;
+  private void writeStep(FamilyMap.Segment step, WriteBatch batch) throws RocksDBException {
+    if (batch.count() > 0) {
+      reclaimer.deleteRange(batch, Family.DEFAULT, step.range());
     }
+    FamilyMap nextMap = familyMap.assignRange(step.range(), step.family());
+    batch.put(MAP_KEY, nextMap.encode());
+    database.rocksDb().write(writeOptions, batch);
+    familyMap = nextMap;
   }
 
   /**

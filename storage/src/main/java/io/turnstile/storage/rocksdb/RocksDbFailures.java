@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Classifies RocksDB's errors. */
 final class RocksDbFailures {
+  private static final Logger logger = LoggerFactory.getLogger(RocksDbFailures.class);
   private static final Status UNKNOWN_STATUS =
       new Status(Status.Code.Undefined, Status.SubCode.None, "");
 
@@ -50,6 +53,20 @@ final class RocksDbFailures {
   /** The block stays cached when its shard is reopened or copied, so only a restart removes it. */
   static boolean isBlockCacheError(RocksDBException failure) {
     return String.valueOf(failure.getMessage()).contains(BLOCK_CACHE_ERROR_TEXT);
+  }
+
+  /**
+   * Handles the failure of a read that only optimizes a write. A failed write closes the shard
+   * until another node supplies a copy, whereas the scrub and reads report damage and keep it open.
+   *
+   * @throws RocksDBException {@code failure}, if it is a {@linkplain #isBlockCacheError memory
+   *     error}
+   */
+  static void ignoreOptionalReadFailure(RocksDBException failure) throws RocksDBException {
+    if (isBlockCacheError(failure)) {
+      throw failure;
+    }
+    logger.debug("A write continues without an optional read", failure);
   }
 
   /** Returns whether a read with {@code BLOCK_CACHE_TIER} would have needed a file. */

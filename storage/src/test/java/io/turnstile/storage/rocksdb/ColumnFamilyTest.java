@@ -8,9 +8,13 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.StateFile;
+import io.turnstile.runtime.SystemDisk;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
+import io.turnstile.storage.ShardException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -170,6 +176,50 @@ final class ColumnFamilyTest {
     }
   }
 
+  /** A failed write closes the shard, which only an intact copy on another node could replace. */
+  @Test
+  void writesContinueWhenAMoveReachesADamagedBlock() throws IOException, RocksDBException {
+    var random = new Random(1);
+    RocksDbEngine engine = factory.openDatabase(createShardWithDamagedBlock(random), false);
+    // A compaction of the block would fail the writes too, until the store reopens the shard.
+    engine
+        .getDatabase()
+        .rocksDb()
+        .setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+    List<Mutation> puts =
+        IntStream.range(LOADED_ROW_COUNT, 2 * LOADED_ROW_COUNT)
+            .mapToObj(index -> createPut(WIDE_ID, index, 500, random))
+            .toList();
+
+    puts.forEach(put -> engine.write(List.of(put), encodeState(1)));
+
+    assertThat(findFamilies(engine, WIDE_ID)).containsExactly(Family.DEFAULT, Family.WIDE);
+    try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
+      puts.forEach(put -> assertThat(snapshot.get(put.key())).isEqualTo(put.value()));
+      rows.forEach(
+          (key, value) -> {
+            try {
+              assertThat(snapshot.get(key)).isEqualTo(value);
+            } catch (ShardException e) {
+              assertThat(e.getKind()).isEqualTo(ShardException.Kind.DAMAGED);
+            }
+          });
+      assertThatThrownBy(() -> readEntries(snapshot.scan(getKeys(WIDE_ID), false)))
+          .isInstanceOf(ShardException.class);
+    }
+  }
+
+  @Test
+  void keepsTheRangeDeletionsOfADamagedBlock() throws IOException, RocksDBException {
+    RocksDbEngine engine = factory.openDatabase(createShardWithDamagedBlock(new Random(1)), false);
+    try (var filter = new RangeDeletionFilter(engine.getDatabase().rocksDb(), LOADED_ROW_COUNT)) {
+      for (int i = 0; i < LOADED_ROW_COUNT; i++) {
+        var range = new KeyRange(createKey(WIDE_ID, i), createKey(WIDE_ID, i + 1));
+        assertThat(filter.shouldWrite(createRangeDeletion(range))).isTrue();
+      }
+    }
+  }
+
   @Test
   void refusesAShardWithAnUnknownFamily() throws RocksDBException {
     Path shard = createShardOfVersion1(new Random(1));
@@ -205,6 +255,15 @@ final class ColumnFamilyTest {
       }
       database.flush(options);
     }
+    return shard;
+  }
+
+  private Path createShardWithDamagedBlock(Random random) throws IOException, RocksDBException {
+    Path shard = createShardOfVersion1(random);
+    Path table = new SystemDisk().listDirectory(shard, "\\d+\\.sst").getFirst();
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(table, bytes);
     return shard;
   }
 
