@@ -82,4 +82,8 @@ to open, and its receive window limits it for five more. Faster growth of the wi
 
 A download keeps up to eight files and its progress file open, and closes them every 200 ms, so that a stalled copy holds no descriptors. The two `stat` calls around a write stay, because they detect another process's change.
 
+A sender kept its last file open while it waited for its peer or for the rate limit, so each connection took two descriptors, and the admission of joiners reserved one.
+With 64 waiting connections, 64 files were open; a serving node keeps only 96 descriptors free, and exits if a flush gets none. Now 16 senders of a node may keep a file, and the others open theirs for each read, 16 at a time.
+Reserving two descriptors at admission would not do, because clients can take them while the connection is idle. The extra opens are not timed.
+
 I also batched the progress writes for 200 ms (`86e05bec`). `killedJoinerResumesTheCopy` then failed: a killed joiner fetched chunks again that its status had counted. Each chunk is recorded at once again, with one write to the open file.

@@ -64,7 +64,7 @@ final class FileServer implements FileTransferResources.Connection {
   private final IntFunction<@Nullable Handler<?>> handlers;
   private final Supplier<@Nullable UUID> clusterId;
   private final Deque<Response> responses = new ArrayDeque<>();
-  private final SliceReader reader = new SliceReader();
+  private final SliceReader reader;
   private @Nullable UUID peerClusterId;
   private volatile long lastProgressNanos = System.nanoTime();
   private volatile @Nullable CompletableFuture<FileSlice> awaitedSlice;
@@ -79,6 +79,7 @@ final class FileServer implements FileTransferResources.Connection {
     this.stream = stream;
     this.handlers = handlers;
     this.clusterId = clusterId;
+    reader = resources.createSliceReader();
   }
 
   /** Returns the listener that takes the authenticated {@code channel} from its event loop. */
@@ -149,14 +150,14 @@ final class FileServer implements FileTransferResources.Connection {
           lastProgressNanos = System.nanoTime();
           sendResponse(responses.remove());
         }
-        reader.closeFile();
+        reader.releaseFile();
       }
     } catch (IOException | MalformedDataException | OutOfMemoryError e) {
       logger.debug("Closing a file connection: {}", e.toString());
     } finally {
       resources.removeConnection(this);
       stream.close();
-      reader.closeFile();
+      reader.releaseFile();
     }
   }
 

@@ -35,6 +35,7 @@ final class FileTransferResources implements AutoCloseable {
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-bulk-io").daemon().factory());
+  private final SliceReader.Budget openFiles = new SliceReader.Budget();
   private final ScheduledExecutorService timer;
 
   /** Limits the whole slices that senders hold to an eighth of the direct memory. */
@@ -67,6 +68,10 @@ final class FileTransferResources implements AutoCloseable {
             ? recordBuffers
             : sliceBuffers)
         .acquireBuffer(sizeBytes);
+  }
+
+  SliceReader createSliceReader() {
+    return new SliceReader(openFiles);
   }
 
   /** Returns whether a sender may read a whole slice, until {@link #releaseWholeSlice}. */

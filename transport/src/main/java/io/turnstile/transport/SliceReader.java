@@ -7,19 +7,71 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Reads slices, and keeps the last one's file open for the next. Not thread-safe. */
+/**
+ * Reads slices, and keeps the last one's file open for the next if its {@link Budget} allows. Not
+ * thread-safe.
+ */
 final class SliceReader {
+  /**
+   * Bounds the open files of all readers of a node, because {@link JoinerAdmission} reserves only a
+   * connection's socket.
+   *
+   * @param retainedFiles each permit lets a reader keep its file while it waits for its peer
+   * @param briefFiles each permit is held for one read, so no peer can delay its release
+   */
+  record Budget(Semaphore retainedFiles, Semaphore briefFiles) {
+    private static final int PERMIT_COUNT = 16;
+
+    Budget() {
+      this(new Semaphore(PERMIT_COUNT), new Semaphore(PERMIT_COUNT, /* fair= */ true));
+    }
+  }
+
+  private final Budget budget;
+
+  /** Whether this reader holds one of {@link Budget#retainedFiles}. */
+  private boolean mayRetainFile;
+
   private @Nullable FileChannel file;
   private @Nullable Path path;
   private boolean isDirect;
+
+  SliceReader(Budget budget) {
+    this.budget = budget;
+  }
 
   /**
    * Fills {@code target}, whose position is zero and stays so, with the bytes from {@code
    * partOffset} within {@code slice}. At offset zero it fails if the file ends before the slice.
    */
   void readPart(FileSlice slice, int partOffset, ByteBuffer target) throws IOException {
+    mayRetainFile = mayRetainFile || budget.retainedFiles().tryAcquire();
+    if (mayRetainFile) {
+      readFile(slice, partOffset, target);
+      return;
+    }
+    budget.briefFiles().acquireUninterruptibly();
+    try {
+      readFile(slice, partOffset, target);
+    } finally {
+      closeFile();
+      budget.briefFiles().release();
+    }
+  }
+
+  /** Closes the file, and returns its permit. */
+  void releaseFile() {
+    closeFile();
+    if (mayRetainFile) {
+      mayRetainFile = false;
+      budget.retainedFiles().release();
+    }
+  }
+
+  private void readFile(FileSlice slice, int partOffset, ByteBuffer target) throws IOException {
     long offset = slice.offset() + partOffset;
     if (slice.isUncached() && DirectIo.isAligned(target, offset)) {
       try {
@@ -43,7 +95,7 @@ final class SliceReader {
     }
   }
 
-  void closeFile() {
+  private void closeFile() {
     try (FileChannel _ = file) {
       file = null;
     } catch (IOException _) {

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,6 +252,49 @@ class NettyNetworkTest {
         .anyMatch(frame -> frame.getClassName().equals(FileServer.class.getName()))) {
       assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
       Thread.sleep(10);
+    }
+  }
+
+  /** The admission of joiners reserves one descriptor for each connection. */
+  @Test
+  void waitingConnectionsKeepFewFilesOpen() throws IOException {
+    Path file = Files.write(directory.resolve("file"), createBytes(100)).toRealPath();
+    var slice = new FileSlice(file, 0, 100, 0, /* isUncached= */ false);
+    var delayed = BulkMethod.of("delayed", Boolean.class);
+    var delayedSlice = new CompletableFuture<FileSlice>();
+    server.registerBulk(
+        delayed,
+        Runnable::run,
+        isDelayed -> isDelayed ? delayedSlice.copy() : CompletableFuture.completedFuture(slice));
+    List<CompletableFuture<BulkData>> fetches = new ArrayList<>();
+    for (int connectionIndex = 0; connectionIndex < 64; connectionIndex++) {
+      // Both requests wait for the dial, so the server reads them together.
+      var first = client.fetch(address, connectionIndex, delayed, false, TIMEOUT);
+      fetches.add(client.fetch(address, connectionIndex, delayed, true, TIMEOUT));
+      first.join().close();
+    }
+
+    assertThat(countDescriptors(file)).isBetween(1L, 16L);
+    delayedSlice.complete(slice);
+    for (CompletableFuture<BulkData> fetch : fetches) {
+      try (BulkData data = fetch.join()) {
+        assertThat(data.getBytes()).isEqualTo(ByteBuffer.wrap(createBytes(100)));
+      }
+    }
+  }
+
+  private static long countDescriptors(Path file) throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors.filter(descriptor -> isLinkTo(descriptor, file)).count();
+    }
+  }
+
+  private static boolean isLinkTo(Path link, Path target) {
+    try {
+      return Files.readSymbolicLink(link).equals(target);
+    } catch (IOException _) {
+      // The descriptor has been closed since it was listed.
+      return false;
     }
   }
 
