@@ -105,6 +105,7 @@ final class ShardWriter implements AutoCloseable {
       throws RocksDBException {
     if (KeyLayout.findRangeToCompact(range).isPresent()) {
       reclaimer.requestCompaction(batch, range);
+      return familyMap;
     }
     for (FamilyMap.Segment part : familyMap.splitRange(range)) {
       if (affectsDefaultFamily || part.family() != Family.DEFAULT) {

@@ -220,6 +220,20 @@ final class ColumnFamilyTest {
     }
   }
 
+  /** Each recorded request rewrites the relation's files in its family. */
+  @Test
+  void recordsACompactionRequestOnceForEachFamily() throws RocksDBException {
+    RocksDbEngine engine = factory.openDatabase(directory.resolve("shard"), true);
+    KeyRange request = KeyLayout.createCompactionRequest(NARROW_ID);
+
+    engine.write(List.of(createRangeDeletion(request)), encodeState(1));
+
+    for (byte[] key : new byte[][] {{0, 'd'}, {0, 'd', 1}, {0, 'd', 2}}) {
+      assertThat(HexFormat.of().formatHex(engine.getDatabase().rocksDb().get(key)))
+          .isEqualTo("01" + "04150d1514" + "05150d1514ff");
+    }
+  }
+
   @Test
   void refusesAShardWithAnUnknownFamily() throws RocksDBException {
     Path shard = createShardOfVersion1(new Random(1));
