@@ -20,6 +20,7 @@ and another order of the rows can violate its unique indexes. A key change looke
 ## Costs
 
 One `COPY` of 2 million rows of 200 random characters, on two nodes with 768 MiB on a busy machine, one run each: 26 s unpublished and 32 s published. A published staged row is in the log three times instead of twice.
+Without a publication, three alternating pairs of 6,000 txn/s on that machine took 405 and 404, 425 and 595, and 447 and 435 µs of processor time for each transaction, before and after the change. The 595 includes 186 of compilation. That noise cannot resolve 2%.
 The first description took 10 bytes for each absent type modifier, which is -1 in an unsigned varint; the format test showed it.
 
 ## What `log dump` still infers
