@@ -152,6 +152,19 @@ final class StripesTest {
     echoRepeatedly(LARGE_BYTES);
   }
 
+  /** The main socket still carries the later responses and each pong, which are no progress. */
+  @Test
+  void closesTheConnectionIfAStripeStallsInAResponse() {
+    waitForStripes();
+    relay.links.getLast().isStalled = true;
+
+    CompletableFuture<byte[]> download = client.call(relay.getAddress(), DOWNLOAD, 0, TIMEOUT);
+    // Each timeout of a call starts a liveness check.
+    waitUntil(() -> callEcho(1, Duration.ofMillis(100)).handle((_, _) -> download.isDone()).join());
+
+    assertThat(getFailure(download).getReason()).isEqualTo(RpcException.Reason.CONNECTION_LOST);
+  }
+
   /** Prints the figures of journal/striped-log.md, with the windows of consensus and the tail. */
   @Test
   @EnabledIfSystemProperty(named = "stripeBytesPerSecond", matches = ".+")

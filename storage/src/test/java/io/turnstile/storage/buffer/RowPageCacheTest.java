@@ -128,6 +128,23 @@ final class RowPageCacheTest {
   }
 
   @Test
+  void scanThatSpansADrainAddsNoPage() {
+    putRows(0, 10, 1);
+    ShardEngine.Snapshot snapshot = createSnapshot();
+    // The second miss admits the range.
+    assertThat(readRows(snapshot, createRange(0, 10), KEY_COUNT, true)).hasSize(10);
+    try (KeyValueIterator entries = snapshot.scan(createRange(0, 10), false)) {
+      assertThat(entries.advance()).isTrue();
+      putRows(0, 10, 2);
+      while (entries.advance()) {
+        assertThat(entries.getValue()).containsExactly(1);
+      }
+    }
+
+    assertThat(createSnapshot().get(createKey(5))).containsExactly(2);
+  }
+
+  @Test
   void servesTheNeighborsOfOftenReadKeys() {
     putRows(0, 100, 1);
     ShardEngine.Snapshot snapshot = createSnapshot();
