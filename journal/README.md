@@ -511,6 +511,7 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [After an outage, other nodes deleted a live origin's stages](bug-stages-taken-over-after-outage.md)
 - [A commit that a sequencer kept refusing as stale got `57P03`](bug-refused-commit-gets-57p03.md)
 - [A write behind a failed `BEGIN` committed by itself](bug-failed-begin-autocommits.md)
+- [A fatal error replaced the reply to a commit](bug-fatal-error-hid-commit.md)
 - [Retries of large transactions aborted each other](bug-retry-loses-table-locks.md)
 - [A load ignores protected ranges after eight waits](bug-load-ignores-ninth-protected-range.md)
 - [An update of a parent row can wait for a commit with many foreign key checks](bug-parent-update-awaits-commit.md)

@@ -194,7 +194,11 @@ final class RetryingExecutor {
     session.failTransaction();
   }
 
+  /** Discards the output that must not reach the client. Precedes {@link Session#close}. */
   void close() {
+    if (session.hasUnvalidatedReads()) {
+      writer.truncate(initialOutputBytes);
+    }
     stopRecording();
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 /** An error that means "not committed" is never sent for a committed transaction. */
 final class ReportedOutcomeTest extends ServerTestBase {
   private static final String INCREMENT = "UPDATE items SET total = total + 1";
+  private static final char INVALID_MESSAGE_TYPE = '?';
 
   @Test
   void cancelRequestDuringCommitDoesNotHideItsSuccess() throws IOException {
@@ -54,6 +55,24 @@ final class ReportedOutcomeTest extends ServerTestBase {
     replica.notServingReason = Optional.empty();
     client.addStatement(INCREMENT).sync();
     assertThat(connect().query("SELECT total FROM items")).contains("D:10 ");
+  }
+
+  /** A client takes an error as the reply to its first unanswered statement. */
+  @Test
+  void fatalErrorFollowsTheReplyToAnEarlierCommit() throws IOException {
+    client.addStatement("BEGIN").addStatement(INCREMENT).addStatement("COMMIT");
+    assertThat(client.addMessage(INVALID_MESSAGE_TYPE).readUntil('E'))
+        .isEqualTo("1 2 C:BEGIN 1 2 C:UPDATE 1 1 2 C:COMMIT E:08P01");
+    assertThat(connect().query("SELECT total FROM items")).contains("D:11 ");
+  }
+
+  @Test
+  void fatalErrorDiscardsUnvalidatedResults() throws IOException {
+    client.addParse("increment", INCREMENT + " RETURNING total").sync();
+    client.addStatement("BEGIN").addStatement(INCREMENT).addStatement("COMMIT");
+    client.addBind("", "increment").addMessage('E', "", 0);
+    assertThat(client.addMessage(INVALID_MESSAGE_TYPE).readUntil('E')).endsWith("C:COMMIT E:08P01");
+    assertThat(connect().query("SELECT total FROM items")).contains("D:11 ");
   }
 
   private void cancelClientStatement() {
