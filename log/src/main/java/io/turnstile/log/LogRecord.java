@@ -1,6 +1,8 @@
 package io.turnstile.log;
 
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One log position. The order of the subtypes is part of the log format. */
 public sealed interface LogRecord {
@@ -18,6 +20,20 @@ public sealed interface LogRecord {
 
     public Commit(LogKey logKey, List<Mutation> mutations) {
       this(logKey, "", mutations);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Commit commit
+          && logKey.equals(commit.logKey)
+          && userName.equals(commit.userName)
+          && mutations.equals(commit.mutations)
+          && Arrays.equals(rowChanges, commit.rowChanges);
+    }
+
+    @Override
+    public int hashCode() {
+      return logKey.hashCode();
     }
   }
 
