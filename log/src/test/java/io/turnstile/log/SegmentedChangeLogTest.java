@@ -936,7 +936,8 @@ class SegmentedChangeLogTest {
     log.setDataBytes(0);
     assertRetainedBytes(80_000);
     disk.setCapacityBytes(100_000);
-    assertRetainedBytes(70_000);
+    // Three quarters of the disk without the oldest segment, the spare file and the indexes.
+    assertRetainedBytes(66_000);
     archivePin.cancel();
     assertRetainedBytes(20_000);
     disk.setCapacityBytes(50_000);
