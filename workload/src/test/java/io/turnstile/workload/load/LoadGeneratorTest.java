@@ -50,13 +50,26 @@ final class LoadGeneratorTest {
   }
 
   @Test
-  void runsEveryMix() {
+  void runsEveryMix() throws Exception {
     for (SaleOptions.Mix mix : SaleOptions.Mix.values()) {
-      SaleWorkload sale = createSale(mix);
-      LoadSummary summary = runUntil(sale, total -> !total.operationCounts().isEmpty(), () -> {});
-      assertThat(summary.refusedWriteCount() + summary.failedReadCount()).as("%s", mix).isZero();
-      assertThat(sale.check(endpoints).violations()).as("%s", mix).isEmpty();
+      if (mix != SaleOptions.Mix.SHOP_COVERED) {
+        checkMix(mix);
+      }
     }
+    server.execute(
+        "CREATE INDEX shop_orders_covering_idx ON shop_orders (customer_id) INCLUDE (total_cents)");
+    try {
+      checkMix(SaleOptions.Mix.SHOP_COVERED);
+    } finally {
+      server.execute("DROP INDEX shop_orders_covering_idx");
+    }
+  }
+
+  private void checkMix(SaleOptions.Mix mix) {
+    SaleWorkload sale = createSale(mix);
+    LoadSummary summary = runUntil(sale, total -> !total.operationCounts().isEmpty(), () -> {});
+    assertThat(summary.refusedWriteCount() + summary.failedReadCount()).as("%s", mix).isZero();
+    assertThat(sale.check(endpoints).violations()).as("%s", mix).isEmpty();
   }
 
   @Test
