@@ -37,3 +37,7 @@ SELECT (SELECT id FROM jobs ORDER BY id LIMIT 1), (SELECT id FROM jobs ORDER BY 
 COMMIT
 WITH deleted AS (DELETE FROM jobs USING owners WHERE jobs.id % 7 > 0 RETURNING jobs.id, length(note) n) SELECT count(*), sum(id), sum(n) FROM deleted
 SELECT count(*), (SELECT count(*) FROM steps) FROM jobs
+-- A join compares its further rows with the old values of a row that has been updated.
+CREATE TABLE shares (id int PRIMARY KEY, divisor int)
+INSERT INTO shares SELECT generate_series(1, 1500), 1
+UPDATE shares SET divisor = 0 FROM owners WHERE bonus / divisor > 0

@@ -386,6 +386,29 @@ final class IndexBuildTest {
     assertThat(database.query(query)).isEqualTo("15");
   }
 
+  /** A rebuild compares keys only within a chunk, so it must not begin beside duplicates. */
+  @Test
+  void upgradeKeepsDuplicatesThatSpanTwoChunks() {
+    database.query("TRUNCATE orders");
+    database.query("CREATE UNIQUE INDEX k ON orders (lower(token COLLATE \"C\"))");
+    database.query(
+        """
+        INSERT INTO orders
+        SELECT n, repeat('x', 20) || CASE n WHEN 4097 THEN '14096É' ELSE (10000 + n) || 'é' END
+        FROM generate_series(1, 5000) n""");
+    ReleasedCatalog.storeTable(
+        database,
+        "orders",
+        2,
+        builder -> builder.replaceExpressions(text -> text.replace(" COLLATE \"C\"", "")));
+    database.upgradeIndexes();
+    String query =
+        "SELECT id FROM orders WHERE lower(token) = repeat('x', 20) || '14096é' ORDER BY id";
+    assertThat(database.query("EXPLAIN " + query)).contains("using k");
+    assertThat(database.query(query)).isEqualTo("4096;4097");
+    assertIndexMatchesTable();
+  }
+
   @Test
   void nonUniqueIndexOfAnEarlierReleaseKeepsItsEntries() {
     database.query("CREATE INDEX k ON orders (token)");

@@ -52,7 +52,6 @@ final class StagingTest {
                     .isEqualTo(TransactionException.Reason.LIMIT_EXCEEDED));
   }
 
-  /** The recorded probes fit into the memory of 16 MiB, and all 200,000 would not. */
   @ParameterizedTest
   @CsvSource({"revoked, false", "beforeSavepoint, true", "afterRollback, true", "alsoPlain, true"})
   void rollbackDiscardsOnlyTheLaterRevocableReads(String mode, boolean hasConflict) {
