@@ -73,3 +73,4 @@ SELECT rate IN (0.1, 0.2, max(other)), rate IN (0.1, max(other)), rate IN (0.1, 
 SELECT rate FROM mixed_lists WHERE (rate IN (0.1, 0.2, other)) = true ORDER BY rate
 SELECT max(a), min(a) FROM (VALUES ('a  '::bpchar), ('a')) v(a)
 SELECT nullif('12:30'::time, '15 min'::interval), nullif('12:30'::time, '12:00'), nullif('2020-01-01'::date, '2020-01-02'::timestamp)
+SELECT 2 = ANY (ARRAY(SELECT 1) || ARRAY(SELECT 2)), 3 > ALL (ARRAY(SELECT 1)::bigint[]), 1 = ANY ((ARRAY(SELECT 1 WHERE false)))

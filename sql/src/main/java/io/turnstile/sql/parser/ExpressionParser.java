@@ -242,14 +242,12 @@ final class ExpressionParser {
       if (!tokens.isAt("(")) {
         throw tokens.createSyntaxError();
       }
-      if (tokens.isAt("(", "array", "(")) {
+      ExpressionSyntax operand = parseParenthesized();
+      if (operand instanceof ExpressionSyntax.ArrayQuery array) {
         // The array of a subquery's rows compares as the rows do.
-        tokens.expect("(", "array");
-        var subquery = new Subquery(queries.parseParenthesizedQuery());
-        tokens.expect(")");
-        return new Quantified(operator, isAll, left, subquery);
+        operand = new Subquery(array.query());
       }
-      return new Quantified(operator, isAll, left, parseParenthesized());
+      return new Quantified(operator, isAll, left, operand);
     }
     ExpressionSyntax right = parseExpression(precedence + 1);
     if (precedence == MEMBERSHIP && tokens.accept("escape")) {
