@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 final class FaultyEngineFactory implements ShardEngine.Factory {
   private final ShardEngine.Factory delegate;
   private volatile BiConsumer<Path, String> hook = (_, _) -> {};
+  private volatile boolean isCompactionEnabled = true;
 
   FaultyEngineFactory(ShardEngine.Factory delegate) {
     this.delegate = delegate;
@@ -20,6 +21,11 @@ final class FaultyEngineFactory implements ShardEngine.Factory {
     this.hook = hook;
   }
 
+  /** Applies to the engines that are opened afterward. */
+  void disableCompaction() {
+    isCompactionEnabled = false;
+  }
+
   @Override
   public void createEngine(Path directory, byte[] state) {
     delegate.createEngine(directory, state);
@@ -28,7 +34,10 @@ final class FaultyEngineFactory implements ShardEngine.Factory {
   @Override
   public ShardEngine openEngine(Path directory) {
     hook.accept(directory, "openEngine");
-    ShardEngine engine = delegate.openEngine(directory);
+    ShardEngine engine =
+        isCompactionEnabled
+            ? delegate.openEngine(directory)
+            : delegate.openEngineWithoutCompaction(directory);
     return (ShardEngine)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),

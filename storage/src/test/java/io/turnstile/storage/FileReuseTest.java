@@ -296,6 +296,13 @@ final class FileReuseTest {
 
   @Test
   void scrubReadsOnlyNewFilesWhileACheckpointExists() throws IOException {
+    // A compaction would find the damage before the scrub.
+    joiner.close();
+    joiner = StoreFixture.createJoiner(directory.resolve("uncompacted"), history.getEndCursor());
+    joiner.faults.disableCompaction();
+    for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+      var _ = copyShard(shardIndex);
+    }
     Path table = findLargestTables(getShardDirectory()).getFirst();
     Store.Checkpoint checkpoint = joiner.createCheckpoint(1, history.getEndCursor().position());
     flipBitSilently(table);
