@@ -17,7 +17,18 @@ The figures below are from a machine with a load average of 50 to 170 on 32 core
 | `a1d96a1e` | 14.1, 14.8, 15.7 | 17.5, 19.8, 24.0 | 2.3 | 0.25, 0.33, 0.45 |
 
 The spread is too large to establish the target of 2.5. The newer build also has other compiler options, and a higher fixed cost, probably its warm-up, which can hide some cost of the copy.
-Twice the rate, 80% at 30 ms over real TCP, and 300 MB/s on separate machines are not shown.
+80% at 30 ms over real TCP, and 300 MB/s on separate machines, are not shown.
+
+An idle machine with eight cores for each node gave other figures, for an intermediate build that still had its switches. Three joiners copied from a tmpfs, one version after the other, and each version's first wave is left out as a warm-up.
+
+| | GB/s at 7.3 GB | CPU seconds at 7.3 GB | At 0.7 GB | For each further GB |
+|---|---|---|---|---|
+| 0.3.1, once | 1.06 | 27.7 | 9.2 | 2.8 |
+| This path, twice | 1.78, 1.90 | 30.9, 30.8 | 9.6 | 3.2 |
+| With the TLS engine instead of direct calls, as it is now | 1.69 | 31.5 | | |
+| Without open files | 1.56 | 31.8 | | |
+
+So the rate is 1.6 to 1.8 times the release's, and **the CPU for a GB has not fallen**: the gain is parallelism, and the busy machine's 2.3 was noise. The network threads alone take 1.6 CPU seconds for a GB in both versions. One joiner copied 3.3 GB/s.
 
 ## Blocking threads
 

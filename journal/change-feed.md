@@ -30,6 +30,8 @@ The sender is one thread: read, verify, decompress, decode, format, encrypt. For
 and 3.12 to 3.33 s with `BinaryWriter` (three runs each, not alternated, on a busy machine). That is 1.3 µs a row, so the sale's 160,000 rows/s take a fifth of a core. The rest of the profile is flat: text for numbers and strings.
 The consumers cost as much: 1.2 µs a row for `pg_recvlogical`, and about 2.5 for pgjdbc with its start. Formatting on several threads was therefore not tried.
 
+One run of `benchmarks/change_feed.py turnstile` at `cbc88bef` on an idle 32-core machine carried 40,039 txn/s, or 142,600 rows/s, with a lag of 2.4 ms in the median, 9.4 ms at p99 and 30 ms at most. It read a backlog at 906,000 and 908,000 rows/s.
+
 ## Limits
 
 - If a node dies within a second or so of a confirmation, while a PostgreSQL subscriber has applied nothing since a table's copy ended, it can receive changes that the copy had. PostgreSQL has the same window after a crash.

@@ -42,9 +42,24 @@ So none of the changes since the release explains a rise by itself.
 The first two rows are the same three alternating pairs, and concern different threads. The sequencer's thread falls by 27%, which would make 11.2 us about 8.2; that is a projection.
 The followers' acknowledgments to origins got a traffic class of their own, so that they still leave from the thread that produces them.
 
+## The real sale on an idle machine
+
+Twelve nodes, with the variants switched every 1.6 s inside one run for each load. CPU is that of all nodes' threads for a transaction.
+
+| Batch and call intervals | 14,000 txn/s: CPU, us | Commit, ms | Batches/s | Closed loop: txn/s | CPU, us |
+|---|---|---|---|---|---|
+| As they are, with and without the early replies' rule | 1,080; 1,131 | 3.1; 3.3 | 1,230; 1,194 | 41,200; 41,900 | 482; 510 |
+| Early replies always on | 1,198 | 3.1 | 1,152 | 42,200 | 511 |
+| Batches twice as long | 966 | 3.4 | 674 | 42,700 | 472 |
+| Both twice as long | 923 | 3.5 | 699 | 42,500 | 492 |
+| Both three times as long | 901 | 4.0 | 521 | 42,700 | 478 |
+
+Doubling both saves about 16% at 14,000 txn/s for 0.3 ms, and nothing at the peak. A few closed-loop clients have not been measured with it yet.
+With the sockets on their own thread, the sequencer's thread took 10.4 us instead of 13.3 in the closed loop.
+
 ## What is left
 
 - **The batch interval is the lever on one machine.** Its floor of 50 us for each busy origin is below the 170 us that a batch costs that origin, so batches can take over three cores at any cluster size. With 125 us
-  these threads took 30%, 3% and 15% less, and the median commit went from 5.3 to 8.5 ms, from 7.0 to 6.4, and from 5.7 to 4.6. Two further, starved pairs showed no gain. Few closed-loop clients would lose, so this needs the real sale on an idle machine. On the reference network the commit latency sets the interval instead.
+  these threads took 30%, 3% and 15% less, and the median commit went from 5.3 to 8.5 ms, from 7.0 to 6.4, and from 5.7 to 4.6. Two further, starved pairs showed no gain. Few closed-loop clients would lose. On the reference network the commit latency sets the interval instead.
 - Starved nodes on loopback switch early replies on, for 80% of the commits, because the rule cannot tell a wait for a processor from distance.
 - Each reply makes its origin send a call to replace the held one, so calls cannot be rarer than batches, whatever the call interval.

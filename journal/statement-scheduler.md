@@ -44,9 +44,20 @@ A node of 1 GiB has two slots. After a handoff, a slot does nothing until the ke
 | A slot for each processor | 1,960, 1,750 | 2,810, 1,870 |
 | Eight, used while the expected delay exceeds 1 ms; predicted handoffs | 2,610, 3,430 | 2,310, 2,820 |
 
-A prepared statement that has handed off twice in a row now does so before it starts, 15 times of 16. Those windows ran at a load average of 55 to 90, and **the fix has not run on a quiet machine**.
+A prepared statement that has handed off twice in a row now does so before it starts, 15 times of 16. Those windows ran at a load average of 55 to 90.
 Switched every 2 s under one load, in medians of eight windows, `shop` ran 6,090 txn/s with everything, 6,060 without the prediction, and 6,560 if only threads that return from a handoff take the extra slots.
 So the gain comes from those threads. The prediction stays for its 8% in `interactive`, below, which is within this machine's noise; starting runners beyond the processors has shown no gain yet. Both are the first candidates for removal.
+
+Twelve nodes on an idle machine then ran one checked, closed-loop pair of each mix (`benchmarks/transaction_cpu.py`). The pairs also differ by the store's families, the index layouts and the compiler's options, so they bound no single change.
+
+| Mix | Commit | txn/s | CPU, us | Of it statements | C2 | Context switches | p99, ms |
+|---|---|---|---|---|---|---|---|
+| `shop`, 600 MiB, `--memory 1GiB` | `b3213cfa` | 15,900 | 1,765 | 950 | 161 | 5.1 | 299 |
+| | `cbc88bef` | 21,300 | 1,290 | 616 | 43 | 3.3 | 185 |
+| `interactive` | `b3213cfa` | 15,000 | 1,418 | 799 | 108 | 14.6 | 144 |
+| | `cbc88bef` | 14,600 | 1,535 | 909 | 31 | 10.8 | 136 |
+
+In `shop`, flushes and compactions rose from 280 to 349 us a transaction, against the store's own measurement at 5.3 GB.
 
 ## Results
 
