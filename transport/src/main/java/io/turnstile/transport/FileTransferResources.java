@@ -102,6 +102,11 @@ final class FileTransferResources implements AutoCloseable {
     connections.remove(connection);
   }
 
+  /** Aborts the connections that have timed out by {@code nowNanos}. */
+  void checkTimeouts(long nowNanos) {
+    connections.forEach(connection -> connection.checkTimeouts(nowNanos));
+  }
+
   /** Aborts all connections. Must precede the shutdown of the timer. */
   @Override
   public void close() {
@@ -118,10 +123,7 @@ final class FileTransferResources implements AutoCloseable {
   }
 
   private void checkConnections() {
-    long nowNanos = System.nanoTime();
-    for (Connection connection : connections) {
-      connection.checkTimeouts(nowNanos);
-    }
+    checkTimeouts(System.nanoTime());
     if (++checkCount % BUFFER_RETENTION_CHECK_COUNT == 0) {
       pools.forEach(BufferPool::freeUnusedBuffers);
     }

@@ -97,6 +97,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     resources.getAdmission().setReserve(reserve);
   }
 
+  /** For tests. */
+  FileTransferResources getFileResources() {
+    return fileResources;
+  }
+
   public int getPort() {
     return port;
   }

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -246,6 +247,49 @@ class NettyNetworkTest {
     client.close();
 
     assertThat(fetches).allSatisfy(fetch -> fetch.handle((_, _) -> 0).get(30, TimeUnit.SECONDS));
+    waitUntilFileServersEnd();
+  }
+
+  @Test
+  void idleFileConnectionClosesAndIsRedialed() throws Exception {
+    Files.write(directory.resolve("file"), createBytes(100));
+    assertFetchWorks();
+
+    client.getFileResources().checkTimeouts(System.nanoTime() + FileClient.IDLE_TIMEOUT.toNanos());
+
+    waitUntilFileServersEnd();
+    assertFetchWorks();
+  }
+
+  @Test
+  void serverClosesAFileConnectionOnlyAfterItsStallTimeout() throws Exception {
+    Path file = Files.write(directory.resolve("file"), createBytes(100));
+    var stalled = BulkMethod.of("stalled", Integer.class);
+    var slices = new LinkedBlockingQueue<CompletableFuture<FileSlice>>();
+    server.registerBulk(
+        stalled,
+        Runnable::run,
+        _ -> {
+          var slice = new CompletableFuture<FileSlice>();
+          slices.add(slice);
+          return slice;
+        });
+    var delayed = client.fetch(address, 0, stalled, 1, TIMEOUT);
+    CompletableFuture<FileSlice> delayedSlice = slices.take();
+    server.getFileResources().checkTimeouts(System.nanoTime() + FileClient.IDLE_TIMEOUT.toNanos());
+    delayedSlice.complete(new FileSlice(file, 0, 100, 0, /* isUncached= */ false));
+    delayed.join().close();
+
+    var unanswered = client.fetch(address, 0, stalled, 2, TIMEOUT);
+    assertThat(slices.take()).isNotDone();
+    server.getFileResources().checkTimeouts(System.nanoTime() + TimeUnit.SECONDS.toNanos(91));
+
+    assertThat(getFailure(unanswered).getReason()).isEqualTo(Reason.CONNECTION_LOST);
+    waitUntilFileServersEnd();
+    assertFetchWorks();
+  }
+
+  private static void waitUntilFileServersEnd() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (Thread.getAllStackTraces().values().stream()
         .flatMap(Arrays::stream)
