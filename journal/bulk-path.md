@@ -89,6 +89,12 @@ Claiming earlier by one round trip (`45cbe0f8`, and in the last row) gained noth
 The simulator has no TCP. Over a real link with 30 ms (`benchmarks/copy_rate.sh`), a copy of 1.2 GB took 4.0 to 5.1 s against 1.9 to 2.4 s. About a second passes before the rate builds up: a connection needs four round trips
 to open, and its receive window limits it for five more. Faster growth of the window, earlier connections and an earlier start of the next shard took it from 4.0, 4.6 and 5.1 s to 4.1 and 4.5 s, which is within the noise.
 
+## A sender that outlived its connection
+
+On a busy machine, `callerThatResetsItsConnectionsLeavesNoThreadOnTheServer` once found a server thread 20 s after its caller had closed. An abort shuts the socket down, and the receiving thread can then read the rest of its buffer.
+Linux opens no window after a shutdown, and sends no reset at a close without unread bytes, so a sender at a closed window kept its thread, buffer and file. `BlockingSocketTest` reproduces that.
+File connections now have `SO_LINGER` 0, so each close is a reset. Neither end closes while the other still needs its bytes.
+
 ## Open files, and a batch that failed
 
 A download keeps up to eight files and its progress file open, and closes them every 200 ms, so that a stalled copy holds no descriptors. The two `stat` calls around a write stay, because they detect another process's change.

@@ -1,6 +1,7 @@
 package io.turnstile.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
@@ -73,6 +74,9 @@ abstract sealed class BlockingSocket {
 
   private BlockingSocket(Channel channel) {
     this.channel = channel;
+    // A close then resets the connection. Otherwise a peer that waits for the receive window would
+    // stay blocked for a minute, because Linux opens no window after a shutdown.
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
   }
 
   /** {@code channel} must be deregistered, and nothing else may use or close it afterward. */
