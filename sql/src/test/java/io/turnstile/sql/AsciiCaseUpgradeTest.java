@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -250,6 +251,28 @@ final class AsciiCaseUpgradeTest {
     assertThat(database.tryExecute(secondInsert).sqlState()).isEqualTo("23505");
     assertThat(database.tryExecute(secondInsert + " ON CONFLICT DO NOTHING").rowCount())
         .isEqualTo(2099);
+  }
+
+  /** The statement's writes are staged, and its last key is checked only by the filter. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stagedStatementConflictsWithAConcurrentDuplicate(boolean hasDuplicate) {
+    createUpgradedTable("lower(email)");
+    database.query("ALTER TABLE fans ADD note text");
+    try (Transaction load = database.begin()) {
+      database.query(
+          load,
+          "INSERT INTO fans SELECT g, 'É' || g, repeat('x', 10000) FROM generate_series(1, 1000) g");
+      if (hasDuplicate) {
+        database.query("INSERT INTO fans VALUES (0, 'é1000')");
+        assertThat(load.commit())
+            .failsWithin(COMMIT_TIMEOUT)
+            .withThrowableOfType(ExecutionException.class)
+            .withCauseInstanceOf(TransactionException.class);
+      } else {
+        assertThat(load.commit()).succeedsWithin(COMMIT_TIMEOUT);
+      }
+    }
   }
 
   private void createUpgradedTable(String key) {
