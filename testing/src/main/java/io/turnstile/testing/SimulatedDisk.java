@@ -250,7 +250,7 @@ public final class SimulatedDisk implements Disk {
     if (capacityBytes == UNLIMITED_BYTES || capacityBytes == 0) {
       return capacityBytes;
     }
-    long usedBytes = tree.listFiles().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
+    long usedBytes = tree.listFiles().stream().mapToLong(SimulatedFile::getAllocatedBytes).sum();
     return Math.max(0, capacityBytes - usedBytes);
   }
 
@@ -319,8 +319,8 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void writeFully(ByteBuffer buffer, long offset) {
       beginOperation(Operation.WRITE, path);
-      long availableBytes = file.getSizeBytes() + getFreeBytes(path) - offset;
-      file.write(buffer, Math.clamp(availableBytes, 0, buffer.remaining()), offset);
+      file.write(
+          buffer, file.countWritableBytes(buffer.remaining(), offset, getFreeBytes(path)), offset);
       if (buffer.hasRemaining()) {
         throw createNoSpaceException();
       }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +17,35 @@ final class SimulatedFile implements DirectoryTree.Inode {
 
   /** The bytes from {@code sizeBytes} on are zero. */
   private static final class Contents {
+    /** The offsets below {@link #sizeBytes} that were never written. */
+    final BitSet holes = new BitSet(0);
+
     byte[] bytes = new byte[0];
     int sizeBytes;
 
     void applyChange(Change change) {
       if (change.bytes() != null) {
-        extendTo(change.offset() + change.bytes().length);
+        int endOffset = change.offset() + change.bytes().length;
+        extendTo(change.offset());
+        growTo(endOffset);
+        holes.clear(change.offset(), endOffset);
         System.arraycopy(change.bytes(), 0, bytes, change.offset(), change.bytes().length);
       } else if (change.offset() < sizeBytes) {
         Arrays.fill(bytes, change.offset(), sizeBytes, (byte) 0);
+        holes.clear(change.offset(), sizeBytes);
         sizeBytes = change.offset();
       }
     }
 
+    /** Appends a hole, if the size is below {@code minSizeBytes}. */
     void extendTo(int minSizeBytes) {
+      if (sizeBytes < minSizeBytes) {
+        holes.set(sizeBytes, minSizeBytes);
+        growTo(minSizeBytes);
+      }
+    }
+
+    private void growTo(int minSizeBytes) {
       sizeBytes = Math.max(sizeBytes, minSizeBytes);
       if (sizeBytes > bytes.length) {
         bytes = Arrays.copyOf(bytes, Math.max(sizeBytes, 2 * bytes.length));
@@ -40,6 +56,7 @@ final class SimulatedFile implements DirectoryTree.Inode {
       var copy = new Contents();
       copy.bytes = Arrays.copyOf(bytes, sizeBytes);
       copy.sizeBytes = sizeBytes;
+      copy.holes.or(holes);
       return copy;
     }
   }
@@ -54,6 +71,26 @@ final class SimulatedFile implements DirectoryTree.Inode {
 
   int getSizeBytes() {
     return cached.sizeBytes;
+  }
+
+  /** As on ext4 and XFS, a hole takes no disk space. */
+  int getAllocatedBytes() {
+    return cached.sizeBytes - cached.holes.cardinality();
+  }
+
+  /** Returns how many of {@code byteCount} bytes at {@code offset} fit into {@code freeBytes}. */
+  int countWritableBytes(int byteCount, long offset, long freeBytes) {
+    if (freeBytes >= byteCount) {
+      return byteCount;
+    }
+    long newBytes = 0;
+    for (int i = 0; i < byteCount; i++) {
+      boolean isAllocated = offset + i < cached.sizeBytes && !cached.holes.get((int) offset + i);
+      if (!isAllocated && ++newBytes > freeBytes) {
+        return i;
+      }
+    }
+    return byteCount;
   }
 
   /**

@@ -19,6 +19,22 @@ final class SimulatedDiskTest {
   private static final Path OTHER_FILE = Path.of("/b/file");
 
   @Test
+  void chargesAHoleOnlyWhenItIsWritten() {
+    var disk = new SimulatedDisk(new Simulation(1));
+    Path root = Path.of("/");
+    Path file = root.resolve("sparse");
+    disk.setCapacityBytes(30);
+
+    disk.writeAt(file, ByteBuffer.allocate(10), 100);
+    assertThat(disk.getFreeBytes(root)).isEqualTo(20);
+    disk.writeAt(file, ByteBuffer.allocate(30), 80);
+
+    assertThat(disk.getFreeBytes(root)).isZero();
+    assertThatThrownBy(() -> disk.writeAt(file, ByteBuffer.allocate(1), 0))
+        .hasMessageContaining("No space");
+  }
+
+  @Test
   void keepsDropsOrTearsAnUnsyncedOverwrite() {
     assertThat(collectStatesAfterPowerLoss((_, disk) -> writeText(disk, FILE, "NEW")))
         .contains("old absent", "NEW absent", "NEd absent", "oEW absent");
