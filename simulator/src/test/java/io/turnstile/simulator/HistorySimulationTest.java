@@ -617,6 +617,9 @@ final class HistorySimulationTest {
       origin.startProcess();
     }
     cluster.getLinks().unblockAll();
+    // A link holds its messages, and a late append of the next leader would truncate the commit.
+    voters.forEach(
+        voter -> cluster.getLinks().blockDirection(voter.getHost(), formerLeader.getHost()));
     cluster.getRaftChecker().allowFork();
     cluster.getModel().allowDiscardAfter(getEnd(formerLeader).position());
     simulation.runFor(SETTLING_TIME);
