@@ -21,3 +21,14 @@ In the first three cases a replica got `EIO` for one or two seconds, and no file
 Damaged shards are [still discarded](bug-repair-deletes-files-before-replacement.md#limits) if nothing else frees the space.
 
 **Tests.** `RepairDiskSpaceTest`, with one test for each case.
+
+## A cached space check let a fast copy pass
+
+The copy checked the disk every 500 ms. Once the request window grew faster, `SuccessorGenerationTest` and `RepairDiskSpaceTest` failed:
+the first check knew only one shard's manifest, or preceded the loss of space, and whole shards were requested before the second.
+At 1 GB/s a period is 500 MB, against a reserve of at least 64 MiB. The check (one `statvfs`) now runs at each tick of the scheduler, every 25 ms,
+and before each download's first claim. The descriptor count and the release of a pinned log keep the longer period, because they cost more.
+
+That fix exposed two more faults. A download's first check still counted its shard's old files as reusable, and so always passed.
+And the simulated disk charged the holes of a partial file, whose chunks arrive out of order, so a copy that fitted saw them both as used and as missing,
+and waited forever. Earlier copies had filled the holes between two checks. The simulated disk now has sparse files, as ext4 and XFS do.

@@ -111,8 +111,8 @@ final class LocalLimits {
         .setWaitReason(CopyLimit.DISK_SPACE, keepsOldData ? reason + OLD_DATA_REMEDY : reason);
   }
 
-  /** Returns whether the copy can continue, and updates the reason in the node's status. */
-  boolean checkLimits() {
+  /** Returns whether the rest of the copy fits, and updates the reason in the node's status. */
+  boolean checkDiskSpace() {
     CopyProgress progress = context.transfer().progress();
     CopyProgress.Summary summary = progress.getSummary();
     long missingBytes = summary.totalBytes() - summary.copiedBytes() - sumValues(oldFileBytes);
@@ -134,6 +134,12 @@ final class LocalLimits {
                   + " requiredBytes=%d, including reservedBytes=%d for the log and compaction")
               .formatted(context.dataDirectory(), freeBytes, requiredBytes, reservedBytes));
     }
+    return hasSpace;
+  }
+
+  /** Like {@link #checkDiskSpace}, for the descriptor limit. It lists all open descriptors. */
+  boolean checkDescriptors() {
+    CopyProgress progress = context.transfer().progress();
     long freeDescriptorCount = context.transfer().getDisk().getFreeDescriptorCount();
     if (freeDescriptorCount < MIN_FREE_DESCRIPTOR_COUNT) {
       progress.setWaitReason(
@@ -143,7 +149,7 @@ final class LocalLimits {
     } else {
       progress.clearWaitReason(CopyLimit.FILE_DESCRIPTORS);
     }
-    return hasSpace && freeDescriptorCount >= MIN_FREE_DESCRIPTOR_COUNT;
+    return freeDescriptorCount >= MIN_FREE_DESCRIPTOR_COUNT;
   }
 
   /** Returns whether the last check lacked space, and would not have without the pinned log. */

@@ -346,6 +346,8 @@ final class ShardCopy {
   private void startDownload(PartialSnapshot partial, PartialSnapshot.Contents contents) {
     pin.moveTo(partial.getManifest().cursor().position());
     availability.recordSource();
+    // The contents include the reused files. This precedes the download's first space check.
+    services.localLimits().setOldFileBytes(shardIndex, 0);
     Download started =
         services
             .scheduler()

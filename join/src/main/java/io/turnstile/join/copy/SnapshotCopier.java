@@ -52,7 +52,10 @@ public final class SnapshotCopier {
   private static final long NEARLY_DONE_CHUNK_COUNT = 16;
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
+
+  /** The period of the descriptor check, and of the release of a log that blocks the copy. */
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+
   private static final Duration RETENTION_PERIOD = Duration.ofSeconds(1);
 
   private final CopyContext context;
@@ -71,7 +74,7 @@ public final class SnapshotCopier {
 
   private IntConsumer onInstalled = _ -> {};
   private boolean isTicking;
-  private boolean isBlocked;
+  private boolean hasFreeDescriptors;
   private boolean isLogReleaseDue;
   private long lastCheckNanos;
   private long lastRetentionNanos;
@@ -403,15 +406,14 @@ public final class SnapshotCopier {
 
     @Override
     public boolean isBlocked() {
+      // Never cached: a fast copy writes more than the disk's reserve in one CHECK_PERIOD.
+      boolean hasDiskSpace = localLimits.checkDiskSpace();
       if (transfer.hasElapsed(CHECK_PERIOD, lastCheckNanos)) {
         lastCheckNanos = transfer.getNowNanos();
-        copies.forEach(
-            (shardIndex, copy) ->
-                copy.getMissingBytes().ifPresent(_ -> localLimits.setOldFileBytes(shardIndex, 0)));
-        isBlocked = !localLimits.checkLimits();
+        hasFreeDescriptors = localLimits.checkDescriptors();
         isLogReleaseDue = localLimits.isBlockedByLog();
       }
-      return isBlocked;
+      return !hasDiskSpace || !hasFreeDescriptors;
     }
   }
 }

@@ -54,7 +54,7 @@ public final class ChunkScheduler {
       return Optional.empty();
     }
 
-    /** Returns whether a local limit forbids fetching now. Called at every tick. */
+    /** Returns whether a local limit forbids fetching now. Called at each tick and new download. */
     default boolean isBlocked() {
       return false;
     }
@@ -121,6 +121,7 @@ public final class ChunkScheduler {
         .loop()
         .onCompletion(download.getCompletion(), _ -> removeEntry.run(), _ -> removeEntry.run());
     if (isTicking) {
+      isBlocked = receiver.isBlocked();
       sendClaims();
     } else {
       tick();
