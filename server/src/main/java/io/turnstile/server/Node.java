@@ -28,6 +28,7 @@ import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.ddl.IndexBuildService;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.sql.sort.TemporaryFiles;
+import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transport.Address;
@@ -77,6 +78,7 @@ public final class Node {
   private final ClusterSlots replicationSlots;
   private volatile @Nullable PgServer sqlServer;
   private volatile @Nullable IndexBuildService indexBuilds;
+  private volatile @Nullable StatisticsService plannerStatistics;
   private volatile boolean isShuttingDown;
 
   private Node(NodeConfiguration configuration, Optional<SecretsDirectory> secrets) {
@@ -173,6 +175,7 @@ public final class Node {
     transferLeadership();
     drainClients();
     Optional.ofNullable(indexBuilds).ifPresent(IndexBuildService::close);
+    Optional.ofNullable(plannerStatistics).ifPresent(StatisticsService::close);
     core.getStore().close();
     stopVoting();
     core.getChangeLog().close();
@@ -251,6 +254,8 @@ public final class Node {
             replicationSlots);
     sqlEngine.getIndexBuilds().start();
     indexBuilds = sqlEngine.getIndexBuilds();
+    sqlEngine.getStatistics().start();
+    plannerStatistics = sqlEngine.getStatistics();
     var verifyService =
         new VerifyService(environment, network, core, sqlEngine.createIndexChecker());
     verifyService.start();

@@ -28,7 +28,14 @@ enum ThreadRole {
   OPTIMIZING_COMPILER(5, ThreadRole.IDLE, ThreadRole.IDLE, "C2 Compiler"),
 
   BACKGROUND(
-      12, 16, 16, "shard-reclaim", "store-scrub", "sql-backfill", HeapPrefaulter.THREAD_NAME),
+      12,
+      16,
+      16,
+      "shard-reclaim",
+      "store-scrub",
+      "sql-backfill",
+      "sql-statistics",
+      HeapPrefaulter.THREAD_NAME),
   WARM_UP(16, 16, 16, CodeWarmer.THREAD_NAME, CodeWarmer.SCRATCH_THREAD_NAME),
   OTHER(0, 0, 8);
 

@@ -8,6 +8,7 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.sql.planner.StatementValues;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Transaction;
@@ -119,7 +120,9 @@ final class DataStatement implements SqlStatement {
   @Override
   public StatementDescription describe(Transaction transaction) {
     SqlTimeZone zone = literalZone != null ? literalZone : SqlTimeZone.UTC;
-    return entry.getPlan(text, literals, zone, transaction, services.memoryPool()).description();
+    return entry
+        .getPlan(text, new StatementValues(literals, zone, null), transaction, services)
+        .description();
   }
 
   @Override
@@ -203,7 +206,7 @@ final class DataStatement implements SqlStatement {
       @Nullable Object[] parameters,
       ExecutionContext context,
       boolean isSuspendable) {
-    StatementPlan plan = getPlan(transaction, context);
+    StatementPlan plan = getPlan(transaction, parameters, context);
     return createRun(
         plan,
         transaction,
@@ -245,7 +248,7 @@ final class DataStatement implements SqlStatement {
       CommandView view,
       @Nullable Object[] parameters,
       ExecutionContext context) {
-    StatementPlan plan = getPlan(view, context);
+    StatementPlan plan = getPlan(view, parameters, context);
     Frame frame =
         createFrame(plan, transaction, view, parameters, context, DeferredActions.create(false));
     frame.markSuspendable();
@@ -254,7 +257,7 @@ final class DataStatement implements SqlStatement {
 
   /** Runs a statement of a referential action, and returns whether it is a query with a row. */
   boolean executeNested(Frame parent, @Nullable Object[] parameters) {
-    StatementPlan plan = getPlan(parent.getTransaction(), parent.getContext());
+    StatementPlan plan = getPlan(parent.getTransaction(), parameters, parent.getContext());
     try (PlanResult run =
         createRun(
             plan,
@@ -267,8 +270,10 @@ final class DataStatement implements SqlStatement {
     }
   }
 
-  private StatementPlan getPlan(TransactionView view, ExecutionContext context) {
-    return entry.getPlan(text, literals, getLiteralZone(context), view, services.memoryPool());
+  private StatementPlan getPlan(
+      TransactionView view, @Nullable Object[] parameters, ExecutionContext context) {
+    return entry.getPlan(
+        text, new StatementValues(literals, getLiteralZone(context), parameters), view, services);
   }
 
   private SqlTimeZone getLiteralZone(ExecutionContext context) {

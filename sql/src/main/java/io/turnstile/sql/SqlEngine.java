@@ -17,6 +17,7 @@ import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.sort.TemporaryFiles;
+import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
@@ -53,12 +54,17 @@ public final class SqlEngine {
             new ClusterTimeZones(transactionManager),
             new MemoryPool(memoryBudget),
             replicationSlots,
+            new StatisticsService(transactionManager),
             this::runNested);
     indexBuilds = new IndexBuildService(services, temporaryFiles);
   }
 
   public IndexBuildService getIndexBuilds() {
     return indexBuilds;
+  }
+
+  public StatisticsService getStatistics() {
+    return services.statistics();
   }
 
   public ClusterTimeZones getTimeZones() {

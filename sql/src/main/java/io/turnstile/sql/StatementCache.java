@@ -2,12 +2,12 @@ package io.turnstile.sql;
 
 import io.turnstile.runtime.BlockingHook;
 import io.turnstile.sql.executor.SkipLockedQueue;
-import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
-import io.turnstile.sql.type.SqlTimeZone;
+import io.turnstile.sql.planner.StatementValues;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class StatementCache {
   /** Counts each token as this many characters, because a list of digits makes a large plan. */
   private static final long TOKEN_WEIGHT = 4;
 
-  private static final int MAX_PLANS_PER_ENTRY = 4;
+  private static final int MAX_PLANS_PER_ENTRY = 16;
 
   /** All plans are dropped when they exceed this. It includes those of prepared statements. */
   private static final long MAX_TOTAL_PLAN_BYTES = 32 << 20;
@@ -52,7 +52,7 @@ final class StatementCache {
     private final long statementId;
     private final SkipLockedQueue skipLockedQueue = new SkipLockedQueue();
 
-    /** The newest first. They differ in their pinned literals or in the schema. */
+    /** The newest first. They differ in their pinned literals, their estimates or the schema. */
     private volatile List<StatementPlan> plans = List.of();
 
     /** Held while the entry has no plan, and a session creates one. */
@@ -82,21 +82,17 @@ final class StatementCache {
 
     /** Returns a plan for the schema that {@code view} sees. */
     StatementPlan getPlan(
-        String text,
-        List<Token> literals,
-        SqlTimeZone literalZone,
-        TransactionView view,
-        MemoryPool memoryPool) {
-      StatementPlan plan = findPlan(literals, literalZone, view);
+        String text, StatementValues values, TransactionView view, EngineServices services) {
+      StatementPlan plan = findPlan(values, view, services);
       if (plan != null) {
         return plan;
       }
       if (!plans.isEmpty() || !tryLockFirstPlanning()) {
-        return createPlan(text, literalZone, view, memoryPool);
+        return createPlan(text, values, view, services);
       }
       try {
-        plan = findPlan(literals, literalZone, view);
-        return plan != null ? plan : createPlan(text, literalZone, view, memoryPool);
+        plan = findPlan(values, view, services);
+        return plan != null ? plan : createPlan(text, values, view, services);
       } finally {
         firstPlanningLock.unlock();
       }
@@ -118,9 +114,11 @@ final class StatementCache {
     }
 
     private @Nullable StatementPlan findPlan(
-        List<Token> literals, SqlTimeZone literalZone, TransactionView view) {
+        StatementValues values, TransactionView view, EngineServices services) {
       for (StatementPlan plan : plans) {
-        if (plan.acceptsLiterals(literals, literalZone) && plan.isCurrent(view)) {
+        if (plan.acceptsLiterals(values.literals(), values.literalZone())
+            && plan.isCurrent(view)
+            && plan.suitsEstimates(services.statistics(), values)) {
           return plan;
         }
       }
@@ -128,18 +126,24 @@ final class StatementCache {
     }
 
     private StatementPlan createPlan(
-        String text, SqlTimeZone literalZone, TransactionView view, MemoryPool memoryPool) {
+        String text, StatementValues values, TransactionView view, EngineServices services) {
       StatementPlan plan =
-          memoryPool.runWithReservation(
-              memoryAccount ->
-                  StatementPlan.create(
-                      text,
-                      Lexer.tokenize(text, memoryAccount),
-                      parameterTypes,
-                      literalZone,
-                      view,
-                      memoryAccount));
-      if (text.length() <= MAX_KEY_LENGTH && plan.heapBytes() <= MAX_PLAN_BYTES) {
+          services
+              .memoryPool()
+              .runWithReservation(
+                  memoryAccount ->
+                      StatementPlan.create(
+                          text,
+                          Lexer.tokenize(text, memoryAccount),
+                          parameterTypes,
+                          values,
+                          view,
+                          services.statistics(),
+                          memoryAccount));
+      // The result of EXPLAIN is part of its plan, and changes with the statistics.
+      if (!properties.command().equals("EXPLAIN")
+          && text.length() <= MAX_KEY_LENGTH
+          && plan.heapBytes() <= MAX_PLAN_BYTES) {
         addPlan(this, plan);
       }
       return plan;

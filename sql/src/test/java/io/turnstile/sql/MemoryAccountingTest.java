@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.sql.planner.StatementValues;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.Transaction;
 import java.lang.management.ManagementFactory;
@@ -147,7 +149,17 @@ final class MemoryAccountingTest {
     List<Token> literals =
         Lexer.tokenize(text, _ -> {}).stream().filter(token -> token.literalIndex() >= 0).toList();
     try (Transaction transaction = database.begin()) {
-      return entry.getPlan(text, literals, SqlTimeZone.UTC, transaction, database.getMemoryPool());
+      var services =
+          new EngineServices(
+              null,
+              null,
+              null,
+              database.getMemoryPool(),
+              null,
+              database.getEngine().getStatistics(),
+              null);
+      return entry.getPlan(
+          text, new StatementValues(literals, SqlTimeZone.UTC, null), transaction, services);
     }
   }
 

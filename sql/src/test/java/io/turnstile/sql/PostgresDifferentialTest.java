@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -68,6 +69,7 @@ class PostgresDifferentialTest {
         "modifications",
         "schema",
         "indexes",
+        "statistics",
         "large-modifications",
         "foreign-keys",
         "edge-cases",
@@ -103,6 +105,45 @@ class PostgresDifferentialTest {
       if (!expected.isEmpty() || !actual.equals("0A000")) {
         differences.add(statement + "\n  PostgreSQL: " + expected + ", Turnstile: " + actual);
       }
+    }
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  /** Long lists take other paths than short ones: a hash lookup, and ranges that are refined. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40, 120})
+  void keyListsMatchPostgres(int valueCount) {
+    compareOutcomes("CREATE TABLE k (a int, b int, c int, d int, PRIMARY KEY (a, b, c))");
+    compareOutcomes("CREATE UNIQUE INDEX ON k (d, b)");
+    compareOutcomes(
+        "INSERT INTO k SELECT g % 3, g / 3 % 200, g / 600, CASE WHEN g % 7 > 0 THEN g % 3 + g / 600 * 3 END FROM generate_series(0, 5999) g");
+    BiFunction<String, String, String> repeat =
+        (format, separator) ->
+            IntStream.range(0, valueCount)
+                .mapToObj(i -> format.formatted(i, i * 7 % 230, i % 3, i % 11))
+                .collect(Collectors.joining(separator));
+    String first = repeat.apply("%1$d", ", ");
+    String second = repeat.apply("%2$d", ", ");
+    for (String condition :
+        List.of(
+            "a IN (%s) AND b IN (%s)".formatted(first, second),
+            "a IN (%s) AND b IN (%s) AND c > 6".formatted(first, second),
+            "a IN (%s) AND b IN (%s) AND c IN (%1$s)".formatted(first, second),
+            "d IN (%s) AND b IN (%s) AND a IN (%1$s)".formatted(first, second),
+            "(a, c) IN (%s) AND b IN (%s)".formatted(repeat.apply("(%3$d, %4$d)", ", "), second),
+            "(a, c) IN (%s) AND b IN (%s)".formatted(repeat.apply("(%1$d, %4$d)", ", "), second),
+            repeat.apply("(a = %3$d AND b = %2$d)", " OR "),
+            repeat.apply("(d = %1$d AND b = %2$d)", " OR ") + " OR (d = NULL AND b = 1)",
+            repeat.apply("(a = %3$d AND b = %2$d AND c > %4$d)", " OR "),
+            repeat.apply("d = %1$d.0", " OR "))) {
+      for (String order : List.of("a, b, c", "a DESC, b DESC, c DESC")) {
+        assertThat(
+                compareOutcomes("SELECT * FROM k WHERE %s ORDER BY %s".formatted(condition, order))
+                    .rowCount())
+            .isPositive();
+      }
+      compareOutcomes("UPDATE k SET c = c + 1000 WHERE " + condition);
+      compareOutcomes("UPDATE k SET c = c - 1000 WHERE c >= 1000");
     }
     assertThat(String.join("\n", differences)).isEmpty();
   }

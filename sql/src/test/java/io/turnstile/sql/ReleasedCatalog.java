@@ -66,6 +66,7 @@ final class ReleasedCatalog {
             database.getEngine().getTimeZones(),
             database.getMemoryPool(),
             ReplicationSlots.NONE,
+            database.getEngine().getStatistics(),
             (_, _, _, _) -> false);
     var codec = new RowCodec(table);
     transaction.deleteRange(index.getKeyRange());

@@ -192,7 +192,13 @@ class StatementLimitsTest {
   void limitsTheWritesOfAStatementExceptCopyAndSchemaChanges() {
     var services =
         new EngineServices(
-            database.getTransactionManager(), null, null, database.getMemoryPool(), null, null);
+            database.getTransactionManager(),
+            null,
+            null,
+            database.getMemoryPool(),
+            null,
+            null,
+            null);
     byte[] value = new byte[1 << 20];
     Consumer<Frame> writeNineGibibytes =
         frame ->

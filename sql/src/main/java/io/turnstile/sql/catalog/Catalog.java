@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   public static final long RELATION_ID = 1;
 
+  public static final long STATISTICS_RELATION_ID = 7;
+
   /** The heap of a decoded entry, and of the codecs that a plan derives from it. */
   private static final long DECODED_BYTES_PER_STORED_BYTE = 8;
 
@@ -358,6 +360,7 @@ public final class Catalog {
   public void deleteIndexEntries(IndexDefinition index) {
     deleteBuildEntries(index);
     getWriter().deleteRange(index.getKeyRange());
+    getWriter().delete(encodeStatisticsKey(index.relationId()));
   }
 
   /** Deletes the relations that the build of {@code index} has added, if it has one. */
@@ -375,6 +378,7 @@ public final class Catalog {
   public void deleteReplacedEntries(IndexDefinition index) {
     if (index.isPublished()) {
       getWriter().deleteRange(index.getKeyRange());
+      getWriter().delete(encodeStatisticsKey(index.relationId()));
     }
     // Most logs are empty, and a range deletion has a cost on every shard.
     KeyRange deletionLog = Keys.getRelationRange(index.build().orElseThrow().deletionLogId());
@@ -392,6 +396,13 @@ public final class Catalog {
           .filter(index -> !retainedIndexes.contains(index))
           .forEach(this::deleteIndexEntries);
     }
+  }
+
+  /** Returns the key of the planner's statistics of the index {@code relationId}. */
+  public static byte[] encodeStatisticsKey(long relationId) {
+    BinaryWriter key = KeyLayout.startKey(STATISTICS_RELATION_ID);
+    KeyLayout.writeInteger(key, relationId);
+    return key.toByteArray();
   }
 
   public static byte[] encodeKey(String name) {

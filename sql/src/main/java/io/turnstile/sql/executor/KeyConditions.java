@@ -7,8 +7,12 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +31,10 @@ public record KeyConditions(
    */
   private static final int MAX_ENUMERATED_KEY_COUNT = 8;
 
-  /** A prefix ends early rather than multiply lists into more ranges than this. */
-  private static final int MAX_PRODUCT_RANGE_COUNT = 100_000;
+  /**
+   * A prefix ends early, with a {@link Refinement}, rather than multiply lists into more ranges.
+   */
+  private static final int MAX_PRODUCT_RANGE_COUNT = 1024;
 
   private static final int RANGE_OVERHEAD_BYTES = 80;
 
@@ -42,47 +48,138 @@ public record KeyConditions(
   public record Bound(List<Expression> values, boolean isLower, boolean isInclusive) {}
 
   /** A range; if {@code isSingleKey}, its start is a complete key and nothing else is in it. */
-  record ScanRange(KeyRange range, boolean isSingleKey) {}
+  record ScanRange(KeyRange range, boolean isSingleKey, @Nullable Refinement refinement) {
+    ScanRange(KeyRange range, boolean isSingleKey) {
+      this(range, isSingleKey, null);
+    }
+  }
+
+  /**
+   * The parts of a range that a further list selects. A scan switches to them after it has read
+   * {@code rangeCount} entries, so it costs at most twice the better of scanning and seeking.
+   */
+  record Refinement(long rangeCount, Supplier<List<ScanRange>> ranges) {
+    /** Returns the parts that intersect {@code remainder}, in ascending order. */
+    List<ScanRange> listParts(KeyRange remainder) {
+      List<ScanRange> parts = new ArrayList<>();
+      for (ScanRange part : ranges.get()) {
+        byte[] start = part.range.start();
+        byte[] end = part.range.end();
+        start = Arrays.compareUnsigned(start, remainder.start()) > 0 ? start : remainder.start();
+        end = Arrays.compareUnsigned(end, remainder.end()) < 0 ? end : remainder.end();
+        if (part.isSingleKey) {
+          if (remainder.contains(part.range.start())) {
+            parts.add(part);
+          }
+        } else if (Arrays.compareUnsigned(start, end) < 0) {
+          parts.add(new ScanRange(new KeyRange(start, end), false, part.refinement));
+        }
+      }
+      return parts;
+    }
+  }
+
+  /** The encoded values that {@code combination} selects from the equalities. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Prefix(byte[] key, long combination) {}
 
   /** Returns disjoint ranges in ascending order. */
   List<ScanRange> computeRanges(Frame frame, IndexCodec index) {
     List<List<@Nullable Object[]>> rowsByEquality = new ArrayList<>(equalities.size());
-    long combinationCount = 1;
     for (Equality equality : equalities) {
-      List<@Nullable Object[]> rows = equality.source.apply(frame);
-      if (combinationCount > 1
+      rowsByEquality.add(equality.source.apply(frame));
+    }
+    return computeRanges(frame, index, rowsByEquality, 1);
+  }
+
+  /** Uses at least the first {@code minEqualityCount} equalities. */
+  private List<ScanRange> computeRanges(
+      Frame frame,
+      IndexCodec index,
+      List<List<@Nullable Object[]>> rowsByEquality,
+      int minEqualityCount) {
+    int equalityCount = 0;
+    long combinationCount = 1;
+    for (List<@Nullable Object[]> rows : rowsByEquality) {
+      if (equalityCount >= minEqualityCount
+          && combinationCount > 1
           && rows.size() > 1
           && combinationCount * rows.size() > MAX_PRODUCT_RANGE_COUNT) {
         break;
       }
       combinationCount *= rows.size();
-      rowsByEquality.add(rows);
+      equalityCount++;
     }
     int componentCount = 0;
     while (componentCount < prefixComponents.size()
-        && prefixComponents.get(componentCount).equalityIndex < rowsByEquality.size()) {
+        && prefixComponents.get(componentCount).equalityIndex < equalityCount) {
       componentCount++;
     }
-    List<byte[]> prefixes = new ArrayList<>();
+    List<Prefix> prefixes = new ArrayList<>();
     long sizeBytes = 0;
     for (long combination = 0; combination < combinationCount; combination++) {
       frame.countRow();
       byte[] prefix = encodePrefix(index, rowsByEquality, combination, componentCount);
       if (prefix != null) {
-        prefixes.add(prefix);
+        prefixes.add(new Prefix(prefix, combination));
         sizeBytes += RANGE_OVERHEAD_BYTES + 2L * prefix.length;
-        frame.reserveForOwner(this, sizeBytes);
+        frame.reserveForOwner(
+            minEqualityCount == 1 ? this : equalities.get(minEqualityCount - 1), sizeBytes);
       }
     }
-    prefixes.sort(Arrays::compareUnsigned);
-    List<Bound> usableBounds = componentCount == prefixComponents.size() ? bounds : List.of();
+    prefixes.sort((left, right) -> Arrays.compareUnsigned(left.key, right.key));
     List<ScanRange> ranges = new ArrayList<>();
-    for (int i = 0; i < prefixes.size(); i++) {
-      if (i == 0 || !Arrays.equals(prefixes.get(i), prefixes.get(i - 1))) {
-        addRanges(frame, index, prefixes.get(i), componentCount, usableBounds, ranges);
+    int end = 0;
+    while (end < prefixes.size()) {
+      int start = end++;
+      byte[] key = prefixes.get(start).key;
+      while (end < prefixes.size() && Arrays.equals(key, prefixes.get(end).key)) {
+        end++;
+      }
+      if (equalityCount == equalities.size() || index.countKeyComponents(key) <= componentCount) {
+        addRanges(frame, index, key, componentCount, bounds, ranges);
+      } else {
+        ranges.add(
+            new ScanRange(
+                KeyRange.ofPrefix(key),
+                false,
+                createRefinement(
+                    frame, index, rowsByEquality, equalityCount, prefixes.subList(start, end))));
       }
     }
     return ranges;
+  }
+
+  /** Refines the range that the first {@code equalityCount} equalities give for equal prefixes. */
+  private Refinement createRefinement(
+      Frame frame,
+      IndexCodec index,
+      List<List<@Nullable Object[]>> rowsByEquality,
+      int equalityCount,
+      List<Prefix> prefixes) {
+    return new Refinement(
+        (long) prefixes.size() * rowsByEquality.get(equalityCount).size(),
+        () -> {
+          List<List<@Nullable Object[]>> selectedRows = new ArrayList<>(rowsByEquality);
+          for (int i = 0; i < equalityCount; i++) {
+            Set<@Nullable Object[]> rows = Collections.newSetFromMap(new IdentityHashMap<>());
+            for (Prefix prefix : prefixes) {
+              rows.add(selectRow(rowsByEquality, prefix.combination, i));
+            }
+            selectedRows.set(i, List.copyOf(rows));
+          }
+          return computeRanges(frame, index, selectedRows, equalityCount + 1);
+        });
+  }
+
+  private static @Nullable Object[] selectRow(
+      List<List<@Nullable Object[]>> rowsByEquality, long combination, int equalityIndex) {
+    long quotient = combination;
+    for (int earlier = 0; quotient > 0 && earlier < equalityIndex; earlier++) {
+      quotient /= rowsByEquality.get(earlier).size();
+    }
+    List<@Nullable Object[]> rows = rowsByEquality.get(equalityIndex);
+    return rows.get((int) (quotient % rows.size()));
   }
 
   private byte @Nullable [] encodePrefix(
@@ -98,12 +195,8 @@ public record KeyConditions(
         break;
       }
       PrefixComponent component = prefixComponents.get(i);
-      long quotient = combination;
-      for (int earlier = 0; quotient > 0 && earlier < component.equalityIndex; earlier++) {
-        quotient /= rowsByEquality.get(earlier).size();
-      }
-      List<@Nullable Object[]> rows = rowsByEquality.get(component.equalityIndex);
-      Object value = rows.get((int) (quotient % rows.size()))[component.fieldIndex];
+      Object value =
+          selectRow(rowsByEquality, combination, component.equalityIndex)[component.fieldIndex];
       if (value == null && !equalities.get(component.equalityIndex).isNullTest) {
         return null;
       }

@@ -2,12 +2,14 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.RowCodec;
+import io.turnstile.sql.executor.KeyConditions.Refinement;
 import io.turnstile.sql.executor.KeyConditions.ScanRange;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.KeyReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,7 @@ public record TableScan(
     if (!output.isTracked()) {
       PhantomCheck.recordRanges(frame, output.rangeSlot, index, ranges);
     }
-    return new ScanCursor(frame, (isReverse ? ranges.reversed() : ranges).iterator());
+    return new ScanCursor(frame, new ArrayDeque<>(isReverse ? ranges.reversed() : ranges));
   }
 
   @Override
@@ -61,10 +63,16 @@ public record TableScan(
   private final class ScanCursor implements RowCursor {
     private final Frame frame;
     private final @Nullable KeyReader pinnedView;
-    private final Iterator<ScanRange> ranges;
+    private final Deque<ScanRange> ranges;
     private @Nullable KeyValueIterator iterator;
 
-    ScanCursor(Frame frame, Iterator<ScanRange> ranges) {
+    /** The number of entries that {@link #iterator} has returned. */
+    private long entryCount;
+
+    /** The range of {@link #iterator}. */
+    private @Nullable ScanRange currentRange;
+
+    ScanCursor(Frame frame, Deque<ScanRange> ranges) {
       this.frame = frame;
       pinnedView = output.isTracked() ? null : frame.getPinnedView();
       this.ranges = ranges;
@@ -76,13 +84,14 @@ public record TableScan(
         frame.countRow();
         if (iterator != null && iterator.advance()) {
           loadRow(iterator.getKey(), iterator.getValue());
+          refineRange(iterator.getKey());
           return true;
         }
         close();
-        if (!ranges.hasNext()) {
+        ScanRange next = ranges.poll();
+        if (next == null) {
           return false;
         }
-        ScanRange next = ranges.next();
         if (next.isSingleKey()) {
           byte[] value = getReader().get(next.range().start());
           if (value != null) {
@@ -91,7 +100,21 @@ public record TableScan(
           }
         } else {
           iterator = getReader().scan(next.range(), isReverse);
+          currentRange = next;
+          entryCount = 0;
         }
+      }
+    }
+
+    /** Replaces the rest of the current range by its parts once seeking to them is cheaper. */
+    private void refineRange(byte[] lastKey) {
+      if (currentRange != null
+          && currentRange.refinement() instanceof Refinement refinement
+          && ++entryCount >= refinement.rangeCount()) {
+        List<ScanRange> parts =
+            refinement.listParts(currentRange.range().getRemainder(lastKey, isReverse));
+        (isReverse ? parts : parts.reversed()).forEach(ranges::addFirst);
+        close();
       }
     }
 

@@ -3,6 +3,7 @@ package io.turnstile.sql.expression;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.replication.ReplicationSlots;
+import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.TransactionManager;
 import java.util.List;
@@ -15,6 +16,7 @@ public record EngineServices(
     ClusterTimeZones timeZones,
     MemoryPool memoryPool,
     ReplicationSlots replicationSlots,
+    StatisticsService statistics,
     NestedStatementRunner nestedStatements) {
   /** Runs the statements that enforce foreign keys. */
   public interface NestedStatementRunner {

@@ -66,8 +66,8 @@ public final class Parser {
         "security");
     Statement statement;
     if (stream.accept("explain")) {
-      skipExplainOptions(stream);
-      statement = new Statement.Explain(queries.parseDataStatement());
+      boolean hasEstimates = parseExplainOptions(stream);
+      statement = new Statement.Explain(queries.parseDataStatement(), hasEstimates);
     } else if (isSchemaChange(tokens)) {
       statement = new SchemaParser(stream, queries).parseSchemaStatement();
     } else {
@@ -170,20 +170,27 @@ public final class Parser {
     return name;
   }
 
-  /** Accepts only the options that describe what {@code EXPLAIN} prints anyway. */
-  private static void skipExplainOptions(TokenStream stream) {
+  /** Returns false if the options include {@code COSTS OFF}. */
+  private static boolean parseExplainOptions(TokenStream stream) {
     stream.refuse("EXPLAIN", "analyze", "analyse", "verbose");
-    if (stream.isAt("(") && !stream.peek(1).matches("select") && !stream.peek(1).matches("(")) {
-      stream.parseParenthesizedList(
-          () -> {
-            if (!stream.accept("costs", "off")
-                && !stream.accept("costs", "false")
-                && !stream.accept("format", "text")) {
-              throw SqlException.createUnsupported("EXPLAIN option " + stream.parseLabel());
-            }
-            return true;
-          });
+    if (!stream.isAt("(") || stream.peek(1).matches("select") || stream.peek(1).matches("(")) {
+      return true;
     }
+    return !stream
+        .parseParenthesizedList(
+            () -> {
+              if (stream.accept("costs", "off") || stream.accept("costs", "false")) {
+                return false;
+              }
+              if (!stream.accept("costs", "on")
+                  && !stream.accept("costs", "true")
+                  && !stream.accept("costs")
+                  && !stream.accept("format", "text")) {
+                throw SqlException.createUnsupported("EXPLAIN option " + stream.parseLabel());
+              }
+              return true;
+            })
+        .contains(false);
   }
 
   private static void expectEnd(TokenStream stream) {

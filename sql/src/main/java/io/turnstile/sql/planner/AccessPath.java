@@ -7,6 +7,7 @@ import io.turnstile.sql.executor.KeyConditions;
 import io.turnstile.sql.executor.KeyConditions.Bound;
 import io.turnstile.sql.executor.KeyConditions.Equality;
 import io.turnstile.sql.executor.KeyConditions.PrefixComponent;
+import io.turnstile.sql.executor.RowSource;
 import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.executor.SubqueryExpressions.Membership;
 import io.turnstile.sql.executor.TableScan;
@@ -17,19 +18,20 @@ import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.expression.Predicates.Comparison;
 import io.turnstile.sql.expression.Predicates.ComparisonOperator;
+import io.turnstile.sql.planner.ScanEstimator.Component;
+import io.turnstile.sql.planner.ScanEstimator.Estimate;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A way to read a table through one index. There are no statistics: the estimates assume a table of
+ * A way to read a table through one index. Without statistics, the estimates assume a table of
  * {@link #TABLE_ROW_COUNT} rows.
  */
 final class AccessPath implements ScanPath {
@@ -42,9 +44,10 @@ final class AccessPath implements ScanPath {
 
   private static final double EQUALITY_SELECTIVITY = 0.01;
   private static final double JOIN_SELECTIVITY = 0.0001;
-  private static final double BOUND_SELECTIVITY = 0.15;
-  private static final double LIST_LENGTH = 5;
   private static final double SEEK_COST = 4;
+
+  /** A full scan conflicts with every write, so it replaces only a scan of at least this share. */
+  private static final double MIN_FULL_SCAN_FRACTION = 0.5;
 
   private final PlanningState state;
   private final TableSource source;
@@ -53,6 +56,7 @@ final class AccessPath implements ScanPath {
   private final List<Expression> keys;
   private final List<Equality> equalities = new ArrayList<>();
   private final List<PrefixComponent> prefixComponents = new ArrayList<>();
+  private final List<Component> components = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
 
   /** The conditions that the index serves: one for each equality, then those of the bounds. */
@@ -62,25 +66,81 @@ final class AccessPath implements ScanPath {
   private final BitSet constantSlots = new BitSet();
 
   private final boolean isCovering;
+  private final boolean isUnique;
+  private final ScanEstimator estimator;
+  private boolean hasStatistics;
   private double rowCount = TABLE_ROW_COUNT;
   private double rangeCount = 1;
   private boolean isOrdered;
   private boolean isReverse;
 
-  /** Returns the cheapest path through one index; see {@link ScanPath#choose}. */
-  static AccessPath choose(
-      PlanningState state,
-      TableSource source,
-      List<Expression> conjuncts,
-      List<Sort.Key> order,
-      boolean hasLimit) {
-    return source.getTable().indexes().stream()
-        .filter(index -> !source.isStale(index))
-        .filter(index -> index.isPublished() && isPredicateImplied(state, source, index, conjuncts))
-        .filter(index -> !source.dependsOnIntervalStyle(index))
-        .map(index -> new AccessPath(state, source, index, conjuncts, order))
-        .min(Comparator.comparingDouble(path -> path.getWeightedCost(hasLimit)))
-        .orElseThrow();
+  /** Returns a path for each usable index, the primary one first; see {@link ScanPath#choose}. */
+  static List<AccessPath> listPaths(
+      PlanningState state, TableSource source, List<Expression> conjuncts, List<Sort.Key> order) {
+    List<AccessPath> paths =
+        source.getTable().indexes().stream()
+            .filter(index -> !source.isStale(index))
+            .filter(
+                index -> index.isPublished() && isPredicateImplied(state, source, index, conjuncts))
+            .filter(index -> !source.dependsOnIntervalStyle(index))
+            .map(index -> new AccessPath(state, source, index, conjuncts, order))
+            .toList();
+    // No statistics can beat the lookup of one key, so such a plan does not depend on them.
+    if (source.hasAlternativePlans() && paths.stream().allMatch(path -> path.rowCount > 1)) {
+      paths.forEach(AccessPath::applyStatistics);
+    }
+    return paths;
+  }
+
+  private void applyStatistics() {
+    PlanEstimates estimates = state.getEstimates();
+    Estimate estimate = estimates == null ? null : estimates.assumeEstimate(estimator);
+    if (estimate != null) {
+      hasStatistics = true;
+      rangeCount = estimate.rangeCount();
+      // Only the lookup of one unique key has a rowCount of 1.
+      rowCount = isUnique ? Math.max(2, rangeCount) : 1 + estimate.paddedRowCount();
+    }
+  }
+
+  /**
+   * Returns whether this path is preferred to a scan of a whole index even at a higher cost. The
+   * matches of a {@code LIMIT} can all be at the end of that scan, as those of a queue are.
+   */
+  boolean supersedes(ScanPath other, boolean hasLimit) {
+    return hasStatistics
+        && !isFullScan()
+        && other instanceof AccessPath path
+        && path.isFullScan()
+        && (isOrdered || !path.isOrdered)
+        && (hasLimit || isUnique || isProbe() || rowCount < MIN_FULL_SCAN_FRACTION * path.rowCount);
+  }
+
+  private boolean isFullScan() {
+    return indexConditions.isEmpty() && index.getDefinition().predicate().isEmpty();
+  }
+
+  /** Returns the estimated size of the table; call it on the path of the primary index. */
+  double getTableRowCount() {
+    return hasStatistics
+        ? new AccessPath(state, source, index.getDefinition(), List.of(), List.of())
+            .estimateFullScan()
+        : TABLE_ROW_COUNT;
+  }
+
+  private double estimateFullScan() {
+    applyStatistics();
+    return rowCount;
+  }
+
+  @Override
+  public boolean hasStatistics() {
+    return hasStatistics;
+  }
+
+  @Override
+  public boolean isProbe() {
+    return !getProbeSlots().isEmpty();
   }
 
   static boolean isPredicateImplied(
@@ -120,11 +180,13 @@ final class AccessPath implements ScanPath {
     comparisons.forEach(this::addBound);
     conjuncts.forEach(this::addPatternBound);
     if (definition.predicate().isPresent()) {
-      rowCount *= BOUND_SELECTIVITY;
+      rowCount *= ScanEstimator.BOUND_SELECTIVITY;
     }
     int uniqueComponentCount =
         definition.isUnique() ? index.getDeclaredComponentCount() : index.getComponentCount();
-    boolean isUnique =
+    estimator =
+        new ScanEstimator(source.getTable(), index, components, bounds, rowCount / TABLE_ROW_COUNT);
+    isUnique =
         prefixComponents.size() >= uniqueComponentCount
             && equalities.stream().noneMatch(Equality::isNullTest);
     rowCount = rangeCount * (isUnique ? 1 : 1 + rowCount);
@@ -154,6 +216,7 @@ final class AccessPath implements ScanPath {
           && isComponent(comparison.left().getFirst(), component)) {
         constantSlots.set(getSlot(component));
         List<Expression> values = comparison.right();
+        components.add(new Component(values.subList(0, 1), false, false, false));
         addEquality(
             comparison,
             new Equality(frame -> Collections.singletonList(frame.evaluateAll(values)), false),
@@ -166,6 +229,9 @@ final class AccessPath implements ScanPath {
           && test.expected() == null
           && isComponent(test.operand(), component)) {
         constantSlots.set(getSlot(component));
+        components.add(
+            new Component(
+                List.of(new Leaves.Constant(null, test.operand().type())), false, true, false));
         addEquality(
             test,
             new Equality(_ -> Collections.<@Nullable Object[]>singletonList(new Object[1]), true),
@@ -176,7 +242,8 @@ final class AccessPath implements ScanPath {
           && isIndependent(membership.right().source().getOperands())) {
         for (int i = 0; i < membership.left().size(); i++) {
           if (isComponent(membership.left().get(i), component)) {
-            rangeCount *= indexConditions.contains(membership) ? 1 : LIST_LENGTH;
+            components.add(describeValues(membership, i));
+            rangeCount *= indexConditions.contains(membership) ? 1 : ScanEstimator.LIST_LENGTH;
             addEquality(membership, new Equality(membership::evaluateRight, false), i);
             return true;
           }
@@ -184,6 +251,20 @@ final class AccessPath implements ScanPath {
       }
     }
     return false;
+  }
+
+  private Component describeValues(Membership membership, int fieldIndex) {
+    RowSource values = membership.right().source();
+    return new Component(
+        switch (values) {
+          case RowSource.OfList list ->
+              list.rows().stream().map(row -> row.get(fieldIndex)).toList();
+          case RowSource.OfArray array -> List.of(array.array());
+          case RowSource.OfQuery _ -> List.of();
+        },
+        values instanceof RowSource.OfArray,
+        false,
+        indexConditions.contains(membership));
   }
 
   private void addEquality(Expression condition, Equality equality, int fieldIndex) {
@@ -208,7 +289,7 @@ final class AccessPath implements ScanPath {
       bounds.add(
           new Bound(comparison.right().subList(0, fieldCount), operator.accepts(1), isInclusive));
       indexConditions.add(comparison);
-      rowCount *= BOUND_SELECTIVITY;
+      rowCount *= ScanEstimator.BOUND_SELECTIVITY;
     }
   }
 
@@ -223,7 +304,7 @@ final class AccessPath implements ScanPath {
       bounds.add(new Bound(List.of(new LikePrefix(call.operands().getLast(), false)), true, true));
       bounds.add(new Bound(List.of(new LikePrefix(call.operands().getLast(), true)), false, false));
       indexConditions.add(conjunct);
-      rowCount *= BOUND_SELECTIVITY;
+      rowCount *= ScanEstimator.BOUND_SELECTIVITY;
     }
   }
 
@@ -292,6 +373,7 @@ final class AccessPath implements ScanPath {
     IndexDefinition definition = index.getDefinition();
     boolean isBackward = isOrdered && isReverse;
     String tableName = source.getTable().name();
+    PlanEstimates estimates = state.getEstimates();
     String description =
         (definition.isPrimary() && indexConditions.isEmpty() && !isOrdered
                 ? "Seq Scan"
@@ -305,7 +387,8 @@ final class AccessPath implements ScanPath {
                 : tableName + " " + source.getAlias())
             + (indexConditions.isEmpty()
                 ? ""
-                : ": " + Predicates.Junction.of(true, indexConditions).format());
+                : ": " + Predicates.Junction.of(true, indexConditions).format())
+            + (estimates == null ? "" : estimates.formatEstimate(estimator, isUnique));
     return new TableScan(
         source.createOutput(),
         index,

@@ -15,24 +15,19 @@ import org.jspecify.annotations.Nullable;
 /** Reads a table through one path for each operand of the {@code OR} in {@code condition}. */
 record DisjunctionPath(Junction condition, List<ScanPath> branches, BitSet tableSlots, double cost)
     implements ScanPath {
-  private static final int MAX_BRANCH_COUNT = 1000;
-
   /** However many branches there are, they conflict with fewer writes than a full scan does. */
   private static final double MAX_FULL_SCAN_FRACTION = 0.5;
 
   /**
-   * Returns null unless {@code condition} is an {@code OR} whose every operand narrows {@code
-   * basePath}.
+   * Returns null unless {@code condition} is an {@code OR} whose every operand narrows the scan.
    */
   static @Nullable DisjunctionPath create(
       PlanningState state,
       TableSource source,
       List<Expression> conjuncts,
       Expression condition,
-      AccessPath basePath) {
-    if (!isDisjunction(condition)
-        || condition.operands().size() > MAX_BRANCH_COUNT
-        || basePath.getRowCount() <= 1) {
+      AccessPath primaryPath) {
+    if (!isDisjunction(condition)) {
       return null;
     }
     List<Expression> sharedConjuncts =
@@ -58,7 +53,7 @@ record DisjunctionPath(Junction condition, List<ScanPath> branches, BitSet table
         (Junction) condition,
         branches,
         source.getSlots(),
-        Math.min(cost, MAX_FULL_SCAN_FRACTION * AccessPath.TABLE_ROW_COUNT));
+        Math.min(cost, MAX_FULL_SCAN_FRACTION * primaryPath.getTableRowCount()));
   }
 
   private static boolean isDisjunction(Expression condition) {

@@ -43,6 +43,11 @@ final class JoinPlanner {
   private static final double EQUALITY_SELECTIVITY = 0.05;
   private static final double FILTER_SELECTIVITY = 0.3;
 
+  /** A hash table of more rows can exceed the memory budget, so it has a prohibitive cost. */
+  private static final double MAX_HASHED_ROW_COUNT = 2 * AccessPath.TABLE_ROW_COUNT;
+
+  private static final double LARGE_HASH_COST = 1000;
+
   /** The operators of a join tree, and whether their rows have the requested order. */
   record Result(PlanNode node, boolean isOrdered) {}
 
@@ -106,15 +111,19 @@ final class JoinPlanner {
           isCorrelated ? GuardedScan.of(filter, tree.conjuncts(), new BitSet()) : filter, true);
     }
     state.countChainedOperators(tree.relations().size());
+    List<TableSource> tables = tree.getTables(false);
+    if (tables.size() > 1) {
+      tables.forEach(TableSource::markJoined);
+    }
     List<Conjunct> conjuncts =
         tree.conjuncts().stream()
             .filter(conjunct -> !conjunct.isVolatile())
+            .map(conjunct -> KeyListRewriter.rewriteCondition(state, conjunct))
             .flatMap(
                 conjunct ->
                     Stream.concat(
                         Stream.of(conjunct),
-                        DisjunctionPath.deriveRestrictions(conjunct, tree.getTables(false))
-                            .stream()))
+                        DisjunctionPath.deriveRestrictions(conjunct, tables).stream()))
             .map(conjunct -> new Conjunct(conjunct, conjunct.getSlots()))
             .toList();
     List<Step> steps =
@@ -234,6 +243,7 @@ final class JoinPlanner {
                 : ScanPath.choose(state, table, localConditions, List.of(), false);
         if (hashConditions.isEmpty()
             || path.getCost() < localPath.getCost() / 2
+            || (path.hasStatistics() && path.isProbe())
             || localPath.getRowCount() <= 1) {
           double rowCount =
               conditions.stream()
@@ -256,7 +266,9 @@ final class JoinPlanner {
         yield new Step(
             relation,
             conjuncts,
-            2 * localPath.getCost() + outerRowCount,
+            (localPath.getRowCount() > MAX_HASHED_ROW_COUNT ? LARGE_HASH_COST : 2)
+                    * localPath.getCost()
+                + outerRowCount,
             outerRowCount,
             false,
             () -> {

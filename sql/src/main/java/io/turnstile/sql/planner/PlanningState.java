@@ -107,6 +107,7 @@ final class PlanningState {
   private BitSet capturedSlots = new BitSet();
   private @Nullable ViewAnalyzer viewAnalyzer;
   private @Nullable TypeAnnotator typeAnnotator;
+  private @Nullable PlanEstimates estimates;
   private boolean hasTypedLists;
   private SqlTimeZone literalZone = SqlTimeZone.UTC;
   private boolean isLiteralZonePinned;
@@ -192,6 +193,15 @@ final class PlanningState {
 
   Catalog getCatalog() {
     return catalog;
+  }
+
+  void setEstimates(PlanEstimates estimates) {
+    this.estimates = estimates;
+  }
+
+  /** Returns null if the plan is only made to check a definition. */
+  @Nullable PlanEstimates getEstimates() {
+    return estimates;
   }
 
   void setTypeAnnotator(TypeAnnotator annotator) {

@@ -15,6 +15,7 @@ import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedLiterals the literals whose values the plan depends on
  * @param pinnedZone the time zone of {@code pinnedLiterals}, or null if the plan suits every zone
  * @param dependencies the catalog entries that the plan was made from
+ * @param assumptions the estimates that the plan was chosen by
  * @param heapBytes an estimate of the heap that the plan retains
  */
 public record StatementPlan(
@@ -44,6 +46,7 @@ public record StatementPlan(
     List<Token> pinnedLiterals,
     @Nullable SqlTimeZone pinnedZone,
     List<Catalog.Dependency> dependencies,
+    List<PlanEstimates.Assumption> assumptions,
     int slotCount,
     boolean readsWrittenTable,
     boolean canRemoveReferencedKeys,
@@ -70,13 +73,20 @@ public record StatementPlan(
       String text,
       List<Token> tokens,
       List<SqlType> parameterTypes,
-      SqlTimeZone literalZone,
+      StatementValues values,
       TransactionView view,
+      StatisticsService statistics,
       LongConsumer memoryAccount) {
     Statement statement = Parser.parseStatement(text, tokens).statement();
     var state = new PlanningState(Catalog.createReadOnly(view), parameterTypes, tokens.size());
     state.setMemoryAccount(memoryAccount, tokens.size() * Lexer.RETAINED_BYTES_PER_TOKEN);
-    state.setLiteralZone(literalZone);
+    state.setLiteralZone(values.literalZone());
+    var estimates =
+        new PlanEstimates(
+            statistics,
+            values,
+            statement instanceof Statement.Explain explain && explain.hasEstimates());
+    state.setEstimates(estimates);
     Statement planned =
         statement instanceof Statement.Explain explain ? explain.statement() : statement;
     QueryPlan query =
@@ -103,13 +113,11 @@ public record StatementPlan(
         List.copyOf(literals),
         tokens.stream()
             .filter(token -> token.literalIndex() >= 0)
-            .filter(
-                token ->
-                    statement instanceof Statement.Explain
-                        || !variableIndexes.get(token.literalIndex()))
+            .filter(token -> !variableIndexes.get(token.literalIndex()))
             .toList(),
         state.findPinnedZone(),
         state.getCatalog().getDependencies(),
+        estimates.getAssumptions(),
         state.getSlotCount(),
         state.readsWrittenTable(),
         state.canRemoveReferencedKeys(),
@@ -140,6 +148,16 @@ public record StatementPlan(
       }
     }
     return pinnedZone == null || pinnedZone.equals(literalZone);
+  }
+
+  /** Returns whether the present statistics and {@code values} would give a similar plan. */
+  public boolean suitsEstimates(StatisticsService statistics, StatementValues values) {
+    for (PlanEstimates.Assumption assumption : assumptions) {
+      if (values.parameters() != null && !assumption.isValid(statistics, values)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Stores the values of {@code literalTokens} in their slots, parsing only those that changed. */

@@ -24,6 +24,8 @@ final class TableSource implements Relation {
   /** See {@link TableScan.Output#rangeSlot}. */
   private int rangeSlot = -1;
 
+  private boolean isJoined;
+
   TableSource(PlanningState state, TableDefinition table, String alias) {
     this.state = state;
     this.table = table;
@@ -123,6 +125,16 @@ final class TableSource implements Relation {
         state.markUsed(getColumn(i).getSlots());
       }
     }
+  }
+
+  /** Records that the table is joined with another table. */
+  void markJoined() {
+    isJoined = true;
+  }
+
+  /** Returns whether there is a choice of index or of join order, which statistics can decide. */
+  boolean hasAlternativePlans() {
+    return isJoined || table.indexes().size() > 1;
   }
 
   void disableTracking() {

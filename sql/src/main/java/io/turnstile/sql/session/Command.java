@@ -71,10 +71,9 @@ sealed interface Command {
   /** Without a name, removes all prepared statements. */
   record Deallocate(Optional<String> name) implements Command {}
 
-  /**
-   * {@code VACUUM} or {@code ANALYZE}, which without {@code FULL} only check that the tables exist.
-   */
-  record Maintain(String tag, List<String> tableNames, boolean isFull) implements Command {}
+  /** {@code VACUUM} or {@code ANALYZE}, of all tables if {@code tableNames} is empty. */
+  record Maintain(String tag, List<String> tableNames, boolean isFull, boolean shouldAnalyze)
+      implements Command {}
 
   record CopyFrom(String tableName, List<String> columnNames, CopyOptions options)
       implements Command {}

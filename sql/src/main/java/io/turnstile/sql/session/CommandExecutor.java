@@ -188,14 +188,7 @@ final class CommandExecutor {
       case Command.Deallocate(Optional<String> name) ->
           runCommand(
               name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL", () -> deallocateStatements(name));
-      case Command.Maintain maintain when maintain.isFull() ->
-          runCommand(maintain.tag(), () -> requestCompaction(maintain.tableNames()));
-      case Command.Maintain maintain ->
-          runCommand(
-              maintain.tag(),
-              () ->
-                  readCatalog(
-                      catalog -> maintain.tableNames().stream().map(catalog::getTable).toList()));
+      case Command.Maintain maintain -> runCommand(maintain.tag(), () -> maintainTables(maintain));
       case Command.CopyFrom copy -> new FixedResult("COPY " + copyFromClient(copy));
       case Command.CopyTo copy -> new FixedResult("COPY " + copyToClient(copy));
     };
@@ -302,16 +295,35 @@ final class CommandExecutor {
     }
   }
 
-  /** Asks all nodes to compact the tables and their indexes; all tables if none is named. */
-  private void requestCompaction(List<String> tableNames) {
-    prepareWrite(Role.ADMIN);
-    Transaction transaction = block.getWriteTransaction();
+  private void maintainTables(Command.Maintain command) {
+    if (command.isFull()) {
+      prepareWrite(Role.ADMIN);
+      var _ = block.getWriteTransaction();
+    }
     List<TableDefinition> tables =
         readCatalog(
             catalog ->
-                tableNames.isEmpty()
+                command.tableNames().isEmpty()
                     ? catalog.listTables()
-                    : tableNames.stream().map(catalog::getTable).toList());
+                    : command.tableNames().stream().map(catalog::getTable).toList());
+    // VACUUM FULL also removes the keys of deleted rows from the statistics.
+    if (command.isFull() || command.shouldAnalyze()) {
+      if (role.includes(Role.READ_WRITE)) {
+        tables.forEach(table -> engine.getStatistics().analyzeTable(table, context));
+      } else {
+        context.sendNotice(
+            "skipping ANALYZE, which requires role " + Role.READ_WRITE.getDisplayName());
+      }
+    }
+    if (command.isFull()) {
+      requestCompaction(tables);
+    }
+  }
+
+  /** Asks all nodes to compact {@code tables}, their indexes and the statistics. */
+  private void requestCompaction(List<TableDefinition> tables) {
+    Transaction transaction = block.getWriteTransaction();
+    transaction.deleteRange(KeyLayout.createCompactionRequest(Catalog.STATISTICS_RELATION_ID));
     for (TableDefinition table : tables) {
       for (IndexDefinition index : table.indexes()) {
         transaction.deleteRange(KeyLayout.createCompactionRequest(index.relationId()));

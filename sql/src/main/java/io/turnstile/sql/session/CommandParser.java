@@ -309,7 +309,12 @@ final class CommandParser {
     return new Command.Maintain(
         tag,
         isAtEnd() ? List.of() : stream.parseList(stream::parseRelationName),
-        tag.equals("VACUUM") && !options.getOrDefault("full", "false").matches("(?i)false|off|0"));
+        tag.equals("VACUUM") && isEnabled(options, "full"),
+        tag.equals("ANALYZE") || isEnabled(options, "analyze") || isEnabled(options, "analyse"));
+  }
+
+  private static boolean isEnabled(Map<String, String> options, String name) {
+    return !options.getOrDefault(name, "false").matches("(?i)false|off|0");
   }
 
   private boolean isAtEnd() {
