@@ -61,10 +61,18 @@ class PlanningTest {
           2022 | SELECT (SELECT count(*) FROM seats s WHERE s.price = e.price) FROM events e
           """)
   void readsAtMostTheExpectedNumberOfEntries(int maxEntryCount, String statement) {
-    long previousCount = database.getTransactionManager().getEntryReadCount();
-    assertThat(database.tryExecute(statement).rowCount()).isPositive();
-    assertThat(database.getTransactionManager().getEntryReadCount() - previousCount)
-        .isLessThanOrEqualTo(maxEntryCount);
+    // A node loads the statistics of a table once, outside the statement's read set.
+    var _ = database.getEngine().getStatistics().getStatistics(database.getTable("events"));
+    for (boolean hasStatistics : List.of(false, true)) {
+      if (hasStatistics) {
+        assertThat(new TestSession(database).execute("ANALYZE").sqlState()).isEmpty();
+      }
+      long previousCount = database.getTransactionManager().getEntryReadCount();
+      assertThat(database.tryExecute(statement).rowCount()).isPositive();
+      assertThat(database.getTransactionManager().getEntryReadCount() - previousCount)
+          .as("hasStatistics=%s", hasStatistics)
+          .isLessThanOrEqualTo(maxEntryCount);
+    }
   }
 
   @Test

@@ -108,15 +108,6 @@ class StatisticsTest {
       execute("ANALYZE keys");
       readCounts[round] = database.getTransactionManager().getEntryReadCount() - previousCount;
       assertEstimate("keys", rowCount);
-      System.out.println(
-          "MEASURED "
-              + key
-              + " "
-              + rowCount
-              + " "
-              + explainRowCount("TABLE keys")
-              + " "
-              + readCounts[round]);
     }
     assertThat(readCounts[1]).isLessThan(3 * readCounts[0]).isLessThan(20_000);
   }

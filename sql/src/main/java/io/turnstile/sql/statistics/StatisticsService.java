@@ -141,7 +141,8 @@ public final class StatisticsService implements AutoCloseable {
       var loaded = new CachedTable(table);
       try {
         loadStatistics(loaded, LOCAL_SNAPSHOT);
-      } catch (TransactionException e) {
+      } catch (RuntimeException e) {
+        // The statement needs no statistics. The next poll repeats the load, and reports a failure.
         LOGGER.debug("Statistics of table={} are unavailable: {}", table.name(), e.getMessage());
       }
       cached = tablesById.computeIfAbsent(table.id(), _ -> loaded);
