@@ -106,6 +106,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 
 - [SQL parser and plan cache](sql-parser.md)
 - [SQL executor, catalog and sequences](sql-executor.md)
+- [Planner statistics, and long key lists](planner-statistics.md)
 - [The read path: key gaps, a row cache and read-ahead](sql-read-path.md)
 - [Online index builds](sql-index-build.md)
 - [Parallel, sorted, resumable index builds](sorted-index-build.md)
