@@ -35,7 +35,7 @@ final class KeySampler {
       return firstKeys.size() <= MAX_LEAF_SIZE;
     }
 
-    /** Returns the least key of the right child. No key is a prefix of another. */
+    /** Returns the lower bound of the right child, at the first bit in which the keys differ. */
     byte[] getSplitKey() {
       byte[] firstKey = firstKeys.getFirst();
       int offset = Arrays.mismatch(firstKey, lastKey);

@@ -38,10 +38,13 @@ public final class StatisticsService implements AutoCloseable {
   private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
-  /** The age at which statistics are old, for a table of up to {@code SMALL_ROW_COUNT} rows. */
-  private static final Duration MIN_REFRESH_PERIOD = Duration.ofSeconds(5);
+  /** The age at which statistics are old, for a table of {@code REFERENCE_ROW_COUNT} rows. */
+  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
 
-  private static final double SMALL_ROW_COUNT = 10_000;
+  private static final double REFERENCE_ROW_COUNT = 10_000;
+
+  /** A smaller table has the refresh period of this size, which is one second. */
+  private static final double MIN_ROW_COUNT = 80;
 
   /** A node spends at most the reciprocal of this share of its time on refreshing statistics. */
   private static final int PAUSE_FACTOR = 100;
@@ -259,8 +262,10 @@ public final class StatisticsService implements AutoCloseable {
   private static void scheduleRefresh(CachedTable cached, long nowNanos) {
     IndexStatistics rows = cached.statistics.get(cached.definition.getPrimaryIndex().relationId());
     double sizeFactor =
-        rows == null ? 1 : Math.cbrt(Math.max(1, rows.getEntryCount() / SMALL_ROW_COUNT));
-    double periodNanos = MIN_REFRESH_PERIOD.toNanos() * sizeFactor;
+        rows == null
+            ? 1
+            : Math.cbrt(Math.max(MIN_ROW_COUNT, rows.getEntryCount()) / REFERENCE_ROW_COUNT);
+    double periodNanos = REFRESH_PERIOD.toNanos() * sizeFactor;
     cached.refreshNanos =
         nowNanos + (long) (periodNanos * ThreadLocalRandom.current().nextDouble(1, 2));
   }
