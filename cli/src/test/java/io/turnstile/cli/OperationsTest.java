@@ -71,7 +71,9 @@ final class OperationsTest {
       Queries.execute(connection, "INSERT INTO seat VALUES (1, 'former buyer'), (2, 'buyer')");
       // This flushes the row, which saves waiting for the flush interval.
       Queries.execute(connection, "VACUUM FULL");
-      waitUntil("both nodes store the row and its index entry", () -> countEntries(cluster) == 4);
+      waitUntil(
+          "both nodes store the row, its index entry and the index's statistics",
+          () -> countEntries(cluster) == 6);
       Queries.execute(connection, "DELETE FROM seat WHERE id = 1");
       Queries.execute(connection, "VACUUM (FULL, ANALYZE) seat");
       waitUntil("no table file holds the row", () -> countEntries(cluster) == 0);

@@ -99,6 +99,10 @@ public final class StatisticsService implements AutoCloseable {
     }
   }
 
+  /** The encoded statistics of one index, before and after a collection. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Change(byte @Nullable [] oldValue, byte[] newValue) {}
+
   private final TransactionManager transactionManager;
   private final Map<Long, CachedTable> tablesById = new ConcurrentHashMap<>();
   private final ScheduledExecutorService executor =
@@ -275,7 +279,7 @@ public final class StatisticsService implements AutoCloseable {
       Freshness freshness,
       Runnable cancellationCheck,
       Supplier<@Nullable SqlException> interruption) {
-    Map<Long, byte[]> changedValues = new HashMap<>();
+    Map<Long, Change> changes = new HashMap<>();
     try (Transaction snapshot = InternalTransactions.await(transactionManager.begin(freshness))) {
       TableDefinition table = findTable(snapshot, cached);
       if (table == null) {
@@ -286,31 +290,41 @@ public final class StatisticsService implements AutoCloseable {
           .forEach(
               (relationId, statistics) -> {
                 byte[] value = statistics.encode();
-                if (!Arrays.equals(value, snapshot.get(Catalog.encodeStatisticsKey(relationId)))) {
-                  changedValues.put(relationId, value);
+                byte[] storedValue = snapshot.get(Catalog.encodeStatisticsKey(relationId));
+                if (!Arrays.equals(value, storedValue)) {
+                  changes.put(relationId, new Change(storedValue, value));
                 }
               });
     }
-    if (!changedValues.isEmpty()) {
+    if (!changes.isEmpty()) {
       InternalTransactions.runWithProtectionTimeout(
           transactionManager,
           interruption,
-          transaction -> storeValues(transaction, cached, changedValues));
+          transaction ->
+              storeChanges(transaction, cached, changes, freshness instanceof Freshness.Strict));
     }
     loadStatistics(cached, new Freshness.Strict());
   }
 
-  /** The read of the definition keeps statistics from outliving their index. */
-  private static boolean storeValues(
-      Transaction transaction, CachedTable cached, Map<Long, byte[]> valuesByRelationId) {
+  /**
+   * The read of the definition keeps statistics from outliving their index. Unless {@code
+   * shouldOverwrite}, what was stored during the sampling stays, since it can be more recent.
+   */
+  private static boolean storeChanges(
+      Transaction transaction,
+      CachedTable cached,
+      Map<Long, Change> changes,
+      boolean shouldOverwrite) {
     TableDefinition table = findTable(transaction, cached);
     if (table == null) {
       return false;
     }
     for (IndexDefinition index : table.indexes()) {
-      byte[] value = valuesByRelationId.get(index.relationId());
-      if (value != null) {
-        transaction.put(Catalog.encodeStatisticsKey(index.relationId()), value);
+      Change change = changes.get(index.relationId());
+      byte[] key = Catalog.encodeStatisticsKey(index.relationId());
+      if (change != null
+          && (shouldOverwrite || Arrays.equals(change.oldValue, transaction.get(key)))) {
+        transaction.put(key, change.newValue);
       }
     }
     return true;
