@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,11 +109,11 @@ public record TableScan(
 
     /** Replaces the rest of the current range by its parts once seeking to them is cheaper. */
     private void refineRange(byte[] lastKey) {
-      if (currentRange != null
-          && currentRange.refinement() instanceof Refinement refinement
-          && ++entryCount >= refinement.rangeCount()) {
+      ScanRange range = Objects.requireNonNull(currentRange);
+      Refinement refinement = range.refinement();
+      if (refinement != null && ++entryCount >= refinement.rangeCount()) {
         List<ScanRange> parts =
-            refinement.listParts(currentRange.range().getRemainder(lastKey, isReverse));
+            refinement.listParts(range.range().getRemainder(lastKey, isReverse));
         (isReverse ? parts : parts.reversed()).forEach(ranges::addFirst);
         close();
       }

@@ -70,7 +70,9 @@ public final class IndexStatistics {
         i++) {
       Bucket bucket = buckets.get(i);
       entryCount +=
-          bucket.isWithin(range) ? bucket.entryCount() : Math.min(meanSize, bucket.entryCount());
+          bucket.isWithin(range)
+              ? bucket.entryCount()
+              : Math.min(meanSize, (double) bucket.entryCount());
     }
     return entryCount;
   }

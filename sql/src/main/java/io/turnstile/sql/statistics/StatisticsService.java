@@ -14,6 +14,7 @@ import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -184,7 +185,7 @@ public final class StatisticsService implements AutoCloseable {
     pauseNanos = Math.max(0, pauseNanos - Math.max(0, nowNanos - lastPollNanos));
     lastPollNanos = nowNanos;
     CachedTable oldest = null;
-    for (CachedTable cached : tablesById.values()) {
+    for (CachedTable cached : List.copyOf(tablesById.values())) {
       if (cached.isUsed) {
         cached.isUsed = false;
         cached.isUsedSinceCollection = true;
