@@ -103,7 +103,15 @@ final class LostSourceTest {
       join.joiners.subList(0, 2).forEach(join.cluster::retireNode);
     }
     join.waitUntilAllServe();
-    assertThat(MassJoin.getStatus(observed).copyRestartCount() > 0).isEqualTo(hasLosses);
+    // A joiner that opens the source's last shard after the loss has nothing to restart.
+    List<SimulatedNode> survivors = join.joiners.subList(hasLosses ? 2 : 0, join.joiners.size());
+    long restartedCount =
+        survivors.stream().filter(node -> MassJoin.getStatus(node).copyRestartCount() > 0).count();
+    if (hasLosses) {
+      assertThat(restartedCount).isGreaterThan(survivors.size() / 2);
+    } else {
+      assertThat(restartedCount).isZero();
+    }
     return (join.simulation.getNowNanos() - startNanos) / 1e9;
   }
 
