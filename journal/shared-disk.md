@@ -32,7 +32,34 @@ A script wrote files of 4 MiB directly and synced each, beside a loop of 4 KiB a
 The pacer's queue length was a constant 3, because 4 had once cost a write p99 of 901 ms on a throttled disk. It is now 60 ms divided by the mean duration of a write, between 3 and 12.
 On a disk of B MiB/s that settles at the square root of 0.06 B: 4.6 at 350, and 9.5 at 1,500.
 
+## The syncs were not paced
+
+With these changes, the sale of twelve nodes fell behind by up to 10 s. Counters in the joiners and samples of the blocked threads showed why. For 6 to 20 s at a time the disk is slow, at 150 to 450 MB/s instead of 1,000.
+In one such period a file's sync took 130 ms instead of 4, but a direct write only 11 ms instead of 4. The pacer measured only the writes, so the joiners kept writing 300 MB/s. Each also ran up to eight syncs at once,
+and their threads were the largest group that waited for the disk: 25 to 38 of them, at a queue length of 60.
+
+A download's syncs now pass through the pacer like its writes. Each row is one run of `bench join --nodes 12 --joiners 20 --data-size 1400MiB --rate 14000 --insecure --warmup 30s --skip-probe` on 32 cores.
+The last column is the time for which the virtual processors waited for the host.
+
+| Variant | Machine | Time to serve | Rate sustained | Write p99 during | Longest queue, mean of 2 or 3 s | Host wait |
+|---|---|---|---|---|---|---|
+| Before | A | 37.8 s | No | 10,355 ms | 62 | |
+| Before | B | 46.2 s | No | 8,585 ms | 62 | 35 s |
+| **Paced syncs** | B | 39.4 s | Yes | 255 ms | 25 | 9 s |
+| Unpaced syncs; the queue follows their duration too, down to 0.5 | B | 39.2 s | Yes | 573 ms | 31 | 5 s |
+| Paced syncs | C | No output within the run's limit of 300 s | | | | 2,213 s |
+| Before | C | 26.8 s | No | 4,522 ms | 66 | 307 s |
+| Paced syncs, and all compactions at 512 KiB/s | C | 56.5 s | Yes | 1,319 ms | 33 | 116 s |
+
+**The evidence is thin.** Only one run of the chosen design alone finished. The host withheld a quarter of the processors in the other, which probably explains its timeout. Machine C's disk differed too much between runs to show what the pacing costs in time.
+
+**Wrong guess: the serving nodes' compactions.** They start at about the 18th second and write 100 MB/s, and the discards rise with them. But the slow periods began at the 9th, 15th, 24th or 33rd second, and the last row has two of them with hardly any compaction or discard.
+That the host's own write-back or other tenants cause them is a hypothesis.
+
 ## Not shown
 
-None of these three changes has been timed with twelve nodes on an idle machine, and the constants 60 ms and 12 are estimates. One pair with twenty joiners and three nodes on busy cores, before the two rules for relays, gave 41.8 s with a
-queue of 3 and 34.8 s with the new one. Half of 0.3.1's time needs about 1 GB/s from the fifth second on, beside the 140 MB/s that 32 nodes write anyway.
+The rules for relays and the adaptive queue were not timed alone with twelve nodes, and the constants 60 ms and 12 are estimates. One pair with twenty joiners and three nodes on busy cores, before the two rules for relays, gave 41.8 s with a
+queue of 3 and 34.8 s with the new one.
+
+**Half of 0.3.1's time is not reached.** It needs about 1 GB/s from the fifth second on. While the disk is fast, the joiners write 600 to 850 MB/s and only one to three cores are idle.
+While it is slow, the queue still holds 20 to 30 requests, many from the joiners' unpaced flushes and log syncs.

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Runs a joiner's direct writes, and spaces them while many joiners share a serving node's disk.
- * See {@link WritePeriod}.
+ * The syncs of its files then count as writes. See {@link WritePeriod}.
  */
 final class DiskPacer implements Executor {
   /** A write that starts late, for lack of a processor or a chunk, lets later ones start early. */
@@ -40,6 +40,14 @@ final class DiskPacer implements Executor {
 
   boolean isPacing() {
     return joinerCount > WritePeriod.MIN_QUEUE_LENGTH;
+  }
+
+  /**
+   * A disk with a write cache completes writes quickly while its syncs, and so the commits, are
+   * slow. Only a paced sync makes the writes pause then. See journal/shared-disk.md.
+   */
+  Executor getSyncExecutor() {
+    return isPacing() ? this : context.syncWorkers();
   }
 
   @Override

@@ -303,7 +303,7 @@ public final class Download {
     context
         .loop()
         .onCompletion(
-            CompletableFuture.runAsync(() -> runUnlessDone(task), context.syncWorkers()),
+            CompletableFuture.runAsync(() -> runUnlessDone(task), diskPacer.getSyncExecutor()),
             _ -> runUnlessDone(onSuccess),
             completion::completeExceptionally);
   }
