@@ -420,19 +420,17 @@ final class FeedConsumersTest {
     }
   }
 
-  /**
-   * Debezium repeats the events since its last stored offset, in their order. It rewrites its
-   * offset file in place, and takes a new snapshot if a kill has left that empty.
-   */
+  /** Debezium repeats the events since its last stored offset, in their order. */
   private static TableCopies applyEvents(FeedConsumer debezium) throws IOException {
     var tables = new TableCopies(KEY_COLUMNS_BY_TABLE);
     var mapper = new JsonMapper();
+    int snapshotCount = 0;
     for (Path file : debezium.listOutputFiles()) {
       String text = Files.readString(file);
       for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
         JsonNode event = mapper.readTree(line);
         if (event.get("source").get("snapshot").asString().equals("first")) {
-          tables = new TableCopies(KEY_COLUMNS_BY_TABLE);
+          assertThat(++snapshotCount).as("a second snapshot would hide a gap").isOne();
         }
         String name = event.get("source").get("table").asString();
         switch (event.get("op").asString()) {
