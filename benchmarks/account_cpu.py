@@ -19,9 +19,9 @@ from pathlib import Path
 from statistics import mean, median
 
 SAMPLES_PER_SECOND = 49
-MIN_REPORTED_SHARE = 0.035
+MIN_REPORTED_SHARE = 0.015
 MAX_COLUMN_COUNT = 24
-MACHINE_ROW_NAMES = "idle cores", "stolen", "written MB/s", "read", "discarded", "disk queue", "wIOPS/100", "wQ", "flush/10", "flushQ%", "discQ%", "cachedMB", "directMB"
+MACHINE_ROW_NAMES = "idle cores", "stolen", "written MB/s", "read", "discarded", "disk queue"
 PROGRESS_LINE = re.compile(r" *(-?\d+) s (\w+) .*?p99 ([\d.]+),(?:.*; (\d+)% copied)?")
 
 
@@ -31,39 +31,8 @@ def read_machine_counters():
     disks = [map(int, path.read_text().split()) for path in Path("/sys/block").glob("*/stat")]
     disk = [sum(column) for column in zip(*disks)]
     written, read, discarded = (disk[index] * 512 / 1e6 for index in (6, 2, 13))
-    for p in Path("/dev/shm/pace").glob("*"):
-        try: PACE[p.name] = json.loads(p.read_text())
-        except ValueError: pass
-    s = [sum(c) for c in zip(*PACE.values())] or [0] * 8
-    STATS.append(s)
-    return (ticks[3] + ticks[4]) / 100, ticks[7] / 100, written, read, discarded, disk[10] / 1000, disk[4]/100, disk[7]/1000, disk[15]/10, disk[16]/10, disk[14]/10, s[0]/1e6, s[1]/1e6
+    return (ticks[3] + ticks[4]) / 100, ticks[7] / 100, written, read, discarded, disk[10] / 1000
 
-
-PACE, STATS, WAITS, IO, EXTRA = {}, [], defaultdict(Counter), {}, []
-WRITTEN = defaultdict(Counter)
-import os, threading
-def sample_threads(second, node_indexes):
-    for pid, index in node_indexes.items():
-        try: tids = os.listdir(f"/proc/{pid}/task")
-        except OSError: continue
-        for tid in tids:
-            try:
-                s = open(f"/proc/{pid}/task/{tid}/stat", "rb").read().decode()
-                name = ("N" if index < 12 else "J") + re.sub(r"[-#: ]*[-\d.:]*$", "", s[s.index("(")+1:s.rindex(")")]).replace("rocksdb:", "")
-                if s[s.rindex(")")+2] == "D": WAITS[name][(second-1)//3] += 1
-                if "rocksdb" in s:
-                    w = int(open(f"/proc/{pid}/task/{tid}/io").read().split()[3])
-                    WRITTEN[name][(second-1)//3] += (w - IO.get(tid, w)) / 1e6; IO[tid] = w
-            except OSError: pass
-
-def print_extra(file):
-    n = min(18, len(EXTRA) // 3)
-    d = [[b - a for a, b in zip(EXTRA[3*i], EXTRA[min(3*i+3, len(EXTRA)-1)])] for i in range(n)]
-    for name, f in (("paced/s", lambda v: v[2]/3), ("write ms", lambda v: v[3]/1000/max(1,v[2])), ("N", lambda v: v[6]/max(1,v[2])), ("sync/s", lambda v: v[4]/3), ("sync ms", lambda v: v[5]/1000/max(1,v[4]))):
-        print(name, *(f"{f(v):.0f}" for v in d), file=file)
-    for label, table, k in ("D", WAITS, 12), ("MB/s", WRITTEN, 5):
-        for name, c in sorted(table.items(), key=lambda x: -x[1].total())[:k]:
-            print(label, name, *(f"{c[i]/(3 if label != 'D' else 1):.0f}" for i in range(n)), file=file)
 
 def read_node_indexes(directory):
     return {
@@ -86,8 +55,6 @@ def run_benchmark(command):
                 start_time = int(time.time()) + 1
             elif match[2] in ("DURING", "PROBE"):
                 node_indexes = read_node_indexes(directory)
-                EXTRA.append(STATS[-1])
-                threading.Thread(target=sample_threads, args=(int(match[1]), node_indexes)).start()
                 deltas = [end - start for end, start in zip(counters, previous_counters)]
                 rows.append([int(match[1]), int(match[4] or 100), float(match[3]), *deltas])
     benchmark.wait()
@@ -97,7 +64,7 @@ def run_benchmark(command):
 
 
 def print_seconds(rows):
-    step = 3; rows = rows[:54]
+    step = -(-len(rows) // MAX_COLUMN_COUNT)
     groups = [rows[index : index + step] for index in range(0, len(rows), step)]
     columns = zip(
         ("second", "copied %", "p99 ms", *MACHINE_ROW_NAMES),
@@ -159,7 +126,6 @@ def main():
             [*perf, "-F", str(SAMPLES_PER_SECOND), "--", *sys.argv[1:]]
         )
         print_seconds(rows)
-        with open("/dev/shm/extra", "w") as f: print_extra(f)
         if report["timeToServeSeconds"]:
             print_account(samples_file, report, start_time, node_indexes)
         print_figures(report)

@@ -51,7 +51,7 @@ The last column is the time for which the virtual processors waited for the host
 | Before | C | 26.8 s | No | 4,522 ms | 66 | 307 s |
 | Paced syncs, and all compactions at 512 KiB/s | C | 56.5 s | Yes | 1,319 ms | 33 | 116 s |
 
-**The evidence is thin.** Only one run of the chosen design alone finished. The host withheld a quarter of the processors in the other, which probably explains its timeout. Machine C's disk differed too much between runs to show what the pacing costs in time.
+The variants are properties of commit `f462b8dd`. **The evidence is thin.** Only one run of the chosen design alone finished. The host withheld a quarter of the processors in the other, which probably explains its timeout. Machine C's disk differed too much between runs to show what the pacing costs in time.
 
 **Wrong guess: the serving nodes' compactions.** They start at about the 18th second and write 100 MB/s, and the discards rise with them. But the slow periods began at the 9th, 15th, 24th or 33rd second, and the last row has two of them with hardly any compaction or discard.
 That the host's own write-back or other tenants cause them is a hypothesis.

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Runs a joiner's direct writes, and spaces them while many joiners share a serving node's disk.
- * See {@link WritePeriod}.
+ * The syncs of its files then count as writes. See {@link WritePeriod}.
  */
 final class DiskPacer implements Executor {
   /** A write that starts late, for lack of a processor or a chunk, lets later ones start early. */
@@ -42,6 +42,14 @@ final class DiskPacer implements Executor {
     return joinerCount > WritePeriod.MIN_QUEUE_LENGTH;
   }
 
+  /**
+   * A disk with a write cache completes writes quickly while its syncs, and so the commits, are
+   * slow. Only a paced sync makes the writes pause then. See journal/shared-disk.md.
+   */
+  Executor getSyncExecutor() {
+    return isPacing() ? this : context.syncWorkers();
+  }
+
   @Override
   public void execute(Runnable write) {
     if (!isPacing()) {
@@ -55,16 +63,6 @@ final class DiskPacer implements Executor {
       }
     }
     context.workers().execute(this::runDueWrites);
-  }
-
-  void runSync(Runnable sync) {
-    Clock clock = context.environment().getClock();
-    long startBlockedNanos = clock.getThreadBlockedNanos();
-    sync.run();
-    long blockedNanos = Math.max(0, clock.getThreadBlockedNanos() - startBlockedNanos);
-    PaceStats.values.addAndGet(4, 1);
-    PaceStats.values.addAndGet(5, blockedNanos / 1000);
-    period.recordSync(blockedNanos);
   }
 
   private void runDueWrites() {
@@ -88,9 +86,6 @@ final class DiskPacer implements Executor {
     long startBlockedNanos = clock.getThreadBlockedNanos();
     write.run();
     long blockedNanos = Math.max(0, clock.getThreadBlockedNanos() - startBlockedNanos);
-    PaceStats.values.addAndGet(2, 1);
-    PaceStats.values.addAndGet(3, blockedNanos / 1000);
-    PaceStats.values.addAndGet(6, joinerCount);
     long periodNanos = period.recordWrite(blockedNanos, joinerCount);
     nextStartNanos =
         startNanos - Math.min(startNanos - nextStartNanos, MAX_CREDIT_NANOS) + periodNanos;

@@ -195,7 +195,6 @@ public final class Download {
     }
     int checksum = chunks.maskChecksum(chunkIndex, data.getChecksum());
     writingChunks.set(chunkIndex);
-    PaceStats.values.addAndGet(shouldCache ? 0 : 1, lengthBytes);
     int fileIndex = chunks.getChunk(chunkIndex).fileIndex();
     // Other joiners wait for a cached chunk, so it does not queue behind paced writes.
     CompletableFuture<?> previous =
@@ -285,7 +284,7 @@ public final class Download {
   }
 
   private void syncFile(int fileIndex) {
-    submitSync(() -> diskPacer.runSync(() -> snapshot.syncFile(fileIndex)), () -> handleFileSynced(fileIndex));
+    submitSync(() -> snapshot.syncFile(fileIndex), () -> handleFileSynced(fileIndex));
   }
 
   private void handleFileSynced(int fileIndex) {
@@ -304,7 +303,7 @@ public final class Download {
     context
         .loop()
         .onCompletion(
-            CompletableFuture.runAsync(() -> runUnlessDone(task), Boolean.getBoolean("pacedSync") && diskPacer.isPacing() ? diskPacer : context.syncWorkers()),
+            CompletableFuture.runAsync(() -> runUnlessDone(task), diskPacer.getSyncExecutor()),
             _ -> runUnlessDone(onSuccess),
             completion::completeExceptionally);
   }

@@ -22,24 +22,11 @@ final class WritePeriod {
 
   private long meanWriteNanos;
 
-  private volatile long meanSyncNanos;
-
-  synchronized void recordSync(long syncNanos) {
-    meanSyncNanos += (syncNanos - meanSyncNanos) / 4;
-  }
-
   /** Returns the period of a write that has waited {@code writeNanos} for the disk. */
   long recordWrite(long writeNanos, long joinerCount) {
     meanWriteNanos += (writeNanos - meanWriteNanos) / SAMPLES_PER_MEAN;
     double queueLength =
         Math.clamp(QUEUE_NANOS / Math.max(1, meanWriteNanos), MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH);
-    if (Integer.getInteger("syncMillis", 0) > 0) {
-      queueLength =
-          Math.clamp(Integer.getInteger("syncMillis", 0) * 1e6 / Math.max(1, Math.max(meanSyncNanos, meanWriteNanos)), 0.5, MAX_QUEUE_LENGTH);
-    }
-    if (Integer.getInteger("queue", 0) > 0) {
-      queueLength = Integer.getInteger("queue", 0);
-    }
     return Math.min(MAX_PERIOD_NANOS, (long) ((double) (writeNanos * joinerCount) / queueLength));
   }
 }

@@ -73,9 +73,8 @@ final class CompactionPacer implements AutoCloseable {
 
   /** Two excess files in the worst shard also double the rate, because they slow every scan. */
   private void updateRate() {
-    String[] joinerFiles = new java.io.File("/dev/shm/pace").list();
-    if ((joinerFiles != null && joinerFiles.length > 0) || (!backlogByDirectory.isEmpty()
-        && backlogByDirectory.values().stream().allMatch(Backlog::canWait))) {
+    if (!backlogByDirectory.isEmpty()
+        && backlogByDirectory.values().stream().allMatch(Backlog::canWait)) {
       limiter.setBytesPerSecond(WAITING_BYTES_PER_SECOND);
       return;
     }
