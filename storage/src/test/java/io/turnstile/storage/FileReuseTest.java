@@ -336,7 +336,7 @@ final class FileReuseTest {
     waitUntil(
         () -> {
           var _ = getResult(addAndFlushRows().handle((_, _) -> true));
-          return joiner.lostShards.containsKey(0);
+          return joiner.closedShards.contains(0);
         });
 
     waitUntil(() -> getResult(joiner.store.tryReopenShard(0)));

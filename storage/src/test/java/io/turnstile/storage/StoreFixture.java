@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,10 @@ final class StoreFixture implements AutoCloseable {
   final FaultyEngineFactory faults;
   final ShardedStore store;
   final Map<Integer, String> lostShards = new ConcurrentHashMap<>();
+
+  /** Those of {@link #lostShards} that were closed. A failed read leaves its shard open. */
+  final Set<Integer> closedShards = ConcurrentHashMap.newKeySet();
+
   final SystemEnvironment environment = new SystemEnvironment();
   private final RocksDbEngineFactory engines;
 
@@ -76,7 +81,20 @@ final class StoreFixture implements AutoCloseable {
   }
 
   List<Integer> open() {
-    return getResult(store.open(SHARD_COUNT, false, lostShards::put));
+    var listener =
+        new Store.Listener() {
+          @Override
+          public void onShardLost(int shardIndex, String reason) {
+            lostShards.put(shardIndex, reason);
+            closedShards.add(shardIndex);
+          }
+
+          @Override
+          public void onReadFailure(int shardIndex, String reason) {
+            lostShards.put(shardIndex, reason);
+          }
+        };
+    return getResult(store.open(SHARD_COUNT, false, listener));
   }
 
   /** Appends the batches of {@code history} after the end of the log. */
