@@ -105,8 +105,11 @@ final class DamagedFilesTest {
   void sourceRepairsADamagedBlockThatAJoinerRejects() throws Exception {
     cluster.start(2, 16 << 20);
     // Without load, no read or compaction finds the damage first.
+    // A restart of one of two voters can cause an election, and joiners avoid the sequencer.
+    flushByRestart(0);
+    flushByRestart(1);
     int sourceIndex = 1 - cluster.waitForSequencer(0, 1);
-    damageBlockOfRunningNode(sourceIndex);
+    damageFlushedBlock(sourceIndex);
     assertThat(cluster.getStatus(sourceIndex).copyRestartCount()).isZero();
 
     cluster.startNode(2);
@@ -256,10 +259,18 @@ final class DamagedFilesTest {
   }
 
   private void damageBlockOfRunningNode(int nodeIndex) throws Exception {
-    // The restart flushes the shards to table files, and empties the block cache.
+    flushByRestart(nodeIndex);
+    damageFlushedBlock(nodeIndex);
+  }
+
+  /** Flushes the shards to table files, and empties the block cache. */
+  private void flushByRestart(int nodeIndex) throws Exception {
     cluster.getNode(nodeIndex).stop();
     cluster.startNode(nodeIndex);
     cluster.waitUntilStable();
+  }
+
+  private void damageFlushedBlock(int nodeIndex) throws Exception {
     // A compaction that is due after that flush would find the damage before a joiner does.
     waitUntil(
         "compaction has ended",
