@@ -53,6 +53,9 @@ The last column is the time for which the virtual processors waited for the host
 
 The variants are properties of commit `f462b8dd`. **The evidence is thin.** Only one run of the chosen design alone finished. The host withheld a quarter of the processors in the other, which probably explains its timeout. Machine C's disk differed too much between runs to show what the pacing costs in time.
 
+Three later runs of that design, alternating with 0.3.1, all sustained the rate: 40.7, 36.1 and 39.0 s against 48.3, 55.6 and 50.2 s, with a write p99 of 289, 746 and 537 ms against 791, 1,884 and 2,040 ms.
+On another machine, 0.2.0 had taken 25.2, 23.9 and 19.1 s, alternating with `b3213cfa` at 42.6, 44.6 and 44.9 s.
+
 **Wrong guess: the serving nodes' compactions.** They start at about the 18th second and write 100 MB/s, and the discards rise with them. But the slow periods began at the 9th, 15th, 24th or 33rd second, and the last row has two of them with hardly any compaction or discard.
 That the host's own write-back or other tenants cause them is a hypothesis.
 
