@@ -229,5 +229,43 @@
         </plugins>
       </build>
     </profile>
+    <!-- With -DtestedModule=NAME, Maven uses the previous build and runs only that module's tests.
+         It rewrites no class or jar, so bin/test can run several such commands in one checkout. -->
+    <profile>
+      <id>previous-build</id>
+      <activation>
+        <property>
+          <name>testedModule</name>
+        </property>
+      </activation>
+      <properties>
+        <spotless.check.skip>true</spotless.check.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>dependency-of-tested-module</id>
+      <activation>
+        <property>
+          <name>testedModule</name>
+        </property>
+        <file>
+          <missing>${basedir}/src/test/java/io/turnstile/${testedModule}</missing>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
   </profiles>
 </project>
