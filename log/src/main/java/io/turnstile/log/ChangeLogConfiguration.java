@@ -22,7 +22,7 @@ public record ChangeLogConfiguration(
     boolean isAdaptive) {
   public static final long DEFAULT_CACHE_BYTES = 32 << 20;
 
-  private static final long DEFAULT_MIN_FREE_BYTES = 512 << 20;
+  public static final long DEFAULT_MIN_FREE_BYTES = 512 << 20;
 
   public ChangeLogConfiguration {
     if (retentionBytes < 0 || segmentBytes < 1 || cacheBytes < 1) {

@@ -4,6 +4,7 @@ import io.turnstile.changefeed.slot.ClusterSlots;
 import io.turnstile.changefeed.slot.FeedContext;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.join.JoinStatus;
+import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Member;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.NodeDescriptor.VoterProfile;
@@ -26,7 +27,9 @@ import io.turnstile.server.warmup.WarmUpGate;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.ddl.IndexBuildService;
+import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.session.SessionFactory;
+import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
@@ -246,11 +249,16 @@ public final class Node {
   }
 
   private void startListeners(Optional<NodeSecrets> security) {
+    var temporaryFiles =
+        new TemporaryFiles(
+            environment.getDisk(),
+            configuration.dataDirectory(),
+            ChangeLogConfiguration.DEFAULT_MIN_FREE_BYTES);
+    temporaryFiles.deleteOrphanedFiles();
     var sqlEngine =
         new SqlEngine(
             core.getOrigin(),
-            budgets.queries(),
-            new TemporaryFiles(environment.getDisk(), configuration.dataDirectory()),
+            SpillLimits.createDefault(new MemoryPool(budgets.queries()), temporaryFiles),
             replicationSlots);
     sqlEngine.getIndexBuilds().start();
     indexBuilds = sqlEngine.getIndexBuilds();

@@ -6,15 +6,13 @@ import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
-import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.planner.StatementPlan;
+import io.turnstile.sql.sort.RowQueue;
 import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.TransactionException;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +30,7 @@ final class PlanResult implements StatementResult {
   private final StatementPlan plan;
   private final Frame frame;
   private final Parser.Properties properties;
-  private final Queue<@Nullable Object[]> bufferedRows = new ArrayDeque<>(2);
+  private final RowQueue bufferedRows;
   private @Nullable RowCursor cursor;
 
   /** What ended the rows early. It is thrown again after the buffered rows. */
@@ -43,7 +41,6 @@ final class PlanResult implements StatementResult {
 
   private boolean isExhausted;
   private long rowCount;
-  private long bufferedBytes;
 
   PlanResult(
       StatementPlan plan,
@@ -53,6 +50,7 @@ final class PlanResult implements StatementResult {
     this.ownedView = ownedView;
     this.plan = plan;
     this.frame = frame;
+    bufferedRows = new RowQueue(frame);
     this.properties = properties;
   }
 
@@ -64,7 +62,8 @@ final class PlanResult implements StatementResult {
   @Override
   public @Nullable Object @Nullable [] nextRow() {
     try {
-      return bufferedRows.isEmpty() ? computeRow(1) : bufferedRows.poll();
+      @Nullable Object[] row = bufferedRows.pollRow();
+      return row == null ? computeRow(1) : row;
     } catch (RuntimeException e) {
       throw recordFailure(e);
     }
@@ -91,10 +90,7 @@ final class PlanResult implements StatementResult {
   /** Runs one step, after which {@code count} rows are buffered unless the statement has ended. */
   void computeRows(long count) {
     frame.startStep();
-    if (bufferedRows.isEmpty()) {
-      frame.releaseMemory(bufferedBytes);
-      bufferedBytes = 0;
-    }
+
     Set<Parser.Effect> effects = properties.effects();
     if (effects.contains(Parser.Effect.SET_SEQUENCE_VALUE)) {
       frame.getSequences().followOtherNodes();
@@ -126,7 +122,7 @@ final class PlanResult implements StatementResult {
 
   /** Returns whether {@code count} calls of {@link #nextRow} need no further step. */
   boolean hasComputedRows(long count) {
-    return isExhausted || bufferedRows.size() >= count;
+    return isExhausted || bufferedRows.getRowCount() >= count;
   }
 
   boolean isExhausted() {
@@ -161,16 +157,14 @@ final class PlanResult implements StatementResult {
 
   private void bufferRows(long count, BooleanSupplier condition) {
     try {
-      while (bufferedRows.size() < count && condition.getAsBoolean()) {
-        @Nullable Object[] row = computeRow(RowCursor.reduceDemand(count, bufferedRows.size()));
+      while (bufferedRows.getRowCount() < count && condition.getAsBoolean()) {
+        @Nullable Object[] row =
+            computeRow(RowCursor.reduceDemand(count, bufferedRows.getRowCount()));
         if (row == null) {
           return;
         }
         if (properties.returnsRows()) {
-          long sizeBytes = MemoryPool.estimateSizeBytes(row);
-          frame.reserveMemory(sizeBytes);
-          bufferedBytes += sizeBytes;
-          bufferedRows.add(row);
+          bufferedRows.addRow(row);
         }
       }
     } catch (RuntimeException e) {
@@ -244,7 +238,7 @@ final class PlanResult implements StatementResult {
   public void close() {
     closeCursor();
     finishReads();
-    bufferedRows.clear();
+    bufferedRows.close();
     frame.close();
   }
 }

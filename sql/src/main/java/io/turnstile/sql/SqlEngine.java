@@ -16,6 +16,7 @@ import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.replication.ReplicationSlots;
+import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.sql.type.SqlType;
@@ -36,27 +37,24 @@ public final class SqlEngine {
   public SqlEngine(TransactionManager transactionManager, MemoryBudget memoryBudget) {
     this(
         transactionManager,
-        memoryBudget,
-        TemporaryFiles.inSystemDirectory(),
+        SpillLimits.createDefault(new MemoryPool(memoryBudget), TemporaryFiles.inSystemDirectory()),
         ReplicationSlots.NONE);
   }
 
-  /** Index builds sort in {@code temporaryFiles} what exceeds their share of the budget. */
   public SqlEngine(
       TransactionManager transactionManager,
-      MemoryBudget memoryBudget,
-      TemporaryFiles temporaryFiles,
+      SpillLimits spillLimits,
       ReplicationSlots replicationSlots) {
     services =
         new EngineServices(
             transactionManager,
             new CounterAllocator(transactionManager),
             new ClusterTimeZones(transactionManager),
-            new MemoryPool(memoryBudget),
+            spillLimits,
             replicationSlots,
             new StatisticsService(transactionManager),
             this::runNested);
-    indexBuilds = new IndexBuildService(services, temporaryFiles);
+    indexBuilds = new IndexBuildService(services, spillLimits.files());
   }
 
   public IndexBuildService getIndexBuilds() {
@@ -77,6 +75,10 @@ public final class SqlEngine {
 
   public ReplicationSlots getReplicationSlots() {
     return services.replicationSlots();
+  }
+
+  public SpillLimits getSpillLimits() {
+    return services.spillLimits();
   }
 
   public MemoryPool getMemoryPool() {

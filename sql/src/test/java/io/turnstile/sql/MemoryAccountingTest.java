@@ -154,7 +154,7 @@ final class MemoryAccountingTest {
               null,
               null,
               null,
-              database.getMemoryPool(),
+              database.getEngine().getSpillLimits(),
               null,
               database.getEngine().getStatistics(),
               null);

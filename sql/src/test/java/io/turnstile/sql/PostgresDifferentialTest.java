@@ -38,8 +38,8 @@ class PostgresDifferentialTest {
   private static final int SCHEMA_CHANGES_PER_SEED = 8;
   private static PostgresServer postgres;
 
-  @AutoClose private final TestDatabase database = new TestDatabase();
-  private final TestSession session = new TestSession(database);
+  @AutoClose private TestDatabase database = new TestDatabase();
+  private TestSession session = new TestSession(database);
   private final List<String> differences = new ArrayList<>();
 
   @BeforeAll
@@ -86,12 +86,22 @@ class PostgresDifferentialTest {
         "catalogs",
         "sessions",
         "activity",
+        "spilling",
         "ticket-sale"
       })
   void scriptMatchesPostgres(String name) throws IOException {
     readStatements(name).forEach(this::compareOutcomes);
     assertThat(String.join("\n", differences)).isEmpty();
     assertThat(database.getMemoryBudget().getUsedBytes()).isZero();
+    assertThat(database.getEngine().getSpillLimits().files().getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"queries", "windows-and-recursion", "guards", "types", "sort-keys"})
+  void scriptMatchesPostgresWhenEveryOperatorSpills(String name) throws IOException {
+    database = new TestDatabase(database.getTransactionManager(), true);
+    session = new TestSession(database);
+    scriptMatchesPostgres(name);
   }
 
   @Test

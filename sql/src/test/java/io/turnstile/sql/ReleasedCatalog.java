@@ -64,7 +64,7 @@ final class ReleasedCatalog {
             database.getTransactionManager(),
             new CounterAllocator(database.getTransactionManager()),
             database.getEngine().getTimeZones(),
-            database.getMemoryPool(),
+            database.getEngine().getSpillLimits(),
             ReplicationSlots.NONE,
             database.getEngine().getStatistics(),
             (_, _, _, _) -> false);

@@ -7,6 +7,7 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.planner.TablePlanner;
+import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.transaction.Transaction;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,9 +35,38 @@ class StatementLimitsTest {
         "SELECT g FROM generate_series(1, 100000000) g ORDER BY -g",
         "SELECT count(*) FROM generate_series(1, 100000000) g GROUP BY g",
         "SELECT count(DISTINCT g) FROM generate_series(1, 100000000) g",
-        "SELECT string_agg(g::text, '') FROM generate_series(1, 100000000) g",
         "SELECT 0 IN (SELECT generate_series(1, 100000000))",
         "SELECT 1 EXCEPT SELECT generate_series(1, 100000000)"
+      })
+  void failsAtTheTemporaryFileLimitAndReleasesTheFiles(String statement) {
+    assertThat(database.tryExecute(statement).sqlState()).isEqualTo("53400");
+    assertThat(database.getMemoryBudget().getUsedBytes()).isZero();
+    assertThat(database.getEngine().getSpillLimits().files().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void cancellationReleasesTheTemporaryFiles() throws Exception {
+    TemporaryFiles files = database.getEngine().getSpillLimits().files();
+    try (var session = new TestSession(database);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<Outcome> outcome =
+          executor.submit(
+              () ->
+                  session.execute("SELECT count(DISTINCT g) FROM generate_series(1, 100000000) g"));
+      while (files.getUsedBytes() == 0 && !outcome.isDone()) {
+        Thread.onSpinWait();
+      }
+      session.cancelStatement();
+      assertThat(outcome.get().sqlState()).isEqualTo("57014");
+    }
+    assertThat(files.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT string_agg(g::text, '') FROM generate_series(1, 100000000) g",
+        "SELECT ARRAY(SELECT generate_series(1, 100000000))"
       })
   void failsAtTheMemoryLimitAndReleasesTheMemory(String statement) {
     assertThat(database.tryExecute(statement).sqlState()).isEqualTo("53200");
@@ -195,7 +226,7 @@ class StatementLimitsTest {
             database.getTransactionManager(),
             null,
             null,
-            database.getMemoryPool(),
+            database.getEngine().getSpillLimits(),
             null,
             null,
             null);

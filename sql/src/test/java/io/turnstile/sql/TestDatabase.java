@@ -9,6 +9,10 @@ import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.AdvisoryLocks;
+import io.turnstile.sql.replication.ReplicationSlots;
+import io.turnstile.sql.sort.SpillLimits;
+import io.turnstile.sql.sort.TemporaryFileLimit;
+import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
@@ -31,8 +35,21 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
 
   /** Creates another node of the cluster that {@code transactionManager} stands for. */
   TestDatabase(TestTransactionManager transactionManager) {
+    this(transactionManager, Boolean.getBoolean("turnstile.spillEarly"));
+  }
+
+  /** With {@code shouldSpillEarly}, each operator keeps only its first row or group in memory. */
+  TestDatabase(TestTransactionManager transactionManager, boolean shouldSpillEarly) {
     this.transactionManager = transactionManager;
-    engine = new SqlEngine(transactionManager, memoryBudget);
+    var pool = new MemoryPool(memoryBudget);
+    TemporaryFiles files = TemporaryFiles.inSystemDirectory();
+    engine =
+        new SqlEngine(
+            transactionManager,
+            shouldSpillEarly
+                ? new SpillLimits(pool, files, 0, 0)
+                : SpillLimits.createDefault(pool, files),
+            ReplicationSlots.NONE);
   }
 
   TestTransactionManager getTransactionManager() {
@@ -147,7 +164,7 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
 
   @Override
   public String getSetting(String name) {
-    return name.equals("search_path") ? "public" : null;
+    return Map.of("search_path", "public", TemporaryFileLimit.SETTING_NAME, "8MB").get(name);
   }
 
   @Override

@@ -67,12 +67,24 @@ public final class ValueCodec {
       case FLOAT4, FLOAT8 -> Double.longBitsToDouble(input.readLong());
       case NUMERIC -> {
         int scale = (int) readSigned(input);
-        yield new BigDecimal(new BigInteger(input.readBytes()), scale);
+        yield readDecimal(input, scale);
       }
       case INTERVAL ->
           new Interval((int) readSigned(input), (int) readSigned(input), readSigned(input));
       default -> throw new IllegalArgumentException("type=" + type + " has no row encoding");
     };
+  }
+
+  private static BigDecimal readDecimal(BinaryReader input, int scale) {
+    int length = input.readLength();
+    if (length == 0 || length > Long.BYTES) {
+      return new BigDecimal(new BigInteger(input.readRaw(length)), scale);
+    }
+    long unscaledValue = (byte) input.readUnsignedByte();
+    for (int i = 1; i < length; i++) {
+      unscaledValue = unscaledValue << Byte.SIZE | input.readUnsignedByte();
+    }
+    return BigDecimal.valueOf(unscaledValue, scale);
   }
 
   static void skipValue(BinaryReader input, SqlType type) {

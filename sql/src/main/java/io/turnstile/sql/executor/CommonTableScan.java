@@ -3,7 +3,7 @@ package io.turnstile.sql.executor;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
-import java.util.ArrayList;
+import io.turnstile.sql.sort.RowList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -33,8 +33,7 @@ public record CommonTableScan(
   private static final class LazyRows implements CachedRows, ResultCache.Partial {
     private final Frame frame;
     private final QueryPlan query;
-    private final MemoryReservation memory;
-    private final List<@Nullable Object[]> rows = new ArrayList<>();
+    private final RowList rows;
     private final Runnable closer = this::close;
     private @Nullable RowCursor cursor;
     private @Nullable SqlException error;
@@ -42,7 +41,7 @@ public record CommonTableScan(
     LazyRows(Frame frame, QueryPlan query, MemoryReservation memory) {
       this.frame = frame;
       this.query = query;
-      this.memory = memory;
+      rows = new RowList(memory);
       cursor = query.root().open(frame);
       frame.addCursorCloser(closer);
     }
@@ -57,7 +56,7 @@ public record CommonTableScan(
         try {
           if (cursor.advance(demand)) {
             rows.add(frame.evaluateAll(query.outputs()));
-            memory.add(rows.getLast(), Integer.BYTES);
+
           } else {
             close();
           }

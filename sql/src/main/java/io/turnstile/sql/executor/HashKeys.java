@@ -1,6 +1,8 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.sort.SortKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,13 @@ final class HashKeys {
    */
   static Object createExactKey(@Nullable Object[] values) {
     return values.length == 1 && values[0] != null ? values[0] : new CompositeKey(values);
+  }
+
+  /** Appends bytes that are equal exactly if the results of {@link #createKey} are. */
+  static void writeKey(BinaryWriter key, List<Expression> expressions, @Nullable Object[] values) {
+    for (int i = 0; i < values.length; i++) {
+      SortKeys.writeValue(key, expressions.get(i).type(), values[i]);
+    }
   }
 
   static boolean hasNull(@Nullable Object[] values) {

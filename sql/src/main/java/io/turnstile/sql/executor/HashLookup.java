@@ -3,11 +3,8 @@ package io.turnstile.sql.executor;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.turnstile.sql.sort.RowList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +29,7 @@ public record HashLookup(
     int firstProbeSlot)
     implements PlanNode {
   /** The rows of {@code input}; {@code failedRows} are those whose key has a data error. */
-  private record HashTable(
-      Map<Object, List<@Nullable Object[]>> rowsByKey, List<@Nullable Object[]> failedRows) {}
+  private record HashTable(RowTable rowsByKey, RowList failedRows) {}
 
   @Override
   public RowCursor open(Frame frame) {
@@ -43,40 +39,36 @@ public record HashLookup(
     }
     HashTable table = cache.getResult(frame, memory -> buildTable(frame, memory));
     @Nullable Object[] values = tryEvaluate(frame, probes);
-    Stream<@Nullable Object[]> candidates;
-    if (values != null) {
-      List<@Nullable Object[]> rows =
-          table.rowsByKey.getOrDefault(HashKeys.createKey(probes, values), List.of());
-      if (table.failedRows.isEmpty()) {
-        return RowCursor.ofRows(frame, slots, rows);
-      }
-      candidates = rows.stream();
-    } else {
-      candidates = table.rowsByKey.values().stream().flatMap(List::stream);
+    RowCursor matches =
+        RowCursor.ofRows(
+            frame,
+            slots,
+            values != null
+                ? table.rowsByKey.findRows(probes, values)
+                : table.rowsByKey.listAllRows());
+    if (values != null && table.failedRows.isEmpty()) {
+      return matches;
     }
-    return guards.excludesAllRows(frame)
-        ? _ -> false
-        : RowCursor.ofRows(
-            frame, slots, Stream.concat(candidates, table.failedRows.stream()).toList());
+    if (guards.excludesAllRows(frame)) {
+      return _ -> false;
+    }
+    RowCursor failedRows = RowCursor.ofRows(frame, slots, table.failedRows);
+    return demand -> matches.advance(demand) || failedRows.advance(demand);
   }
 
   private HashTable buildTable(Frame frame, MemoryReservation memory) {
-    var table = new HashTable(new HashMap<>(), new ArrayList<>());
+    var table = new HashTable(new RowTable(memory, keys), new RowList(memory));
     try (RowCursor cursor = input.open(frame)) {
       while (cursor.advance(RowCursor.ALL_ROWS)) {
         @Nullable Object[] values = tryEvaluate(frame, keys);
-        if (values == null || !HashKeys.hasNull(values)) {
-          @Nullable Object[] row = frame.saveSlots(slots);
-          List<@Nullable Object[]> rows =
-              values == null
-                  ? table.failedRows
-                  : table.rowsByKey.computeIfAbsent(
-                      HashKeys.createKey(keys, values), _ -> new ArrayList<>(1));
-          memory.add(row, rows.isEmpty() ? 2 * MemoryReservation.HASH_ENTRY_BYTES : Integer.BYTES);
-          rows.add(row);
+        if (values == null) {
+          table.failedRows.add(frame.saveSlots(slots));
+        } else if (!HashKeys.hasNull(values)) {
+          table.rowsByKey.addRow(values, frame.saveSlots(slots));
         }
       }
     }
+    table.rowsByKey.finish();
     return table;
   }
 

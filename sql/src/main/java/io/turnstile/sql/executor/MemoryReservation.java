@@ -2,19 +2,20 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.sort.Workspace;
 import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The memory of one operator, which is released together. */
-final class MemoryReservation implements AutoCloseable {
+/** The workspace of one operator of a statement. */
+final class MemoryReservation extends Workspace {
   /** The size of an entry of a hash table, without key and value. */
   static final int HASH_ENTRY_BYTES = 64;
 
   private final Frame frame;
-  private long sizeBytes;
 
   MemoryReservation(Frame frame) {
+    super(frame);
     this.frame = frame;
   }
 
@@ -30,21 +31,18 @@ final class MemoryReservation implements AutoCloseable {
     }
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
+  /** Returns whether a hash table that cannot spill by itself must get no further keys. */
+  boolean isFull() {
+    return getLimits().exceedsOperatorLimit(getSizeBytes());
   }
 
   void add(@Nullable Object value, long overheadBytes) {
-    long byteCount = MemoryPool.estimateSizeBytes(value) + overheadBytes;
-    sizeBytes += byteCount;
-    frame.reserveMemory(byteCount);
+    reserveBytes(MemoryPool.estimateSizeBytes(value) + overheadBytes);
   }
 
   /** Releases an added {@code value}, but not its overhead. */
   void replaceWithNull(@Nullable Object value) {
-    long byteCount = MemoryPool.estimateSizeBytes(value) - MemoryPool.estimateSizeBytes(null);
-    sizeBytes -= byteCount;
-    frame.releaseMemory(byteCount);
+    remove(value, 0);
   }
 
   /** Returns a cursor over {@code rows} that releases this memory when it is closed. */
@@ -55,9 +53,7 @@ final class MemoryReservation implements AutoCloseable {
 
   /** Releases a {@code value} that was added with {@code overheadBytes}. */
   void remove(@Nullable Object value, long overheadBytes) {
-    long byteCount = MemoryPool.estimateSizeBytes(value) + overheadBytes;
-    sizeBytes -= byteCount;
-    frame.releaseMemory(byteCount);
+    releaseBytes(MemoryPool.estimateSizeBytes(value) + overheadBytes);
   }
 
   /** Like {@link RowCursor#wrap}, and also releases this memory when the cursor is closed. */
@@ -68,11 +64,5 @@ final class MemoryReservation implements AutoCloseable {
           close();
           input.close();
         });
-  }
-
-  @Override
-  public void close() {
-    frame.releaseMemory(sizeBytes);
-    sizeBytes = 0;
   }
 }

@@ -3,7 +3,8 @@ package io.turnstile.sql.executor;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
-import java.util.ArrayList;
+import io.turnstile.sql.sort.RowList;
+import io.turnstile.sql.sort.Workspace;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,13 +38,11 @@ public record QueryPlan(
         .toList();
   }
 
-  List<@Nullable Object[]> collectRows(Frame frame, MemoryReservation memory) {
-    List<@Nullable Object[]> rows = new ArrayList<>();
+  List<@Nullable Object[]> collectRows(Frame frame, Workspace workspace) {
+    List<@Nullable Object[]> rows = new RowList(workspace);
     try (RowCursor cursor = root.open(frame)) {
       while (cursor.advance(RowCursor.ALL_ROWS)) {
-        @Nullable Object[] row = frame.evaluateAll(outputs);
-        memory.add(row, Integer.BYTES);
-        rows.add(row);
+        rows.add(frame.evaluateAll(outputs));
       }
     }
     return rows;

@@ -64,7 +64,7 @@ public record ResultCache(int slot, int[] dependencySlots) {
 
   private boolean isCurrent(Frame frame, Entry entry) {
     for (int i = 0; i < dependencySlots.length; i++) {
-      if (!Objects.equals(entry.dependencies[i], frame.getSlots()[dependencySlots[i]])) {
+      if (!Objects.deepEquals(entry.dependencies[i], frame.getSlots()[dependencySlots[i]])) {
         return false;
       }
     }

@@ -48,7 +48,10 @@ public interface RowCursor extends AutoCloseable {
 
   /** Returns a cursor that copies each of {@code rows} to {@code slots}. */
   static RowCursor ofRows(Frame frame, int[] slots, Iterable<@Nullable Object[]> rows) {
-    Iterator<@Nullable Object[]> iterator = rows.iterator();
+    return ofRows(frame, slots, rows.iterator());
+  }
+
+  static RowCursor ofRows(Frame frame, int[] slots, Iterator<@Nullable Object[]> iterator) {
     return _ -> {
       boolean hasRow = iterator.hasNext();
       if (hasRow) {

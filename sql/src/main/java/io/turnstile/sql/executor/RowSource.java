@@ -2,24 +2,23 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.sort.Workspace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows on the right side of {@code IN}, {@code ANY} or {@code ALL}. */
 public sealed interface RowSource {
-  /** Returns the rows; {@code rowAccount} receives those that take additional memory. */
-  List<@Nullable Object[]> evaluateRows(Frame frame, Consumer<@Nullable Object[]> rowAccount);
+  /** Returns the rows; {@code workspace} holds those that take additional memory. */
+  List<@Nullable Object[]> evaluateRows(Frame frame, Workspace workspace);
 
   List<Expression> getOperands();
 
   /** A list of values or of row values. */
   record OfList(List<List<Expression>> rows) implements RowSource {
     @Override
-    public List<@Nullable Object[]> evaluateRows(
-        Frame frame, Consumer<@Nullable Object[]> rowAccount) {
+    public List<@Nullable Object[]> evaluateRows(Frame frame, Workspace workspace) {
       List<@Nullable Object[]> values = new ArrayList<>(rows.size());
       rows.forEach(row -> values.add(frame.evaluateAll(row)));
       return values;
@@ -34,8 +33,7 @@ public sealed interface RowSource {
   /** The elements of an array. A null array compares like a single null. */
   record OfArray(Expression array) implements RowSource {
     @Override
-    public List<@Nullable Object[]> evaluateRows(
-        Frame frame, Consumer<@Nullable Object[]> rowAccount) {
+    public List<@Nullable Object[]> evaluateRows(Frame frame, Workspace workspace) {
       List<@Nullable Object[]> rows = new ArrayList<>();
       for (Object element :
           array.evaluate(frame) instanceof List<?> list ? list : Collections.singletonList(null)) {
@@ -53,16 +51,8 @@ public sealed interface RowSource {
   /** The rows of a subquery. */
   record OfQuery(SubqueryExpressions.Subplan subplan) implements RowSource {
     @Override
-    public List<@Nullable Object[]> evaluateRows(
-        Frame frame, Consumer<@Nullable Object[]> rowAccount) {
-      List<@Nullable Object[]> rows = new ArrayList<>();
-      try (RowCursor cursor = subplan.query().root().open(frame)) {
-        while (cursor.advance(RowCursor.ALL_ROWS)) {
-          rows.add(frame.evaluateAll(subplan.query().outputs()));
-          rowAccount.accept(rows.getLast());
-        }
-      }
-      return rows;
+    public List<@Nullable Object[]> evaluateRows(Frame frame, Workspace workspace) {
+      return subplan.query().collectRows(frame, workspace);
     }
 
     @Override

@@ -1,19 +1,22 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.sort.RowList;
+import io.turnstile.sql.sort.SortKeys;
 import io.turnstile.sql.type.SqlType;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts in memory. Under a {@code LIMIT} it keeps only the first rows. If {@link LockRows} skips so
+ * Sorts its input. Under a {@code LIMIT} it keeps only the first rows. If {@link LockRows} skips so
  * many of them that it requests more, the input is sorted again.
  *
  * @param slots the slots that later operators read
@@ -56,87 +59,112 @@ public record Sort(PlanNode input, List<Key> keys, int[] slots, int rowBoundSlot
     };
   }
 
+  /** Appends bytes that have the order of {@link #createComparator}. */
+  static void writeKey(BinaryWriter output, List<Key> keys, @Nullable Object[] row, int offset) {
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      SortKeys.writeValue(
+          output, key.expression.type(), row[offset + i], key.isDescending, key.isNullsFirst);
+    }
+  }
+
   @Override
   public RowCursor open(Frame frame) {
     return MemoryReservation.openOperator(frame, SortCursor::new);
   }
 
-  /** The first rows in sort order; {@code isComplete} if the input has no others. */
-  private record Prefix(List<@Nullable Object[]> rows, boolean isComplete) {}
-
   private final class SortCursor implements RowCursor {
     private final Frame frame;
-    private final MemoryReservation memory;
-    private Prefix prefix;
-    private int rowIndex;
+    private MemoryReservation memory;
+    private Iterator<@Nullable Object[]> rows;
+
+    /** The rows that have been returned, if the input has more rows than {@link #rows}. */
+    private @Nullable RowList returnedRows;
 
     SortCursor(Frame frame, MemoryReservation memory) {
       this.frame = frame;
       this.memory = memory;
-      prefix = sortRows(frame, StreamingOperators.Limit.getRowBound(frame, rowBoundSlot), memory);
+      rows = sortRows(StreamingOperators.Limit.getRowBound(frame, rowBoundSlot));
     }
 
     @Override
     public boolean advance(long demand) {
-      if (rowIndex == prefix.rows.size() && !prefix.isComplete) {
-        extendPrefix();
+      if (returnedRows != null && !rows.hasNext()) {
+        extendPrefix(returnedRows);
       }
-      if (rowIndex == prefix.rows.size()) {
+      if (!rows.hasNext()) {
         return false;
       }
       frame.countRow();
-      frame.restoreSlots(slots, prefix.rows.get(rowIndex++));
+      frame.restoreSlots(slots, readRow());
       return true;
     }
 
-    private void extendPrefix() {
-      Object[] returnedRows = prefix.rows.toArray();
-      memory.close();
-      prefix = sortRows(frame, (long) PREFIX_GROWTH_FACTOR * rowIndex, memory);
-      if (!Arrays.deepEquals(returnedRows, prefix.rows.stream().limit(rowIndex).toArray())) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "a setting or a volatile call changed the first rowCount="
-                + rowIndex
-                + " sorted rows of a locking query");
+    private @Nullable Object[] readRow() {
+      @Nullable Object[] row = rows.next();
+      if (returnedRows != null) {
+        returnedRows.add(row);
       }
+      return row;
+    }
+
+    private void extendPrefix(RowList prefix) {
+      try (var _ = memory) {
+        memory = new MemoryReservation(frame);
+        rows = sortRows((long) PREFIX_GROWTH_FACTOR * prefix.size());
+        for (@Nullable Object[] row : prefix) {
+          if (!rows.hasNext() || !Arrays.deepEquals(row, readRow())) {
+            throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "a setting or a volatile call changed the first rowCount="
+                    + prefix.size()
+                    + " sorted rows of a locking query");
+          }
+        }
+      }
+    }
+
+    /** Returns the first rows in sort order: all, or at least {@code rowBound}. */
+    private Iterator<@Nullable Object[]> sortRows(long rowBound) {
+      int rowLength = slots.length + keys.size();
+      // extendPrefix compares the keys too.
+      var buffer =
+          new SortBuffer(
+              frame,
+              memory,
+              keys,
+              slots.length,
+              rowBound == Long.MAX_VALUE ? slots.length : rowLength);
+      @Nullable Object[] lastKeptRow = null;
+      try (RowCursor cursor = input.open(frame)) {
+        while (cursor.advance(RowCursor.ALL_ROWS)) {
+          @Nullable Object[] row = new Object[rowLength];
+          for (int i = 0; i < rowLength; i++) {
+            row[i] =
+                i < slots.length
+                    ? frame.getSlots()[slots[i]]
+                    : frame.evaluate(keys.get(i - slots.length).expression);
+          }
+          if (lastKeptRow != null && buffer.getComparator().compare(row, lastKeptRow) >= 0) {
+            continue;
+          }
+          buffer.addRow(row);
+          int rowCount = buffer.getObjectRowCount();
+          if (rowCount / 2 >= rowBound
+              && (rowCount >= MIN_TRIM_ROW_COUNT
+                  || memory.getLimits().exceedsObjectLimit(memory.getSizeBytes()))) {
+            lastKeptRow = buffer.retainFirstRows((int) rowBound);
+          }
+        }
+      }
+      returnedRows = lastKeptRow == null ? null : new RowList(memory);
+      return buffer.sortRows();
     }
 
     @Override
     public void close() {
       memory.close();
     }
-  }
-
-  private Prefix sortRows(Frame frame, long rowBound, MemoryReservation memory) {
-    Comparator<@Nullable Object[]> comparator = createComparator(frame, keys, slots.length);
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    @Nullable Object[] lastKeptRow = null;
-    try (RowCursor cursor = input.open(frame)) {
-      while (cursor.advance(RowCursor.ALL_ROWS)) {
-        @Nullable Object[] row = new Object[slots.length + keys.size()];
-        for (int i = 0; i < row.length; i++) {
-          row[i] =
-              i < slots.length
-                  ? frame.getSlots()[slots[i]]
-                  : keys.get(i - slots.length).expression.evaluate(frame);
-        }
-        if (lastKeptRow != null && comparator.compare(row, lastKeptRow) >= 0) {
-          continue;
-        }
-        memory.add(row, Integer.BYTES);
-        rows.add(row);
-        if (rows.size() >= MIN_TRIM_ROW_COUNT && rows.size() / 2 >= rowBound) {
-          rows.sort(comparator);
-          rows.subList((int) rowBound, rows.size()).clear();
-          lastKeptRow = rows.getLast();
-          memory.close();
-          memory.add(rows, 0);
-        }
-      }
-    }
-    rows.sort(comparator);
-    return new Prefix(rows, lastKeptRow == null);
   }
 
   @Override

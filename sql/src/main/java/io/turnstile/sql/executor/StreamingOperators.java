@@ -11,10 +11,8 @@ import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -526,38 +524,6 @@ public final class StreamingOperators {
     @Override
     public List<Expression> getExpressions() {
       return List.of(count, offset);
-    }
-  }
-
-  /** Passes the first row for each value of {@code keys}. */
-  public record Distinct(PlanNode input, List<Expression> keys) implements PlanNode {
-    @Override
-    public RowCursor open(Frame frame) {
-      RowCursor cursor = input.open(frame);
-      var memory = new MemoryReservation(frame);
-      Set<Object> seenKeys = new HashSet<>();
-      return memory.wrapCursor(
-          cursor,
-          demand -> {
-            while (cursor.advance(demand)) {
-              @Nullable Object[] values = frame.evaluateAll(keys);
-              if (seenKeys.add(HashKeys.createKey(keys, values))) {
-                memory.add(values, MemoryReservation.HASH_ENTRY_BYTES);
-                return true;
-              }
-            }
-            return false;
-          });
-    }
-
-    @Override
-    public String describe() {
-      return "Distinct: " + Expression.formatAll(keys);
-    }
-
-    @Override
-    public List<PlanNode> getInputs() {
-      return List.of(input);
     }
   }
 }

@@ -6,14 +6,14 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves.DeferredError;
 import io.turnstile.sql.expression.Predicates.BooleanExpression;
+import io.turnstile.sql.sort.RowList;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,11 +84,14 @@ public final class SubqueryExpressions {
     private @Nullable Object runQuery(Frame frame) {
       if (kind == SubplanKind.ARRAY) {
         try (var memory = new MemoryReservation(frame)) {
-          return frame.reserveForResult(
-              this,
-              query.collectRows(frame, memory).stream()
-                  .<@Nullable Object>map(row -> row[0])
-                  .toList());
+          List<@Nullable Object> elements = new ArrayList<>();
+          try (RowCursor cursor = query.root().open(frame)) {
+            while (cursor.advance(RowCursor.ALL_ROWS)) {
+              elements.add(frame.evaluate(query.outputs().getFirst()));
+              memory.add(elements.getLast(), 2 * Integer.BYTES);
+            }
+          }
+          return frame.reserveForResult(this, elements);
         }
       }
       try (RowCursor cursor = query.root().open(frame)) {
@@ -128,12 +131,13 @@ public final class SubqueryExpressions {
    * @param cache null if the source is volatile
    */
   public record CachedRows(RowSource source, @Nullable ResultCache cache) {
-    RowSet evaluate(Frame frame) {
+    /** Passes the rows to {@code reader}. Without a cache, they are valid only during that call. */
+    <T extends @Nullable Object> T readRows(Frame frame, Function<RowSet, T> reader) {
       if (cache != null) {
-        return cache.getResult(frame, memory -> createSet(frame, memory));
+        return reader.apply(cache.getResult(frame, memory -> createSet(frame, memory)));
       }
       try (var memory = new MemoryReservation(frame)) {
-        return createSet(frame, memory);
+        return reader.apply(createSet(frame, memory));
       }
     }
 
@@ -144,22 +148,24 @@ public final class SubqueryExpressions {
     }
 
     private RowSet createSet(Frame frame, MemoryReservation memory) {
-      return new RowSet(
-          source.evaluateRows(frame, row -> memory.add(row, MemoryReservation.HASH_ENTRY_BYTES)));
+      return new RowSet(source.evaluateRows(frame, memory), memory);
     }
   }
 
   /** Rows, with a hash table that is built when they are searched repeatedly. */
   static final class RowSet {
     private static final int MAX_LINEAR_ROW_COUNT = 8;
+    private static final Object[] EMPTY_ROW = {};
 
     private final List<@Nullable Object[]> rows;
-    private final List<@Nullable Object[]> rowsWithNull = new ArrayList<>();
-    private @Nullable Set<Object> keys;
+    private final MemoryReservation memory;
+    private List<@Nullable Object[]> rowsWithNull = List.of();
+    private @Nullable RowTable keys;
     private int searchCount;
 
-    RowSet(List<@Nullable Object[]> rows) {
+    RowSet(List<@Nullable Object[]> rows, MemoryReservation memory) {
       this.rows = rows;
+      this.memory = memory;
     }
 
     @Nullable Boolean contains(Frame frame, List<Expression> operands, @Nullable Object[] values) {
@@ -167,16 +173,19 @@ public final class SubqueryExpressions {
         return searchLinearly(frame, rows, operands, values);
       }
       if (keys == null) {
-        keys = new HashSet<>();
+        keys = new RowTable(memory, operands);
+        rowsWithNull = new RowList(memory);
         for (@Nullable Object[] row : rows) {
+          frame.countRow();
           if (HashKeys.hasNull(row)) {
             rowsWithNull.add(row);
           } else {
-            keys.add(HashKeys.createKey(operands, row));
+            keys.addRow(row, EMPTY_ROW);
           }
         }
+        keys.finish();
       }
-      if (keys.contains(HashKeys.createKey(operands, values))) {
+      if (keys.findRows(operands, values).hasNext()) {
         return true;
       }
       return searchLinearly(frame, rowsWithNull, operands, values);
@@ -223,16 +232,16 @@ public final class SubqueryExpressions {
         if (right.source instanceof RowSource.OfQuery(Subplan subplan)
             && !subplan.query.isVolatile()
             && canSuppressError(frame, e, left)
-            && evaluateRight(frame).isEmpty()) {
+            && right.readRows(frame, set -> set.rows.isEmpty())) {
           return false;
         }
         throw e;
       }
-      return right.evaluate(frame).contains(frame, left, values);
+      return right.<@Nullable Boolean>readRows(frame, set -> set.contains(frame, left, values));
     }
 
     public List<@Nullable Object[]> evaluateRight(Frame frame) {
-      return right.evaluate(frame).rows;
+      return right.readRows(frame, set -> right.cache == null ? List.copyOf(set.rows) : set.rows);
     }
 
     @Override
@@ -257,8 +266,12 @@ public final class SubqueryExpressions {
       implements BooleanExpression {
     @Override
     public @Nullable Object evaluate(Frame frame) {
+      return right.<@Nullable Object>readRows(frame, set -> evaluateOnRows(frame, set.rows));
+    }
+
+    private @Nullable Object evaluateOnRows(Frame frame, List<@Nullable Object[]> rows) {
       boolean hasNull = false;
-      for (@Nullable Object[] row : right.evaluate(frame).rows) {
+      for (@Nullable Object[] row : rows) {
         frame.countRow();
         frame.getSlots()[slot] = row[0];
         Object result = condition.evaluate(frame);

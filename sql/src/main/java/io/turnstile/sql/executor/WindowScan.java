@@ -6,16 +6,19 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.function.WindowFunction;
 import io.turnstile.sql.parser.Statement.FrameBound;
+import io.turnstile.sql.sort.RowList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts its input in memory, and computes window functions over it.
+ * Sorts its input, and computes window functions over one partition at a time.
  *
  * @param keys those of {@code PARTITION BY}, then those of {@code ORDER BY}
  * @param slots the slots that later operators read
@@ -78,55 +81,135 @@ public record WindowScan(
 
   private RowCursor open(Frame frame, MemoryReservation memory) {
     List<Boolean> areVolatile = calls.stream().map(Call::isVolatile).toList();
-    List<@Nullable Object[]> rows = new ArrayList<>();
+    var buffer =
+        new SortBuffer(
+            frame, memory, keys, slots.length, slots.length + keys.size() + calls.size());
     try (RowCursor cursor = input.open(frame)) {
       while (cursor.advance(RowCursor.ALL_ROWS)) {
-        rows.add(readRow(frame, areVolatile));
-        memory.add(rows.getLast(), 3 * Integer.BYTES);
+        buffer.addRow(readRow(frame, areVolatile));
       }
     }
-    Comparator<@Nullable Object[]> order = Sort.createComparator(frame, keys, slots.length);
-    Comparator<@Nullable Object[]> partitionOrder =
-        Sort.createComparator(frame, keys.subList(0, partitionKeyCount), slots.length);
-    rows.sort(order);
-    List<IntFunction<@Nullable Object>> evaluators = new ArrayList<>();
-    return new RowCursor() {
-      private final @Nullable Object[] results = new Object[calls.size()];
-      private int rowIndex = -1;
-      private int partitionStart;
-      private int partitionEnd;
+    return new WindowCursor(frame, memory, areVolatile, buffer.sortRows());
+  }
 
-      @Override
-      public boolean advance(long demand) {
-        if (++rowIndex == rows.size()) {
+  private final class WindowCursor implements RowCursor {
+    private final Frame frame;
+    private final MemoryReservation sortMemory;
+    private final MemoryReservation partitionMemory;
+    private final List<Boolean> areVolatile;
+    private final Iterator<@Nullable Object[]> sortedRows;
+    private final Comparator<@Nullable Object[]> partitionOrder;
+    private final Comparator<@Nullable Object[]> peerOrder;
+    private final @Nullable Object[] results = new Object[calls.size()];
+
+    /** The first row of the next partition, or null. */
+    private @Nullable Object @Nullable [] nextRow;
+
+    private List<@Nullable Object[]> rows = List.of();
+    private List<IntFunction<@Nullable Object>> evaluators = List.of();
+    private int rowIndex = -1;
+
+    WindowCursor(
+        Frame frame,
+        MemoryReservation sortMemory,
+        List<Boolean> areVolatile,
+        Iterator<@Nullable Object[]> sortedRows) {
+      this.frame = frame;
+      this.sortMemory = sortMemory;
+      this.areVolatile = areVolatile;
+      this.sortedRows = sortedRows;
+      partitionMemory = new MemoryReservation(frame);
+      partitionOrder =
+          Sort.createComparator(frame, keys.subList(0, partitionKeyCount), slots.length);
+      peerOrder =
+          Sort.createComparator(
+              frame,
+              keys.subList(partitionKeyCount, keys.size()),
+              slots.length + partitionKeyCount);
+      nextRow = sortedRows.hasNext() ? sortedRows.next() : null;
+    }
+
+    @Override
+    public boolean advance(long demand) {
+      if (++rowIndex == rows.size()) {
+        if (nextRow == null) {
           return false;
         }
-        if (rowIndex == partitionEnd) {
-          partitionStart = rowIndex;
-          partitionEnd = findGroupEnd(rows, rowIndex, partitionOrder);
-          evaluators.clear();
-          evaluators.addAll(startCalls(frame, rows.subList(partitionStart, partitionEnd), order));
-        }
-        frame.countRow();
-        // A volatile call sets the slots to those of other rows.
-        for (int i = 0; i < results.length; i++) {
-          if (areVolatile.get(i) && evaluators.get(i) instanceof WindowFunction.Aggregator) {
-            readFramesAlternately(frame, evaluators, i, rowIndex - partitionStart);
-          }
-          results[i] = evaluators.get(i).apply(rowIndex - partitionStart);
-        }
-        frame.restoreSlots(slots, rows.get(rowIndex));
-        for (int i = 0; i < results.length; i++) {
-          frame.getSlots()[calls.get(i).slot] = results[i];
-        }
-        return true;
+        loadPartition(nextRow);
       }
+      frame.countRow();
+      // A volatile call sets the slots to those of other rows.
+      for (int i = 0; i < results.length; i++) {
+        if (areVolatile.get(i) && evaluators.get(i) instanceof WindowFunction.Aggregator) {
+          readFramesAlternately(frame, evaluators, i, rowIndex);
+        }
+        results[i] = evaluators.get(i).apply(rowIndex);
+      }
+      frame.restoreSlots(slots, rows.get(rowIndex));
+      for (int i = 0; i < results.length; i++) {
+        frame.getSlots()[calls.get(i).slot] = results[i];
+      }
+      return true;
+    }
 
-      @Override
-      public void close() {
-        memory.close();
+    private void loadPartition(@Nullable Object[] firstRow) {
+      partitionMemory.close();
+      rows = new RowList(partitionMemory);
+      rowIndex = 0;
+      var peerStarts = new BitSet();
+      peerStarts.set(0);
+      @Nullable Object[] row = firstRow;
+      while (true) {
+        rows.add(row);
+        nextRow = sortedRows.hasNext() ? sortedRows.next() : null;
+        if (nextRow == null || partitionOrder.compare(row, nextRow) != 0) {
+          break;
+        }
+        if (peerOrder.compare(row, nextRow) != 0) {
+          peerStarts.set(rows.size());
+        }
+        row = nextRow;
       }
-    };
+      peerStarts.set(rows.size());
+      partitionMemory.reserveBytes(peerStarts.size() / Byte.SIZE);
+      evaluators = startCalls(frame, areVolatile, rows, new PeerGroups(peerStarts));
+    }
+
+    @Override
+    public void close() {
+      partitionMemory.close();
+      sortMemory.close();
+    }
+  }
+
+  /** The ranges of a partition's rows with equal keys. It remembers the last range. */
+  private static final class PeerGroups {
+    /** Has the first index of each range, and the row count. */
+    private final BitSet starts;
+
+    private int start;
+    private int end;
+
+    PeerGroups(BitSet starts) {
+      this.starts = starts;
+    }
+
+    int getStart(int rowIndex) {
+      findGroup(rowIndex);
+      return start;
+    }
+
+    int getEnd(int rowIndex) {
+      findGroup(rowIndex);
+      return end;
+    }
+
+    private void findGroup(int rowIndex) {
+      if (rowIndex < start || rowIndex >= end) {
+        start = starts.previousSetBit(rowIndex);
+        end = starts.nextSetBit(rowIndex + 1);
+      }
+    }
   }
 
   /**
@@ -161,24 +244,8 @@ public record WindowScan(
     return row;
   }
 
-  private static int findGroupEnd(
-      List<@Nullable Object[]> rows, int start, Comparator<@Nullable Object[]> order) {
-    int end = start + 1;
-    while (end < rows.size() && order.compare(rows.get(start), rows.get(end)) == 0) {
-      end++;
-    }
-    return end;
-  }
-
   private List<IntFunction<@Nullable Object>> startCalls(
-      Frame frame, List<@Nullable Object[]> rows, Comparator<@Nullable Object[]> order) {
-    int[] peerStarts = new int[rows.size()];
-    int[] peerEnds = new int[rows.size()];
-    for (int start = 0; start < rows.size(); start = peerEnds[start]) {
-      int end = findGroupEnd(rows, start, order);
-      Arrays.fill(peerStarts, start, end, start);
-      Arrays.fill(peerEnds, start, end, end);
-    }
+      Frame frame, List<Boolean> areVolatile, List<@Nullable Object[]> rows, PeerGroups peers) {
     List<IntFunction<@Nullable Object>> evaluators = new ArrayList<>();
     for (Call call : calls) {
       var partition =
@@ -186,11 +253,10 @@ public record WindowScan(
               frame,
               slots,
               call,
-              call.isVolatile(),
+              areVolatile.get(evaluators.size()),
               rows,
               slots.length + keys.size() + evaluators.size(),
-              peerStarts,
-              peerEnds,
+              peers,
               call.isRange,
               call.start.evaluateDistance(frame),
               call.end.evaluateDistance(frame));
@@ -206,8 +272,7 @@ public record WindowScan(
       boolean isVolatile,
       List<@Nullable Object[]> rows,
       int argumentsIndex,
-      int[] peerStarts,
-      int[] peerEnds,
+      PeerGroups peers,
       boolean isRange,
       long startDistance,
       long endDistance)
@@ -242,24 +307,24 @@ public record WindowScan(
 
     @Override
     public int getPeerStart(int rowIndex) {
-      return peerStarts[rowIndex];
+      return peers.getStart(rowIndex);
     }
 
     @Override
     public int getPeerEnd(int rowIndex) {
-      return peerEnds[rowIndex];
+      return peers.getEnd(rowIndex);
     }
 
     @Override
     public int getFrameStart(int rowIndex) {
       return Math.clamp(
-          (isRange ? peerStarts[rowIndex] : rowIndex) + startDistance, 0, rows.size());
+          (isRange ? peers.getStart(rowIndex) : rowIndex) + startDistance, 0, rows.size());
     }
 
     @Override
     public int getFrameEnd(int rowIndex) {
       return Math.clamp(
-          (isRange ? peerEnds[rowIndex] : rowIndex + 1) + endDistance, 0, rows.size());
+          (isRange ? peers.getEnd(rowIndex) : rowIndex + 1) + endDistance, 0, rows.size());
     }
   }
 

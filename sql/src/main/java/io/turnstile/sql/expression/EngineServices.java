@@ -3,6 +3,7 @@ package io.turnstile.sql.expression;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.replication.ReplicationSlots;
+import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.TransactionManager;
@@ -14,7 +15,7 @@ public record EngineServices(
     TransactionManager transactionManager,
     CounterAllocator counters,
     ClusterTimeZones timeZones,
-    MemoryPool memoryPool,
+    SpillLimits spillLimits,
     ReplicationSlots replicationSlots,
     StatisticsService statistics,
     NestedStatementRunner nestedStatements) {
@@ -23,5 +24,9 @@ public record EngineServices(
     /** Runs {@code text} as part of the statement of {@code parent}; true if it returned a row. */
     boolean run(
         Frame parent, String text, List<SqlType> parameterTypes, @Nullable Object[] parameters);
+  }
+
+  public MemoryPool memoryPool() {
+    return spillLimits.pool();
   }
 }

@@ -6,6 +6,9 @@ import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.executor.UniqueKeySearch;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.function.ScalarFunction;
+import io.turnstile.sql.sort.SpillLimits;
+import io.turnstile.sql.sort.TemporaryFileLimit;
+import io.turnstile.sql.sort.Workspace;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.TimeZoneDatabase;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * cache of the statement has its own slot, so a join or a correlated subquery passes no rows: it
  * reads the slots that the operator before it has set.
  */
-public final class Frame implements AutoCloseable {
+public final class Frame implements AutoCloseable, Workspace.Owner {
   /** The unit of reservation from the pool; a statement below it does not touch the pool. */
   private static final long MEMORY_UNIT_BYTES = 128 << 10;
 
@@ -63,6 +66,9 @@ public final class Frame implements AutoCloseable {
   private @Nullable IdentityHashMap<Object, Long> largestBytesByOwner;
   private @Nullable SequencedSet<Runnable> cursorClosers;
   private @Nullable PinnedView pinnedView;
+  private @Nullable SequencedSet<Workspace> spillingWorkspaces;
+  private long temporaryBytes;
+  private long totalTemporaryBytes;
   private @Nullable Map<Long, UniqueKeySearch> uniqueKeySearches;
   private int processedRowCount;
   private int stepNumber;
@@ -239,6 +245,7 @@ public final class Frame implements AutoCloseable {
   }
 
   /** Counts a processed row, and periodically checks for cancellation and timeout. */
+  @Override
   public void countRow() {
     if (++processedRowCount % ROWS_PER_CANCELLATION_CHECK == 0) {
       context.checkCancellation();
@@ -281,8 +288,44 @@ public final class Frame implements AutoCloseable {
   }
 
   /** Accounts for memory until {@link #releaseMemory} or {@link #close}; fails with 53200. */
+  @Override
   public void reserveMemory(long byteCount) {
     memory.reserve(byteCount);
+  }
+
+  @Override
+  public SpillLimits getSpillLimits() {
+    return services.spillLimits();
+  }
+
+  @Override
+  public void addWorkspace(Workspace workspace) {
+    if (spillingWorkspaces == null) {
+      spillingWorkspaces = new LinkedHashSet<>();
+    }
+    spillingWorkspaces.add(workspace);
+  }
+
+  @Override
+  public void removeWorkspace(Workspace workspace) {
+    if (spillingWorkspaces != null) {
+      spillingWorkspaces.remove(workspace);
+    }
+  }
+
+  @Override
+  public void countTemporaryBytes(long byteCount) {
+    temporaryBytes += byteCount;
+    if (byteCount > 0) {
+      totalTemporaryBytes += byteCount;
+      TemporaryFileLimit.checkSize(
+          context.getSetting(TemporaryFileLimit.SETTING_NAME), temporaryBytes);
+    }
+  }
+
+  /** Returns how much the statement has written to temporary files. */
+  public long getTemporaryBytes() {
+    return totalTemporaryBytes;
   }
 
   public boolean isMemoryUnderPressure() {
@@ -344,6 +387,7 @@ public final class Frame implements AutoCloseable {
   }
 
   /** Makes memory available to this statement again; the pool gets it back at {@link #close}. */
+  @Override
   public void releaseMemory(long byteCount) {
     memory.release(byteCount);
   }
@@ -386,6 +430,9 @@ public final class Frame implements AutoCloseable {
   @Override
   public void close() {
     closeSharedCursors();
+    while (spillingWorkspaces != null && !spillingWorkspaces.isEmpty()) {
+      spillingWorkspaces.removeLast().close();
+    }
     if (largestValueBytes != null || largestBytesByOwner != null) {
       // A finished portal stays reachable until its transaction ends.
       Arrays.fill(slots, null);

@@ -1,5 +1,6 @@
 package io.turnstile.sql.planner;
 
+import io.turnstile.sql.executor.AdaptiveLookup;
 import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.GuardedScan;
 import io.turnstile.sql.executor.Guards;
@@ -15,7 +16,6 @@ import io.turnstile.sql.executor.StreamingOperators.NullExtension;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
-import io.turnstile.sql.executor.TableScan;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Predicates;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the relations of a join tree greedily, from each possible first relation. Every join is a
- * nested loop whose inner side is an index lookup or, if no index narrows it, a hash lookup.
+ * nested loop whose inner side is an index lookup or, if no index narrows it or the probes are
+ * many, a hash lookup.
  */
 final class JoinPlanner {
   private static final int MAX_FIRST_RELATION_CANDIDATES = 8;
@@ -258,9 +259,12 @@ final class JoinPlanner {
               path.isOrdered(),
               () ->
                   Filter.of(
-                      previous != null || isInnerSide
-                          ? memoizeLookup(path, slots)
-                          : path.createScan(),
+                      createIndexLookup(
+                          table,
+                          path,
+                          conditions,
+                          localConditions,
+                          previous != null || isInnerSide),
                       conditions));
         }
         yield new Step(
@@ -356,18 +360,43 @@ final class JoinPlanner {
     };
   }
 
-  private PlanNode memoizeLookup(ScanPath scanPath, BitSet slots) {
-    if (!(scanPath instanceof AccessPath path) || path.getRowCount() > 1) {
+  private PlanNode createIndexLookup(
+      TableSource table,
+      ScanPath scanPath,
+      List<Expression> conditions,
+      List<Expression> localConditions,
+      boolean isRepeated) {
+    // PhantomCheck needs the ranges of each execution.
+    if (!(scanPath instanceof AccessPath path) || !table.isTracked()) {
       return scanPath.createScan();
     }
-    TableScan scan = path.createScan();
-    // PhantomCheck needs the ranges of each execution.
-    return !scan.output().isTracked()
-        ? scan
+    PlanNode lookup = path.createScan();
+    List<Expression> equalities =
+        conditions.stream()
+            .filter(condition -> path.isServed(condition) && !canFail(condition))
+            .filter(
+                condition -> !findHashConditions(List.of(condition), table.getSlots()).isEmpty())
+            .toList();
+    // The first relation's scan can supply the query's order, which a hash table would lose.
+    if (!equalities.isEmpty() && (isRepeated || order.isEmpty())) {
+      // The hash table also gets rows that no probe finds, so none of them may raise an error.
+      List<Expression> filters =
+          localConditions.stream().filter(condition -> !canFail(condition)).toList();
+      PlanNode rows =
+          Filter.of(ScanPath.choose(state, table, filters, List.of(), false).createScan(), filters);
+      lookup =
+          new AdaptiveLookup(
+              lookup,
+              createLookup(rows, table, equalities, -1),
+              table.getTable(),
+              state.allocateSlots(1));
+    }
+    return !isRepeated || path.getRowCount() > 1
+        ? lookup
         : new Memoize(
-            scan,
+            lookup,
             path.getProbeSlots().stream().toArray(),
-            state.retainUsed(slots),
+            state.retainUsed(table.getSlots()),
             state.allocateCache(new BitSet()));
   }
 

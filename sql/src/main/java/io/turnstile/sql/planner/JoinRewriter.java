@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.CacheReset;
 import io.turnstile.sql.executor.CommonTableScan;
+import io.turnstile.sql.executor.Distinct;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PlanNode;
@@ -12,7 +13,6 @@ import io.turnstile.sql.executor.SetOperators.Append;
 import io.turnstile.sql.executor.SetOperators.MultisetMatch;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
-import io.turnstile.sql.executor.StreamingOperators.Distinct;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
 import io.turnstile.sql.executor.StreamingOperators.Limit;
@@ -209,9 +209,10 @@ final class JoinRewriter {
               sort.rowBoundSlot());
       case Filter(Aggregation aggregation, List<Expression> having) ->
           new Filter(filterBelowGroups(aggregation, conditions), having);
-      case Distinct(PlanNode input, List<Expression> keys) -> {
-        List<Expression> keyConditions = selectKeyConditions(conditions, keys);
-        yield new Distinct(Filter.of(filterBelowGroups(input, keyConditions), keyConditions), keys);
+      case Distinct distinct -> {
+        List<Expression> keyConditions = selectKeyConditions(conditions, distinct.keys());
+        yield distinct.withInput(
+            Filter.of(filterBelowGroups(distinct.input(), keyConditions), keyConditions));
       }
       case Aggregation groups ->
           new Aggregation(
@@ -388,8 +389,7 @@ final class JoinRewriter {
           filterBelowEffects(reset.input(), conditions)
               .map(input -> new CacheReset(input, reset.caches()));
       case Distinct distinct ->
-          filterBelowEffects(distinct.input(), conditions)
-              .map(input -> new Distinct(input, distinct.keys()));
+          filterBelowEffects(distinct.input(), conditions).map(distinct::withInput);
       case WindowScan window ->
           filterBelowEffects(window.input(), conditions)
               .map(
@@ -466,7 +466,7 @@ final class JoinRewriter {
   private PlanNode filterIntersectionInput(PlanNode input, List<Expression> conditions) {
     return switch (input) {
       case Distinct distinct ->
-          new Distinct(filterIntersectionInput(distinct.input(), conditions), distinct.keys());
+          distinct.withInput(filterIntersectionInput(distinct.input(), conditions));
       case Projection projection -> filterUnionInput(projection, conditions);
       default -> input;
     };

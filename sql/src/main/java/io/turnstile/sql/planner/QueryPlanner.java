@@ -2,10 +2,10 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.executor.Distinct;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.SetOperators;
-import io.turnstile.sql.executor.StreamingOperators.Distinct;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
 import io.turnstile.sql.expression.Expression;
@@ -206,16 +206,17 @@ final class QueryPlanner {
 
   static Planned combineInputs(SetOperation operation, SetInputs inputs) {
     List<Expression> keys = inputs.columns;
+    int[] slots = SetOperators.getSlots(keys);
     PlanNode node;
     if (operation.operator() == SetOperator.UNION) {
       node = new SetOperators.Append(inputs.left, inputs.right);
-      node = operation.isAll() ? node : new Distinct(node, keys);
+      node = operation.isAll() ? node : new Distinct(node, keys, slots);
     } else {
       boolean isIntersection = operation.operator() == SetOperator.INTERSECT;
       node =
           new SetOperators.MultisetMatch(
               isIntersection,
-              operation.isAll() ? inputs.left : new Distinct(inputs.left, keys),
+              operation.isAll() ? inputs.left : new Distinct(inputs.left, keys, slots),
               inputs.right,
               keys);
     }

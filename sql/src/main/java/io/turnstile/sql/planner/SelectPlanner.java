@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.executor.Aggregation;
+import io.turnstile.sql.executor.Distinct;
 import io.turnstile.sql.executor.FunctionScan;
 import io.turnstile.sql.executor.GuardedScan;
 import io.turnstile.sql.executor.Guards;
@@ -12,7 +13,6 @@ import io.turnstile.sql.executor.PhantomCheck;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
-import io.turnstile.sql.executor.StreamingOperators.Distinct;
 import io.turnstile.sql.executor.StreamingOperators.Filter;
 import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
 import io.turnstile.sql.executor.StreamingOperators.Limit;
@@ -386,15 +386,16 @@ final class SelectPlanner {
                 : expandSetFunctions(
                     node, keys.isEmpty() ? outputs.expressions() : listProjectedKeys(keys)),
             keys);
-    if (select.isDistinct() && !isDistinctOn) {
-      node = new Distinct(node, distinctKeys);
-    }
+
     BitSet laterSlots =
         collectSlots(Stream.concat(outputs.expressions().stream(), distinctKeys.stream()));
     Arrays.stream(lockedKeySlots).forEach(laterSlots::set);
     setFunctions
         .values()
         .forEach(function -> laterSlots.or(collectSlots(function.arguments().stream())));
+    if (select.isDistinct() && !isDistinctOn) {
+      node = new Distinct(node, distinctKeys, laterSlots.stream().toArray());
+    }
     WaitPolicy waitPolicy =
         query.locking() == null ? WaitPolicy.WAIT : query.locking().waitPolicy();
     if (!sortKeys.isEmpty() && !isOrdered) {
@@ -405,7 +406,7 @@ final class SelectPlanner {
               node, sortKeys, laterSlots.stream().toArray(), isFilteredLater ? -1 : rowBoundSlot);
     }
     if (isDistinctOn) {
-      node = new Distinct(node, distinctKeys);
+      node = new Distinct(node, distinctKeys, laterSlots.stream().toArray());
     }
     if (areSetFunctionsLast) {
       node = expandSetFunctions(node, outputs.expressions());

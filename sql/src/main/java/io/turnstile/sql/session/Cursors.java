@@ -5,7 +5,7 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.StatementResult;
-import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.sort.SpillLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,18 +139,20 @@ final class Cursors {
   }
 
   /** Reads the holdable cursors into memory and closes the others, before a commit. */
-  void prepareCommit(MemoryPool pool) {
+  void prepareCommit(SpillLimits spillLimits) {
     closeMatching(cursor -> !cursor.isHoldable);
     cursorsByName.replaceAll(
-        (_, cursor) -> cursor.savepointNumber == COMMITTED ? cursor : holdCursor(cursor, pool));
+        (_, cursor) ->
+            cursor.savepointNumber == COMMITTED ? cursor : holdCursor(cursor, spillLimits));
   }
 
-  private static Cursor holdCursor(Cursor cursor, MemoryPool pool) {
+  private static Cursor holdCursor(Cursor cursor, SpillLimits spillLimits) {
     cursor.result.materialize();
     if (cursor.lastFetch != null) {
       cursor.lastFetch.finishReading();
     }
-    return new Cursor(new HeldResult(cursor.result, pool), true, cursor.savepointNumber, null);
+    return new Cursor(
+        new HeldResult(cursor.result, spillLimits), true, cursor.savepointNumber, null);
   }
 
   void finishCommit() {

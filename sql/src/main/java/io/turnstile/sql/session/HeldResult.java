@@ -4,23 +4,24 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementResult;
-import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
-import java.util.ArrayDeque;
+import io.turnstile.sql.sort.RowQueue;
+import io.turnstile.sql.sort.SpillLimits;
+import io.turnstile.sql.sort.Workspace;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The remaining rows of a holdable cursor. Unlike its original result, it does not retain the
  * transaction, whose reads and writes no budget counts after the commit.
  */
-final class HeldResult implements StatementResult {
+final class HeldResult implements StatementResult, Workspace.Owner {
   /** The cursor's entry, and any exception with its stack trace. */
   private static final long FIXED_BYTES = 4 << 10;
 
   private final List<ResultColumn> columns;
-  private final Queue<@Nullable Object[]> rows = new ArrayDeque<>();
+  private final SpillLimits spillLimits;
+  private final RowQueue rows = new RowQueue(this);
   private final String commandTag;
   private final PoolAccount memory;
 
@@ -30,21 +31,45 @@ final class HeldResult implements StatementResult {
   /**
    * Takes the rows that {@link StatementResult#materialize} has buffered, and closes the source.
    */
-  HeldResult(StatementResult source, MemoryPool pool) {
+  HeldResult(StatementResult source, SpillLimits spillLimits) {
+    this.spillLimits = spillLimits;
     columns = source.getColumns();
-    long sizeBytes = FIXED_BYTES + new StatementDescription(List.of(), columns).estimateHeapBytes();
-    try {
-      for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
-        sizeBytes += MemoryPool.estimateSizeBytes(row);
-        rows.add(row);
+    memory = new PoolAccount(spillLimits.pool(), 0);
+    try (source) {
+      memory.reserve(
+          FIXED_BYTES + new StatementDescription(List.of(), columns).estimateHeapBytes());
+      for (@Nullable Object[] row = readRow(source); row != null; row = readRow(source)) {
+        rows.addRow(row);
       }
+      commandTag = source.getCommandTag();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private @Nullable Object @Nullable [] readRow(StatementResult source) {
+    try {
+      return source.nextRow();
     } catch (SqlException exception) {
       failure = exception;
+      return null;
     }
-    commandTag = source.getCommandTag();
-    source.close();
-    memory = new PoolAccount(pool, 0);
-    memory.reserve(sizeBytes);
+  }
+
+  @Override
+  public SpillLimits getSpillLimits() {
+    return spillLimits;
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    memory.reserve(byteCount);
+  }
+
+  @Override
+  public void releaseMemory(long byteCount) {
+    memory.release(byteCount);
   }
 
   @Override
@@ -54,10 +79,10 @@ final class HeldResult implements StatementResult {
 
   @Override
   public @Nullable Object @Nullable [] nextRow() {
-    if (rows.isEmpty() && failure != null) {
+    if (rows.getRowCount() == 0 && failure != null) {
       throw failure;
     }
-    return rows.poll();
+    return rows.pollRow();
   }
 
   @Override
@@ -70,7 +95,7 @@ final class HeldResult implements StatementResult {
 
   @Override
   public void close() {
-    rows.clear();
+    rows.close();
     memory.close();
   }
 }

@@ -5,6 +5,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.replication.ReplicationSlots;
+import io.turnstile.sql.sort.TemporaryFileLimit;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
@@ -155,6 +156,11 @@ final class SettingDefinitions {
         "plan_cache_mode", "auto", List.of("auto", "force_generic_plan", "force_custom_plan"));
     addBoolean("row_security", "on", false);
     addBoolean("check_function_bodies", "on", false);
+    add(
+        TemporaryFileLimit.SETTING_NAME,
+        TemporaryFileLimit.UNLIMITED,
+        false,
+        TemporaryFileLimit::normalizeValue);
     add("work_mem", "4MB", false, value -> value);
     add("maintenance_work_mem", "64MB", false, value -> value);
   }

@@ -87,13 +87,18 @@ public final class Json {
     };
   }
 
+  /** Returns the position of the type of {@code node} in the order of {@link #compareNodes}. */
+  public static int getTypeRank(Object node) {
+    return TYPE_ORDER.indexOf(getTypeName(node));
+  }
+
   public static boolean isScalar(Object node) {
     return !(node instanceof List || node instanceof Map);
   }
 
   /** Orders two nodes: by type, then by size, then by content. */
   public static int compareNodes(Object left, Object right) {
-    int order = TYPE_ORDER.indexOf(getTypeName(left)) - TYPE_ORDER.indexOf(getTypeName(right));
+    int order = getTypeRank(left) - getTypeRank(right);
     if (order != 0) {
       return order;
     }

@@ -9,14 +9,17 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.sql.encoding.IndexCodec.Entry;
 import io.turnstile.sql.expression.MemoryPool;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +43,10 @@ final class EntrySorterTest {
   }
 
   private EntrySorter createSorter(long freeBytes) {
+    return new EntrySorter(new MemoryPool(budget), createFiles(freeBytes, 0), 2);
+  }
+
+  private TemporaryFiles createFiles(long freeBytes, long minFreeBytes) {
     var systemDisk = new SystemDisk();
     var disk =
         (Disk)
@@ -53,7 +60,7 @@ final class EntrySorterTest {
                   }
                   return method.getName().equals("getFreeBytes") ? freeBytes : result;
                 });
-    return new EntrySorter(new MemoryPool(budget), new TemporaryFiles(disk, directory), 2);
+    return new TemporaryFiles(disk, directory, minFreeBytes);
   }
 
   private void addEntries(EntrySorter sorter) {
@@ -67,7 +74,7 @@ final class EntrySorterTest {
 
   private static List<Entry> readEntries(EntrySorter sorter) {
     List<Entry> sorted = new ArrayList<>();
-    sorter.sortEntries(Runnable::run).forEachRemaining(sorted::add);
+    sorter.sortEntries(Runnable::run, () -> {}).forEachRemaining(sorted::add);
     return sorted;
   }
 
@@ -100,5 +107,45 @@ final class EntrySorterTest {
     try (EntrySorter sorter = createSorter(1 << 20)) {
       assertThatThrownBy(() -> addEntries(sorter)).hasMessageContaining("half of the free space");
     }
+  }
+
+  @Test
+  void keepsTheOrderOfEqualKeysThroughSeveralMergePasses() {
+    TemporaryFiles files = createFiles(Long.MAX_VALUE, 0);
+    entries.replaceAll(
+        entry -> new Entry(Arrays.copyOf(entry.key(), entry.key().length % 2), entry.value()));
+    try (var sorter = new EntrySorter(new MemoryPool(budget), files, 0, 0)) {
+      try (EntrySorter.Writer writer = sorter.openWriter()) {
+        entries.forEach(writer::addEntry);
+      }
+      List<Entry> sorted = readEntries(sorter);
+      assertThat(openedFiles).hasSizeGreaterThan(1);
+      entries.sort(Comparator.comparing(Entry::key, Arrays::compareUnsigned));
+      assertThat(sorted).hasSameSizeAs(entries);
+      for (int i = 0; i < sorted.size(); i++) {
+        assertThat(sorted.get(i).hasSameBytes(entries.get(i))).isTrue();
+      }
+    }
+    assertThat(files.getUsedBytes()).isZero();
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void limitsAllFilesTogetherAndKeepsTheReserve() {
+    TemporaryFiles files = createFiles(107 << 20, 100 << 20);
+    try (var first = new EntrySorter(new MemoryPool(budget), files, 2);
+        var second = new EntrySorter(new MemoryPool(budget), files, 2)) {
+      addEntries(first);
+      assertThatThrownBy(() -> addEntries(second)).hasMessageContaining("half of the free space");
+    }
+    assertThat(files.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void deletesTheFileOfACrashBeforeItsUnlinking() throws IOException {
+    Files.createFile(directory.resolve("sort-" + UUID.randomUUID() + ".tmp"));
+    Path otherFile = Files.createFile(directory.resolve("sort-order.tmp"));
+    createFiles(0, 0).deleteOrphanedFiles();
+    assertThat(new SystemDisk().listDirectory(directory)).containsExactly(otherFile);
   }
 }
