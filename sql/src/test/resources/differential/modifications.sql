@@ -82,3 +82,10 @@ INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (lower(name), n) DO UPDATE S
 INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (lower(name) bpchar_pattern_ops, n) DO UPDATE SET name = excluded.name RETURNING *
 INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (lower(name), n text_pattern_ops) DO UPDATE SET name = excluded.name RETURNING *
 INSERT INTO logins VALUES ('A', 'b', 1) ON CONFLICT (email text_pattern_ops) DO UPDATE SET name = excluded.name RETURNING *
+CREATE TABLE explained (id int PRIMARY KEY)
+EXPLAIN ANALYZE INSERT INTO explained VALUES (1), (1)
+EXPLAIN (TIMING) SELECT 1
+BEGIN READ ONLY; EXPLAIN ANALYZE DELETE FROM explained
+ROLLBACK
+SELECT 1; EXPLAIN ANALYZE WITH added AS (INSERT INTO explained VALUES (2)) INSERT INTO explained VALUES (3); EXPLAIN INSERT INTO explained VALUES (4)
+TABLE explained

@@ -137,6 +137,25 @@ final class DashboardTest {
     assertThat(browser.getText("#joins")).contains("this node");
   }
 
+  @Test
+  void listsTheCostliestStatementsOnlyForAnAdministrator() throws Exception {
+    cluster = testCluster.start(1);
+    LocalNode node = cluster.getNode(0);
+    try (Connection connection = testCluster.connect(node)) {
+      Queries.execute(connection, "SELECT pg_sleep(0.01) AS \"<b>\"");
+    }
+    openDashboard(node);
+    assertThat(
+            browser.evaluateExpression(
+                "(request => (request.open('GET', location.origin + '/statements', false), request.send(), request.status))(new XMLHttpRequest())"))
+        .isEqualTo("403");
+    String password = cluster.getSecrets().orElseThrow().readPassword("turnstile");
+    browser.openPage(
+        "https://turnstile:" + password + "@localhost:" + node.getHttpAddress().port() + "/");
+    waitUntilShown("#statements", "SELECT pg_sleep($1) AS \"<b>\"");
+    browser.saveScreenshot("desktop-statements");
+  }
+
   /** Renders fixed reports with the page's own script, which needs no node. */
   @Test
   void statesNothingFalseAboutNodesThatDoNotServe() throws Exception {

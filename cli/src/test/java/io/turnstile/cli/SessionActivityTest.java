@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -292,6 +293,90 @@ final class SessionActivityTest {
                 + processId
                 + " user=\"turnstile\" application=\".*\" statement=\"SELECT length\\(\\$1\\)\\\\nFROM")
         .doesNotContain("\"secret", "pg_sleep(0.21)");
+  }
+
+  @Test
+  void statementTotalsCoverAllNodesAndHideTheTextsOfOtherUsers() throws Exception {
+    for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+      Queries.execute(connect(nodeIndex, "writer"), "SELECT 'a' AS counted FROM seats");
+    }
+    String totals =
+        "SELECT string_agg(calls || '/' || rows, ' ') FROM pg_stat_statements WHERE query = 'SELECT $1 AS counted FROM seats'";
+    assertThat(query(connect(0, ADMIN), totals)).isEqualTo("2/2");
+    assertThat(query(connect(1, "writer"), totals)).isEqualTo("2/2");
+    Connection reader = connect(1, "reader");
+    assertThat(
+            query(
+                reader,
+                "SELECT string_agg(DISTINCT concat(query, queryid), ' ') FROM pg_stat_statements WHERE usename = 'writer'"))
+        .isEqualTo("<insufficient privilege>");
+    assertThat(tryExecute(reader, "SELECT pg_stat_statements_reset()")).isEqualTo("42501");
+    Queries.execute(connect(1, ADMIN), "SELECT pg_stat_statements_reset()");
+    assertThat(query(connect(1, ADMIN), totals)).isNull();
+  }
+
+  @Test
+  void loginsAndSchemaChangesAreLoggedWithoutStrings() throws Exception {
+    Connection connection = connect(1, ADMIN);
+    long processId = getProcessId(connection);
+    Queries.execute(connection, "BEGIN; DROP TABLE IF EXISTS audited; ROLLBACK");
+    Queries.execute(connection, "CREATE TABLE audited (pin varchar(9) DEFAULT 'hidden') -- hidden");
+
+    Path logFile = clients.getCluster().getNode(1).getLogFile();
+    waitUntil(
+        "the commit is logged",
+        () -> Files.readString(logFile).contains("Schema changes committed: pid=" + processId));
+    assertThat(
+            Files.readAllLines(logFile).stream()
+                .filter(
+                    line -> line.contains("pid=" + processId) && !line.contains("Slow statement"))
+                .collect(Collectors.joining("\n")))
+        .containsSubsequence(
+            "Login: pid=",
+            "user=\"turnstile\"",
+            "client=127.0.0.1:",
+            "statement=\"DROP TABLE IF EXISTS audited\"",
+            "ended without a confirmed commit",
+            "statement=\"CREATE TABLE audited (pin varchar(9) DEFAULT $1)\"",
+            "committed")
+        .doesNotContain("hidden");
+  }
+
+  @Test
+  void sizesCoverTheRowsAndIndexEntriesOfATable() throws Exception {
+    clients.runPsql(
+        "CREATE TABLE sized (id int PRIMARY KEY, token uuid UNIQUE, body text)",
+        "INSERT INTO sized SELECT g, gen_random_uuid(), md5(g::text) || md5((-g)::text) FROM generate_series(1, 20000) g",
+        "VACUUM FULL sized");
+    // The random bytes of each row and of each entry cannot be compressed.
+    waitUntil(
+        "the rows are in table files",
+        () ->
+            clients
+                .runPsql(
+                    "SELECT pg_table_size('sized') BETWEEN 20000 * 48 AND 20000 * 200, pg_indexes_size('sized') BETWEEN 20000 * 14 AND 20000 * 48")
+                .equals("t|t\n"));
+    assertThat(
+            clients.runPsql(
+                "SELECT pg_relation_size('sized_token_key') > 0, pg_relation_size('sized_pkey'), pg_total_relation_size('sized') > pg_table_size('sized'), pg_database_size('turnstile') > pg_table_size('sized'), pg_table_size(1)"))
+        .isEqualTo("t|0|t|t|\n");
+  }
+
+  @Test
+  void postgresExporterScrapesWithoutErrors() throws Exception {
+    TestCluster.requireProgram("command -v prometheus-postgres-exporter");
+    assertThat(
+            clients.runSuccessfully(
+                "bash",
+                ClientCluster.SCRIPT_DIRECTORY.resolve("scrape_exporter.sh").toString(),
+                Integer.toString(LocalCluster.findFreeBasePort(1))))
+        .contains(
+            "\npg_up 1\n",
+            "\npg_exporter_last_scrape_error 0\n",
+            "\npg_stat_database_xact_commit{",
+            "\npg_database_size_bytes{")
+        .doesNotContain("level=error")
+        .doesNotContainPattern("collector_success.* 0\n");
   }
 
   private static String readRunbookQuery() throws Exception {

@@ -234,9 +234,11 @@ final class MessageWriter {
   }
 
   void writeError(Severity severity, SqlException error) {
-    ErrorCounts.addError(error.getState().getCode());
-    startMessage(
-        severity.compareTo(Severity.ERROR) < 0 ? Type.NOTICE_RESPONSE : Type.ERROR_RESPONSE);
+    boolean isNotice = severity.compareTo(Severity.ERROR) < 0;
+    if (!isNotice) {
+      ErrorCounts.addError(error.getState().getCode());
+    }
+    startMessage(isNotice ? Type.NOTICE_RESPONSE : Type.ERROR_RESPONSE);
     writeErrorField('S', severity.name());
     writeErrorField('V', severity.name());
     writeErrorField('C', error.getState().getCode());

@@ -109,7 +109,11 @@ final class RetryingExecutor {
         runAttempt();
         return;
       } catch (TransactionException exception) {
-        if (!isRetryable || !SqlErrors.isRetryable(exception)) {
+        if (!SqlErrors.isRetryable(exception)) {
+          throw exception;
+        }
+        session.recordConflict(exception, isRetryable);
+        if (!isRetryable) {
           throw exception;
         }
         undoSteps();

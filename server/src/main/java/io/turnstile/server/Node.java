@@ -29,6 +29,7 @@ import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.ddl.IndexBuildService;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.session.SessionFactory;
+import io.turnstile.sql.session.SessionRegistry;
 import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.statistics.StatisticsService;
@@ -279,7 +280,8 @@ public final class Node {
     statusService.start();
     core.setReadinessCheck(() -> statusService.findNotReadyReason().isEmpty());
     // SQL listens first, so that a node that reports ready over HTTP accepts connections.
-    PgServer server = listenForSql(security, sqlEngine);
+    SessionRegistry sessions = RemoteSessions.createRegistry(network, core);
+    PgServer server = listenForSql(security, sqlEngine, sessions);
     sqlServer = server;
     security.ifPresent(secrets -> secrets.setUsersListener(server::terminateUnauthorizedSessions));
     var routes =
@@ -292,7 +294,8 @@ public final class Node {
             replicationSlots.getMonitor(),
             removalGuard,
             security,
-            server::getConnectionCount);
+            server::getConnectionCount,
+            sessions);
     var loadWeight =
         new LoadWeightService(environment, network, core, writeStatistics, statusService);
     loadWeight.start();
@@ -307,7 +310,8 @@ public final class Node {
         configuration.dataDirectory());
   }
 
-  private PgServer listenForSql(Optional<NodeSecrets> security, SqlEngine sqlEngine) {
+  private PgServer listenForSql(
+      Optional<NodeSecrets> security, SqlEngine sqlEngine, SessionRegistry sessions) {
     var leaseMonitor = new LeaseMonitor(core.getOrigin(), System::nanoTime);
     leaseMonitor.startScanning();
     try {
@@ -322,7 +326,7 @@ public final class Node {
           new SessionFactory(
               sqlEngine,
               core.getOrigin(),
-              RemoteSessions.createRegistry(network, core),
+              sessions,
               configuration.minLoggedDuration(),
               leaseMonitor));
     } catch (IOException e) {

@@ -6,6 +6,7 @@ import io.turnstile.sequencer.lock.LockUse;
 import io.turnstile.sql.activity.NodeActivity;
 import io.turnstile.sql.activity.SessionPeers;
 import io.turnstile.sql.activity.Signal;
+import io.turnstile.sql.session.AuditLog;
 import io.turnstile.sql.session.SessionRegistry;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Carries cancel requests, signals and listings of sessions between nodes. */
+/** Carries cancel requests, signals, and listings of sessions and statements between nodes. */
 final class RemoteSessions implements SessionPeers {
   /** The request for a node's sessions. */
   public record ActivityRequest() {}
@@ -29,6 +30,9 @@ final class RemoteSessions implements SessionPeers {
   private static final RpcMethod<ActivityRequest, NodeActivity> GET_ACTIVITY =
       RpcMethod.of(
           "sql.getActivity", TrafficClass.CONTROL, ActivityRequest.class, NodeActivity.class);
+  private static final RpcMethod<StatementRequest, StatementReport> GET_STATEMENTS =
+      RpcMethod.of(
+          "sql.getStatements", TrafficClass.BULK, StatementRequest.class, StatementReport.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Network network;
@@ -41,7 +45,11 @@ final class RemoteSessions implements SessionPeers {
 
   /** Returns a registry that reaches those of the other nodes, and that answers their requests. */
   static SessionRegistry createRegistry(Network network, NodeCore core) {
-    var registry = new SessionRegistry(new RemoteSessions(network, core));
+    var registry = new SessionRegistry(new RemoteSessions(network, core), AuditLog.ENABLED);
+    network.register(
+        GET_STATEMENTS,
+        Thread::startVirtualThread,
+        request -> CompletableFuture.completedFuture(registry.reportLocalStatements(request)));
     network.register(
         GET_QUERY_NUMBER,
         Runnable::run,
@@ -82,6 +90,12 @@ final class RemoteSessions implements SessionPeers {
   @Override
   public CompletableFuture<NodeActivity> requestActivity(int nodeId) {
     return callNode(nodeId, GET_ACTIVITY, new ActivityRequest());
+  }
+
+  @Override
+  public CompletableFuture<StatementReport> requestStatements(
+      int nodeId, StatementRequest request) {
+    return callNode(nodeId, GET_STATEMENTS, request);
   }
 
   @Override

@@ -284,6 +284,11 @@ final class MemoryShardEngine implements BaseEngine {
   }
 
   @Override
+  public long estimateDiskBytes(KeyRange range) {
+    throw new UnsupportedOperationException("the simulator has no sizes of key ranges");
+  }
+
+  @Override
   public void close() {
     isClosed = true;
   }

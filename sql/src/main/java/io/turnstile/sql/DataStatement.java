@@ -6,6 +6,7 @@ import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
+import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.sql.planner.StatementValues;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,16 @@ final class DataStatement implements SqlStatement {
   @Override
   public long getStatementId() {
     return entry.getStatementId();
+  }
+
+  @Override
+  public StatementShape getShape() {
+    return entry.getShape();
+  }
+
+  @Override
+  public LongPredicate getRelationFilter() {
+    return entry::usesRelation;
   }
 
   @Override

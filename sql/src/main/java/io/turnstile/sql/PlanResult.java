@@ -77,7 +77,7 @@ final class PlanResult implements StatementResult {
       return null;
     }
     if (cursor == null) {
-      cursor = plan.query().root().open(frame);
+      cursor = plan.query().root().openCursor(frame);
     }
     if (!cursor.advance(demand)) {
       closeCursor();
@@ -98,7 +98,7 @@ final class PlanResult implements StatementResult {
     bufferRows(count, () -> true);
     if (isExhausted) {
       for (CommonTableScan modification : plan.modifications().reversed()) {
-        modification.open(frame).close();
+        modification.openCursor(frame).close();
       }
       finishReads();
       frame.runDeferredActions();
@@ -146,6 +146,16 @@ final class PlanResult implements StatementResult {
     return properties.command().equals("EXPLAIN")
         ? "EXPLAIN"
         : properties.command() + " " + rowCount;
+  }
+
+  @Override
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public long getTemporaryBytes() {
+    return frame.getTemporaryBytes();
   }
 
   @Override

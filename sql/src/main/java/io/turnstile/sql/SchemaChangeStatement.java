@@ -7,6 +7,7 @@ import io.turnstile.sql.ddl.SchemaEditor;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.SchemaStatement;
+import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.transaction.Transaction;
 import java.util.List;
 import java.util.Optional;
@@ -17,17 +18,20 @@ final class SchemaChangeStatement implements SqlStatement {
 
   private final SchemaStatement statement;
   private final int tokenCount;
+  private final StatementShape shape;
   private final EngineServices services;
   private final IndexBuildService indexBuilds;
 
   SchemaChangeStatement(
       SchemaStatement statement,
+      StatementShape shape,
       int tokenCount,
       EngineServices services,
       IndexBuildService indexBuilds) {
     this.indexBuilds = indexBuilds;
     this.tokenCount = tokenCount;
     this.statement = statement;
+    this.shape = shape;
     this.services = services;
   }
 
@@ -49,6 +53,11 @@ final class SchemaChangeStatement implements SqlStatement {
   @Override
   public long getStatementId() {
     return 0;
+  }
+
+  @Override
+  public StatementShape getShape() {
+    return shape;
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.SchemaStatement;
+import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.sort.SpillLimits;
@@ -103,6 +104,7 @@ public final class SqlEngine {
     if (Parser.isSchemaChange(tokens)) {
       return new SchemaChangeStatement(
           (SchemaStatement) Parser.parseStatement(text, tokens).statement(),
+          StatementShape.create(text, tokens),
           tokens.size(),
           services,
           indexBuilds);

@@ -1,8 +1,10 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.Transaction;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. Thread-safe. Its plan is cached, and replaced when the schema changes. */
@@ -22,6 +24,16 @@ public interface SqlStatement {
 
   /** Returns a number that statements which differ only in their literals share. */
   long getStatementId();
+
+  StatementShape getShape();
+
+  /**
+   * Returns a test of whether a relation ID is of a table that a cached plan of the statement
+   * names.
+   */
+  default LongPredicate getRelationFilter() {
+    return _ -> false;
+  }
 
   /** Returns whether the statement calls {@code set_config} or an advisory lock function. */
   default boolean changesSession() {

@@ -5,6 +5,7 @@ import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
+import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.planner.StatementPlan;
 import io.turnstile.sql.planner.StatementValues;
@@ -50,6 +51,7 @@ final class StatementCache {
     private final Parser.Properties properties;
     private final List<SqlType> parameterTypes;
     private final long statementId;
+    private final StatementShape shape;
     private final SkipLockedQueue skipLockedQueue = new SkipLockedQueue();
 
     /** The newest first. They differ in their pinned literals, their estimates or the schema. */
@@ -58,7 +60,12 @@ final class StatementCache {
     /** Held while the entry has no plan, and a session creates one. */
     private final ReentrantLock firstPlanningLock = new ReentrantLock();
 
-    private Entry(Parser.Properties properties, List<SqlType> parameterTypes, long statementId) {
+    private Entry(
+        Parser.Properties properties,
+        List<SqlType> parameterTypes,
+        long statementId,
+        StatementShape shape) {
+      this.shape = shape;
       this.statementId = statementId;
       this.properties = properties;
       this.parameterTypes = parameterTypes;
@@ -66,6 +73,14 @@ final class StatementCache {
 
     long getStatementId() {
       return statementId;
+    }
+
+    StatementShape getShape() {
+      return shape;
+    }
+
+    boolean usesRelation(long relationId) {
+      return plans.stream().anyMatch(plan -> plan.relationIds().contains(relationId));
     }
 
     SkipLockedQueue getSkipLockedQueue() {
@@ -218,6 +233,10 @@ final class StatementCache {
     while (parameterTypes.size() < properties.parameterCount()) {
       parameterTypes.add(SqlType.UNKNOWN);
     }
-    return new Entry(properties, parameterTypes, key.normalizedText().hashCode());
+    return new Entry(
+        properties,
+        parameterTypes,
+        key.normalizedText().hashCode(),
+        StatementShape.create(text, tokens));
   }
 }

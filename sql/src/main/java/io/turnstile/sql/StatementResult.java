@@ -16,7 +16,17 @@ public interface StatementResult extends AutoCloseable {
   /** Returns the command tag, which is final once {@link #nextRow} has returned null. */
   String getCommandTag();
 
-  /** Reads the remaining rows into memory, which runs their effects. */
+  /** Returns how many rows have been returned or modified so far, for the statistics. */
+  default long getRowCount() {
+    return 0;
+  }
+
+  /** Returns how much the statement has written to temporary files. */
+  default long getTemporaryBytes() {
+    return 0;
+  }
+
+  /** Buffers the remaining rows, which runs their effects. */
   void materialize();
 
   /**

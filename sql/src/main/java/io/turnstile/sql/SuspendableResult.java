@@ -88,6 +88,16 @@ final class SuspendableResult implements StatementResult {
   }
 
   @Override
+  public long getRowCount() {
+    return run.getRowCount();
+  }
+
+  @Override
+  public long getTemporaryBytes() {
+    return run.getTemporaryBytes();
+  }
+
+  @Override
   public void materialize() {
     prepareFetch(ALL_ROWS);
   }

@@ -2,6 +2,7 @@ package io.turnstile.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.VersionGate;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.ClientHistory;
@@ -132,6 +133,11 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
   @Override
   public long getSessionTerm() {
     return node.origin.getSessionTerm();
+  }
+
+  @Override
+  public long estimateDiskBytes(KeyRange range) {
+    return node.origin.estimateDiskBytes(range);
   }
 
   @Override

@@ -122,6 +122,9 @@ public interface ShardEngine extends AutoCloseable {
   /** Returns the size of the live files. */
   long getDiskBytes();
 
+  /** Estimates the size of {@code range} in the live files, dead entries included. */
+  long estimateDiskBytes(KeyRange range);
+
   /** Waits for running calls and drops the writes that are not durable. Idempotent. */
   @Override
   void close();

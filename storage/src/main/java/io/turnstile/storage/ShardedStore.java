@@ -2,6 +2,7 @@ package io.turnstile.storage;
 
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
@@ -15,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.rocksdb.Checkpoint;
@@ -508,6 +510,16 @@ public final class ShardedStore implements Store, AutoCloseable {
   @Override
   public long getDiskBytes() {
     return maintenance.getDiskBytes();
+  }
+
+  @Override
+  public long estimateDiskBytes(KeyRange range) {
+    var totalBytes = new AtomicLong();
+    for (Shard shard : applier.getShards()) {
+      maintenance.runShardTask(
+          shard, () -> totalBytes.addAndGet(shard.getEngine().estimateDiskBytes(range)));
+    }
+    return totalBytes.get();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.turnstile.storage;
 
 import io.turnstile.log.Cursor;
+import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import java.nio.file.Path;
 import java.util.List;
@@ -230,6 +231,9 @@ public interface Store {
 
   /** Returns the size of the shards' live files. */
   long getDiskBytes();
+
+  /** Estimates the size of {@code range} in the files of the open shards. It can read the disk. */
+  long estimateDiskBytes(KeyRange range);
 
   /** Returns the estimated input of the compactions that are due. It does not block. */
   long getPendingCompactionBytes();

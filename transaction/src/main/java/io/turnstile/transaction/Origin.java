@@ -3,6 +3,7 @@ package io.turnstile.transaction;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.log.ChangeLog;
+import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Terms;
 import io.turnstile.replication.MembershipView;
@@ -71,6 +72,7 @@ public final class Origin implements TransactionManager {
   private record ReadIndex(long position, long recoveryCount, long requestNanos) {}
 
   private final Environment environment;
+  private final Store store;
   private final OriginContext context;
   private final ReadGate gate;
   private final MonitoredExecutor workers;
@@ -110,6 +112,7 @@ public final class Origin implements TransactionManager {
       TransactionLimits limits,
       MemoryBudget memoryBudget) {
     this.environment = environment;
+    this.store = store;
     workers =
         new MonitoredExecutor(
             environment.createWorkerPool("origin-worker", WORKER_THREAD_COUNT),
@@ -188,6 +191,11 @@ public final class Origin implements TransactionManager {
   @Override
   public Duration getConnectedDuration() {
     return getServices().client().getConnectedDuration();
+  }
+
+  @Override
+  public long estimateDiskBytes(KeyRange range) {
+    return store.estimateDiskBytes(range);
   }
 
   @Override

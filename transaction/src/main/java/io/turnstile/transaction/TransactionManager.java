@@ -1,5 +1,6 @@
 package io.turnstile.transaction;
 
+import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.VersionGate;
 import java.time.Duration;
 import java.util.Optional;
@@ -41,4 +42,7 @@ public interface TransactionManager {
 
   /** Returns the gate for new catalog formats and new results of expressions. */
   VersionGate getVersionGate();
+
+  /** Estimates the size of {@code range} in this node's table files. It can read the disk. */
+  long estimateDiskBytes(KeyRange range);
 }

@@ -16,6 +16,8 @@ import io.turnstile.server.http.Route.Access;
 import io.turnstile.server.security.NodeSecrets;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.sql.activity.SessionPeers;
+import io.turnstile.sql.session.SessionRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -44,7 +46,9 @@ public record NodeRoutes(
     SlotMonitor replicationSlots,
     RemovalGuard removalGuard,
     Optional<NodeSecrets> secrets,
-    IntSupplier sqlConnectionCount) {
+    IntSupplier sqlConnectionCount,
+    SessionRegistry sessions) {
+  private static final int LISTED_STATEMENT_COUNT = 20;
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
   /** The body of {@code POST /verify}; see {@link VerifyService.Request}. */
@@ -112,6 +116,15 @@ public record NodeRoutes(
         "/replication-slots",
         Route.createImmediate(
             Access.USER, () -> Response.createJson(replicationSlots.measureLags())));
+    routes.put(
+        "/statements",
+        new Route(
+            Access.ADMIN_READ,
+            _ ->
+                sessions
+                    .collectStatements(
+                        new SessionPeers.StatementRequest(LISTED_STATEMENT_COUNT, false), _ -> {})
+                    .thenApply(Response::createJson)));
     routes.put("/metrics", Route.createImmediate(Access.USER, this::renderMetrics));
     routes.put("/prometheus-targets", Route.createImmediate(Access.USER, this::listScrapeTargets));
     routes.put("/", createResourceRoute("dashboard.html", "text/html"));

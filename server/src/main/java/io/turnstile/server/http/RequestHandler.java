@@ -132,7 +132,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
                     HttpResponseStatus.UNAUTHORIZED,
                     "the user name or password is missing or wrong");
               }
-              return route.access() == Access.ADMIN && role.get() != Role.ADMIN
+              return route.access() != Access.USER && role.get() != Role.ADMIN
                   ? reject(HttpResponseStatus.FORBIDDEN, "this path requires the admin role")
                   : dispatchRequest(route, request, body);
             },

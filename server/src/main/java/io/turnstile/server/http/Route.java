@@ -16,6 +16,8 @@ record Route(Access access, Function<byte[], CompletableFuture<Response>> handle
     PUBLIC,
     /** GET by any user. */
     USER,
+    /** GET by an administrator. */
+    ADMIN_READ,
     /** POST by an administrator. */
     ADMIN
   }

@@ -1,5 +1,6 @@
 // Polls /cluster and /status, and renders them. Values reach the page as text nodes only.
 const POLL_INTERVAL_MILLIS = 1000;
+const STATEMENT_POLL_INTERVAL_MILLIS = 5000;
 const REQUEST_TIMEOUT_MILLIS = 5000;
 // A poll takes 2 s while a member does not answer, and its age counts from its start.
 const MAX_AGE_MILLIS = 6000;
@@ -149,6 +150,19 @@ const SLOT_COLUMNS = [
   ["Lag", "number", ({ lagMillis }) => formatMillis(lagMillis)],
   ["Retained log", "number", ({ retainedBytes }) => formatSize(retainedBytes)],
   ["Note", "", ({ lost }) => (lost ? createElement("span", "mismatch", "lost: drop it and copy again") : "")],
+];
+
+const formatNanos = (nanos) => (nanos < 1e5 ? `${Math.round(nanos / 1e3)} µs` : formatMillis(nanos / 1e6));
+
+const STATEMENT_COLUMNS = [
+  ["Total time", "number", ({ totalNanos }) => formatNanos(totalNanos)],
+  ["Calls", "number", ({ callCount }) => formatCount(callCount)],
+  ["Mean", "number", ({ totalNanos, callCount }) => formatNanos(totalNanos / callCount)],
+  ["Longest", "number", ({ maxNanos }) => formatNanos(maxNanos)],
+  ["Conflicts", "number", ({ conflictCount }) => formatCount(conflictCount)],
+  ["Retries", "number", ({ retryCount }) => formatCount(retryCount)],
+  ["User", "", ({ userName }) => userName],
+  ["Statement", "", ({ query }) => createElement("code", "", query)],
 ];
 
 const getCopiedFraction = ({ status }) => (status?.totalBytes > 0 ? status.copiedBytes / status.totalBytes : 0);
@@ -348,7 +362,16 @@ async function pollCluster() {
   setTimeout(pollCluster, POLL_INTERVAL_MILLIS);
 }
 
+/** Only an administrator gets the statements. */
+async function pollStatements() {
+  const statements = await fetchJson("statements").catch(() => []);
+  document.getElementById("statements").hidden = statements.length === 0;
+  renderTable("statements", STATEMENT_COLUMNS, statements);
+  setTimeout(pollStatements, STATEMENT_POLL_INTERVAL_MILLIS);
+}
+
 document.addEventListener("click", toggleZone);
 document.addEventListener("visibilitychange", renderHealth);
 setInterval(renderHealth, POLL_INTERVAL_MILLIS);
 pollCluster();
+pollStatements();

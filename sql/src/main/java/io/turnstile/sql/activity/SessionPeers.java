@@ -12,6 +12,15 @@ public interface SessionPeers {
   /** A cancel request for one query, which has no effect if it arrives during a later one. */
   record Cancellation(long cancellationKey, long queryNumber) {}
 
+  /**
+   * Asks for the {@code maxCount} statements with the most time, after a reset if {@code
+   * shouldReset}.
+   */
+  record StatementRequest(int maxCount, boolean shouldReset) {}
+
+  /** The answer to a {@link StatementRequest}. */
+  record StatementReport(List<StatementTotals> statements) {}
+
   int getOwnNodeId();
 
   List<Integer> listOtherNodeIds();
@@ -20,6 +29,8 @@ public interface SessionPeers {
   CompletableFuture<List<LockUse>> listRowLocks();
 
   CompletableFuture<NodeActivity> requestActivity(int nodeId);
+
+  CompletableFuture<StatementReport> requestStatements(int nodeId, StatementRequest request);
 
   CompletableFuture<Signal.Result> forwardSignal(int nodeId, Signal signal);
 

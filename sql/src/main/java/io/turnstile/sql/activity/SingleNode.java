@@ -27,6 +27,12 @@ public final class SingleNode implements SessionPeers {
   }
 
   @Override
+  public CompletableFuture<StatementReport> requestStatements(
+      int nodeId, StatementRequest request) {
+    return refuseCall(nodeId);
+  }
+
+  @Override
   public CompletableFuture<Signal.Result> forwardSignal(int nodeId, Signal signal) {
     return refuseCall(nodeId);
   }

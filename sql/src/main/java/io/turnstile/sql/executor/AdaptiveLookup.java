@@ -4,6 +4,7 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.statistics.IndexStatistics;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The inner side of a join, which probes an index until that has cost about as much as reading all
@@ -43,9 +44,9 @@ public record AdaptiveLookup(
           rows != null && state.readCount * HASHED_ROWS_PER_READ >= rows.getEntryCount();
     }
     if (state.isHashed) {
-      return hashLookup.open(frame);
+      return hashLookup.openCursor(frame);
     }
-    RowCursor cursor = indexLookup.open(frame);
+    RowCursor cursor = indexLookup.openCursor(frame);
     return RowCursor.wrap(
         cursor,
         demand -> {
@@ -63,5 +64,10 @@ public record AdaptiveLookup(
   @Override
   public List<PlanNode> getInputs() {
     return List.of(indexLookup);
+  }
+
+  @Override
+  public List<PlanNode> listExecutedInputs(Predicate<PlanNode> hasRun) {
+    return hasRun.test(hashLookup) ? List.of(indexLookup, hashLookup) : getInputs();
   }
 }

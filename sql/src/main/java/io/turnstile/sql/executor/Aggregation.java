@@ -88,7 +88,7 @@ public record Aggregation(
       this.frame = frame;
       this.memory = memory;
       onlyGroup = keys.isEmpty() ? createGroup(frame, 0, frame.saveSlots(carriedSlots)) : null;
-      try (RowCursor cursor = input.open(frame)) {
+      try (RowCursor cursor = input.openCursor(frame)) {
         while (cursor.advance(ALL_ROWS)) {
           addRow();
         }

@@ -15,7 +15,7 @@ public record CacheReset(PlanNode input, List<ResultCache> caches) implements Pl
   @Override
   public RowCursor open(Frame frame) {
     caches.forEach(cache -> cache.discardResult(frame));
-    return input.open(frame);
+    return input.openCursor(frame);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.turnstile.sql.sort.RowList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ public record CommonTableScan(
       this.frame = frame;
       this.query = query;
       rows = new RowList(memory);
-      cursor = query.root().open(frame);
+      cursor = query.root().openCursor(frame);
       frame.addCursorCloser(closer);
     }
 
@@ -81,7 +82,7 @@ public record CommonTableScan(
   @Override
   public RowCursor open(Frame frame) {
     if (isStreamed.getAsBoolean()) {
-      return streamingScan.open(frame);
+      return streamingScan.openCursor(frame);
     }
     CachedRows rows =
         cache.<CachedRows>getResult(
@@ -133,5 +134,10 @@ public record CommonTableScan(
   @Override
   public List<PlanNode> getInputs() {
     return List.of(query.root());
+  }
+
+  @Override
+  public List<PlanNode> listExecutedInputs(Predicate<PlanNode> hasRun) {
+    return isStreamed.getAsBoolean() ? List.of(streamingScan) : getInputs();
   }
 }

@@ -22,7 +22,7 @@ public record ConstantEvaluation(PlanNode input, List<Expression> constants, int
   @Override
   public RowCursor open(Frame frame) {
     evaluateConstants(frame);
-    return input.open(frame);
+    return input.openCursor(frame);
   }
 
   void evaluateConstants(Frame frame) {

@@ -14,7 +14,7 @@ public record DisjunctionScan(List<PlanNode> scans, List<Expression> conditions)
   public RowCursor open(Frame frame) {
     return new RowCursor() {
       private int scanIndex;
-      private RowCursor cursor = scans.getFirst().open(frame);
+      private RowCursor cursor = scans.getFirst().openCursor(frame);
 
       @Override
       public boolean advance(long demand) {
@@ -27,7 +27,7 @@ public record DisjunctionScan(List<PlanNode> scans, List<Expression> conditions)
             return false;
           } else {
             cursor.close();
-            cursor = scans.get(++scanIndex).open(frame);
+            cursor = scans.get(++scanIndex).openCursor(frame);
           }
         }
       }

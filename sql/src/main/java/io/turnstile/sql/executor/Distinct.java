@@ -24,7 +24,7 @@ public record Distinct(PlanNode input, List<Expression> keys, int[] slots) imple
 
   @Override
   public RowCursor open(Frame frame) {
-    return new DistinctCursor(frame, input.open(frame));
+    return new DistinctCursor(frame, input.openCursor(frame));
   }
 
   private final class DistinctCursor implements RowCursor {

@@ -23,7 +23,7 @@ public record GuardedScan(PlanNode input, List<Expression> conjuncts, Guards gua
   public RowCursor open(Frame frame) {
     RowCursor cursor;
     try {
-      cursor = input.open(frame);
+      cursor = input.openCursor(frame);
     } catch (SqlException e) {
       rethrowUnlessGuarded(frame, e);
       return _ -> false;

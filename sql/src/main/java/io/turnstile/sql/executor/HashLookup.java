@@ -35,7 +35,7 @@ public record HashLookup(
   public RowCursor open(Frame frame) {
     if (firstProbeSlot >= 0 && frame.getSlots()[firstProbeSlot] == null) {
       frame.getSlots()[firstProbeSlot] = true;
-      return input.open(frame);
+      return input.openCursor(frame);
     }
     HashTable table = cache.getResult(frame, memory -> buildTable(frame, memory));
     @Nullable Object[] values = tryEvaluate(frame, probes);
@@ -58,7 +58,7 @@ public record HashLookup(
 
   private HashTable buildTable(Frame frame, MemoryReservation memory) {
     var table = new HashTable(new RowTable(memory, keys), new RowList(memory));
-    try (RowCursor cursor = input.open(frame)) {
+    try (RowCursor cursor = input.openCursor(frame)) {
       while (cursor.advance(RowCursor.ALL_ROWS)) {
         @Nullable Object[] values = tryEvaluate(frame, keys);
         if (values == null) {

@@ -37,7 +37,7 @@ public record InsertRows(
 
   @Override
   public RowCursor open(Frame frame) {
-    RowCursor cursor = source.open(frame);
+    RowCursor cursor = source.openCursor(frame);
     Set<ByteBuffer> affectedKeys = new HashSet<>();
     return RowCursor.wrap(
         cursor,

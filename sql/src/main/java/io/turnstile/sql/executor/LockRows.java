@@ -115,7 +115,7 @@ public record LockRows(
     void finishInput(long demand) {}
 
     RowCursor openInput() {
-      return input.open(frame);
+      return input.openCursor(frame);
     }
 
     @Override
@@ -322,7 +322,7 @@ public record LockRows(
               .getTicket()
               .filter(ticket -> !frame.isSuspendable() && ticket.tryShareScan())
               .flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
-      return sharedCursor.isPresent() ? sharedCursor.get() : input.open(frame);
+      return sharedCursor.isPresent() ? sharedCursor.get() : input.openCursor(frame);
     }
 
     @Override

@@ -39,10 +39,10 @@ public record Memoize(PlanNode input, int[] keySlots, int[] slots, ResultCache c
       MemoryBudget budget = frame.getServices().memoryPool().getBudget();
       if (results.memory.getSizeBytes() > budget.getLimitBytes() / MEMORY_DIVISOR
           || budget.isUnderPressure()) {
-        return input.open(frame);
+        return input.openCursor(frame);
       }
       rows = new ArrayList<>(1);
-      try (RowCursor cursor = input.open(frame)) {
+      try (RowCursor cursor = input.openCursor(frame)) {
         while (cursor.advance(RowCursor.ALL_ROWS)) {
           rows.add(frame.saveSlots(slots));
         }

@@ -39,7 +39,7 @@ public record ModifyRows(
 
   @Override
   public RowCursor open(Frame frame) {
-    var cursor = new ModifyCursor(frame, source.open(frame));
+    var cursor = new ModifyCursor(frame, source.openCursor(frame));
     try {
       cursor.bufferFirstRows();
       return cursor;

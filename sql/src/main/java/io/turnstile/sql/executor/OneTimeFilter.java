@@ -14,7 +14,7 @@ public record OneTimeFilter(PlanNode input, Guards guards) implements PlanNode {
 
   @Override
   public RowCursor open(Frame frame) {
-    return guards.excludesAllRows(frame) ? _ -> false : input.open(frame);
+    return guards.excludesAllRows(frame) ? _ -> false : input.openCursor(frame);
   }
 
   @Override

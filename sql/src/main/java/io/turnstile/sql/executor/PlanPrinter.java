@@ -6,19 +6,28 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a plan for {@code EXPLAIN}. */
 public final class PlanPrinter {
   private final List<String> lines = new ArrayList<>();
   private final Set<Integer> printedCacheSlots = new HashSet<>();
 
+  private final @Nullable PlanProfile profile;
   private long totalLength;
 
-  private PlanPrinter() {}
+  private PlanPrinter(@Nullable PlanProfile profile) {
+    this.profile = profile;
+  }
 
   /** Returns the lines of {@code query}, followed by the modifications that it does not read. */
   public static List<String> printPlan(QueryPlan query, List<CommonTableScan> modifications) {
-    var printer = new PlanPrinter();
+    return printPlan(query, modifications, null);
+  }
+
+  static List<String> printPlan(
+      QueryPlan query, List<CommonTableScan> modifications, @Nullable PlanProfile profile) {
+    var printer = new PlanPrinter(profile);
     printer.printNode(query.root(), 0);
     query.outputs().forEach(output -> printer.printSubplans(output, 1));
     for (CommonTableScan modification : modifications) {
@@ -32,11 +41,12 @@ public final class PlanPrinter {
   private void printNode(PlanNode node, int depth) {
     String description = node.describe();
     if (!description.isEmpty()) {
-      addLine(description, depth);
+      addLine(profile == null ? description : description + profile.formatCounters(node), depth);
     }
     int inputDepth = description.isEmpty() ? depth : depth + 1;
     if (!(node instanceof CommonTableScan scan) || printedCacheSlots.add(scan.cache().slot())) {
-      node.getInputs().forEach(input -> printNode(input, inputDepth));
+      (profile == null ? node.getInputs() : node.listExecutedInputs(profile::hasRun))
+          .forEach(input -> printNode(input, inputDepth));
     }
     node.getExpressions().forEach(expression -> printSubplans(expression, depth + 1));
   }

@@ -40,7 +40,7 @@ public record QueryPlan(
 
   List<@Nullable Object[]> collectRows(Frame frame, Workspace workspace) {
     List<@Nullable Object[]> rows = new RowList(workspace);
-    try (RowCursor cursor = root.open(frame)) {
+    try (RowCursor cursor = root.openCursor(frame)) {
       while (cursor.advance(RowCursor.ALL_ROWS)) {
         rows.add(frame.evaluateAll(outputs));
       }

@@ -56,7 +56,7 @@ public record RecursiveUnion(
       private final Set<Object> seenKeys = new HashSet<>();
       private Iteration previous = new Iteration(frame);
       private Iteration current = new Iteration(frame);
-      private RowCursor cursor = initial.open(frame);
+      private RowCursor cursor = initial.openCursor(frame);
 
       @Override
       public boolean advance(long demand) {
@@ -90,7 +90,7 @@ public record RecursiveUnion(
         previous = current;
         current = new Iteration(frame);
         frame.getSlots()[workingTableSlot] = previous;
-        cursor = recursive.open(frame);
+        cursor = recursive.openCursor(frame);
       }
 
       @Override

@@ -24,7 +24,7 @@ public final class SetOperators {
     @Override
     public RowCursor open(Frame frame) {
       return new RowCursor() {
-        private RowCursor cursor = first.open(frame);
+        private RowCursor cursor = first.openCursor(frame);
         private boolean isInFirst = true;
 
         @Override
@@ -36,7 +36,7 @@ public final class SetOperators {
           }
           cursor.close();
           isInFirst = false;
-          cursor = second.open(frame);
+          cursor = second.openCursor(frame);
           return cursor.advance(demand);
         }
 
@@ -71,7 +71,7 @@ public final class SetOperators {
       Map<Object, long[]> remainingCounts = new HashMap<>();
       // Holds the rows of both inputs whose keys the hash table has no room for.
       RowSorter sorter = null;
-      try (RowCursor cursor = right.open(frame)) {
+      try (RowCursor cursor = right.openCursor(frame)) {
         while (cursor.advance(RowCursor.ALL_ROWS)) {
           @Nullable Object[] row = frame.evaluateAll(columns);
           Object key = HashKeys.createKey(columns, row);
@@ -88,7 +88,7 @@ public final class SetOperators {
           }
         }
       }
-      RowCursor cursor = left.open(frame);
+      RowCursor cursor = left.openCursor(frame);
       return memory.wrapCursor(
           cursor, new Matcher(frame, cursor, remainingCounts, sorter)::advance);
     }

@@ -136,7 +136,7 @@ public record Sort(PlanNode input, List<Key> keys, int[] slots, int rowBoundSlot
               slots.length,
               rowBound == Long.MAX_VALUE ? slots.length : rowLength);
       @Nullable Object[] lastKeptRow = null;
-      try (RowCursor cursor = input.open(frame)) {
+      try (RowCursor cursor = input.openCursor(frame)) {
         while (cursor.advance(RowCursor.ALL_ROWS)) {
           @Nullable Object[] row = new Object[rowLength];
           for (int i = 0; i < rowLength; i++) {

@@ -60,7 +60,7 @@ public final class StreamingOperators {
 
     @Override
     public RowCursor open(Frame frame) {
-      RowCursor cursor = input.open(frame);
+      RowCursor cursor = input.openCursor(frame);
       return RowCursor.wrap(
           cursor,
           demand -> {
@@ -117,7 +117,7 @@ public final class StreamingOperators {
       implements PlanNode {
     @Override
     public RowCursor open(Frame frame) {
-      RowCursor cursor = input.open(frame);
+      RowCursor cursor = input.openCursor(frame);
       return RowCursor.wrap(
           cursor,
           demand -> {
@@ -350,7 +350,7 @@ public final class StreamingOperators {
   public record FinalEvaluation(PlanNode input, List<Expression> expressions) implements PlanNode {
     @Override
     public RowCursor open(Frame frame) {
-      RowCursor cursor = input.open(frame);
+      RowCursor cursor = input.openCursor(frame);
       return RowCursor.wrap(
           cursor,
           demand -> {
@@ -377,7 +377,7 @@ public final class StreamingOperators {
   public record NestedLoop(PlanNode outer, PlanNode inner) implements PlanNode {
     @Override
     public RowCursor open(Frame frame) {
-      RowCursor outerCursor = outer.open(frame);
+      RowCursor outerCursor = outer.openCursor(frame);
       return new RowCursor() {
         private @Nullable RowCursor innerCursor;
 
@@ -389,7 +389,7 @@ public final class StreamingOperators {
             if (!outerCursor.advance(demand == ALL_ROWS ? ALL_ROWS : 1)) {
               return false;
             }
-            innerCursor = inner.open(frame);
+            innerCursor = inner.openCursor(frame);
           }
           return true;
         }
@@ -424,7 +424,7 @@ public final class StreamingOperators {
   public record NullExtension(PlanNode input, int[] slots) implements PlanNode {
     @Override
     public RowCursor open(Frame frame) {
-      RowCursor cursor = input.open(frame);
+      RowCursor cursor = input.openCursor(frame);
       return new RowCursor() {
         private boolean hasReturnedRow;
         private boolean isExhausted;
@@ -489,7 +489,7 @@ public final class StreamingOperators {
       }
       long rowBound = skippedCount + Math.min(maxCount, Long.MAX_VALUE - skippedCount);
       frame.getSlots()[rowBoundSlot] = rowBound;
-      RowCursor cursor = input.open(frame);
+      RowCursor cursor = input.openCursor(frame);
       long[] readCount = {0};
       return RowCursor.wrap(
           cursor,

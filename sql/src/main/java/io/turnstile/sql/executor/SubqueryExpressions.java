@@ -85,7 +85,7 @@ public final class SubqueryExpressions {
       if (kind == SubplanKind.ARRAY) {
         try (var memory = new MemoryReservation(frame)) {
           List<@Nullable Object> elements = new ArrayList<>();
-          try (RowCursor cursor = query.root().open(frame)) {
+          try (RowCursor cursor = query.root().openCursor(frame)) {
             while (cursor.advance(RowCursor.ALL_ROWS)) {
               elements.add(frame.evaluate(query.outputs().getFirst()));
               memory.add(elements.getLast(), 2 * Integer.BYTES);
@@ -94,7 +94,7 @@ public final class SubqueryExpressions {
           return frame.reserveForResult(this, elements);
         }
       }
-      try (RowCursor cursor = query.root().open(frame)) {
+      try (RowCursor cursor = query.root().openCursor(frame)) {
         boolean hasRow = cursor.advance(kind == SubplanKind.EXISTS ? 1 : 2);
         if (kind == SubplanKind.EXISTS) {
           return hasRow;

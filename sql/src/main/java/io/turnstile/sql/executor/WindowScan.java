@@ -84,7 +84,7 @@ public record WindowScan(
     var buffer =
         new SortBuffer(
             frame, memory, keys, slots.length, slots.length + keys.size() + calls.size());
-    try (RowCursor cursor = input.open(frame)) {
+    try (RowCursor cursor = input.openCursor(frame)) {
       while (cursor.advance(RowCursor.ALL_ROWS)) {
         buffer.addRow(readRow(frame, areVolatile));
       }

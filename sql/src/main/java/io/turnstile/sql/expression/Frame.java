@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * reads the slots that the operator before it has set.
  */
 public final class Frame implements AutoCloseable, Workspace.Owner {
+  /** What {@code EXPLAIN ANALYZE} records. The executor implements it. */
+  public interface Profile {}
+
   /** The unit of reservation from the pool; a statement below it does not touch the pool. */
   private static final long MEMORY_UNIT_BYTES = 128 << 10;
 
@@ -69,6 +72,7 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
   private @Nullable SequencedSet<Workspace> spillingWorkspaces;
   private long temporaryBytes;
   private long totalTemporaryBytes;
+  private @Nullable Profile profile;
   private @Nullable Map<Long, UniqueKeySearch> uniqueKeySearches;
   private int processedRowCount;
   private int stepNumber;
@@ -171,6 +175,14 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
 
   public void resetOutputStyle() {
     functionContext = context;
+  }
+
+  public @Nullable Profile getProfile() {
+    return profile;
+  }
+
+  public void setProfile(@Nullable Profile newProfile) {
+    profile = newProfile;
   }
 
   public EngineServices getServices() {

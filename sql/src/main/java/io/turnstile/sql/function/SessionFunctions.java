@@ -65,6 +65,15 @@ public final class SessionFunctions {
           return "";
         });
     addSignalFunctions(registry);
+    registry.add(
+        "pg_stat_statements_reset",
+        List.of(),
+        VOID,
+        VOLATILE,
+        (context, _) -> {
+          context.getClusterSessions().resetStatements();
+          return "";
+        });
     for (List<SqlType> parameters : List.of(List.of(INT8), List.of(INT4, INT4))) {
       addAdvisoryLockFunctions(registry, parameters, "", false);
       addAdvisoryLockFunctions(registry, parameters, "_shared", true);

@@ -66,8 +66,8 @@ public final class Parser {
         "security");
     Statement statement;
     if (stream.accept("explain")) {
-      boolean hasEstimates = parseExplainOptions(stream);
-      statement = new Statement.Explain(queries.parseDataStatement(), hasEstimates);
+      ExplainOptions options = ExplainOptions.parse(stream);
+      statement = new Statement.Explain(queries.parseDataStatement(), options);
     } else if (isSchemaChange(tokens)) {
       statement = new SchemaParser(stream, queries).parseSchemaStatement();
     } else {
@@ -94,7 +94,12 @@ public final class Parser {
               new Properties("UPDATE", !update.returning().isEmpty(), effects, parameterCount);
           case Statement.Delete delete ->
               new Properties("DELETE", !delete.returning().isEmpty(), effects, parameterCount);
-          case Statement.Explain _ -> new Properties("EXPLAIN", true, Set.of(), parameterCount);
+          case Statement.Explain explain ->
+              new Properties(
+                  "EXPLAIN",
+                  true,
+                  explain.options().shouldExecute() ? effects : Set.of(),
+                  parameterCount);
           case SchemaStatement _ -> new Properties("", false, Set.of(Effect.WRITE), 0);
         });
   }
@@ -168,29 +173,6 @@ public final class Parser {
     ExpressionSyntax.TypeName name = TypeNameParser.parseTypeName(stream);
     expectEnd(stream);
     return name;
-  }
-
-  /** Returns false if the options include {@code COSTS OFF}. */
-  private static boolean parseExplainOptions(TokenStream stream) {
-    stream.refuse("EXPLAIN", "analyze", "analyse", "verbose");
-    if (!stream.isAt("(") || stream.peek(1).matches("select") || stream.peek(1).matches("(")) {
-      return true;
-    }
-    return !stream
-        .parseParenthesizedList(
-            () -> {
-              if (stream.accept("costs", "off") || stream.accept("costs", "false")) {
-                return false;
-              }
-              if (!stream.accept("costs", "on")
-                  && !stream.accept("costs", "true")
-                  && !stream.accept("costs")
-                  && !stream.accept("format", "text")) {
-                throw SqlException.createUnsupported("EXPLAIN option " + stream.parseLabel());
-              }
-              return true;
-            })
-        .contains(false);
   }
 
   private static void expectEnd(TokenStream stream) {

@@ -51,7 +51,7 @@ public sealed interface Statement
       List<SelectItem> returning)
       implements Statement {}
 
-  record Explain(Statement statement, boolean hasEstimates) implements Statement {}
+  record Explain(Statement statement, ExplainOptions options) implements Statement {}
 
   record CommonTable(
       String name, List<String> columnNames, Statement statement, boolean isRecursive) {}

@@ -5,6 +5,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
+import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.PlanNode;
@@ -42,6 +43,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -651,6 +653,13 @@ final class PlanningState {
         : new Leaves.Constant(
                 literal.type().parseText(literal.text(), SqlTimeZone.UTC), literal.type())
             .getLabel();
+  }
+
+  Set<Long> listRelationIds() {
+    return tableSources.stream()
+        .flatMap(source -> source.getTable().indexes().stream())
+        .map(IndexDefinition::relationId)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   void addTableSource(TableSource source) {

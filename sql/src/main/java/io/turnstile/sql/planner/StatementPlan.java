@@ -2,8 +2,10 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.executor.AnalyzedPlan;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.ConstantEvaluation;
+import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.PlanPrinter;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.StreamingOperators.ValuesScan;
@@ -11,6 +13,7 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
+import io.turnstile.sql.parser.ExplainOptions;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.Statement;
@@ -23,6 +26,7 @@ import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedZone the time zone of {@code pinnedLiterals}, or null if the plan suits every zone
  * @param dependencies the catalog entries that the plan was made from
  * @param assumptions the estimates that the plan was chosen by
+ * @param relationIds the indexes of the tables that the statement names
  * @param heapBytes an estimate of the heap that the plan retains
  */
 public record StatementPlan(
@@ -47,6 +52,7 @@ public record StatementPlan(
     @Nullable SqlTimeZone pinnedZone,
     List<Catalog.Dependency> dependencies,
     List<PlanEstimates.Assumption> assumptions,
+    Set<Long> relationIds,
     int slotCount,
     boolean readsWrittenTable,
     boolean canRemoveReferencedKeys,
@@ -85,7 +91,7 @@ public record StatementPlan(
         new PlanEstimates(
             statistics,
             values,
-            statement instanceof Statement.Explain explain && explain.hasEstimates());
+            statement instanceof Statement.Explain explain && explain.options().hasEstimates());
     state.setEstimates(estimates);
     Statement planned =
         statement instanceof Statement.Explain explain ? explain.statement() : statement;
@@ -94,10 +100,13 @@ public record StatementPlan(
             .resolveUnknown(new QueryPlanner(state).planStatement(planned, Scope.EMPTY, true));
     List<CommonTableScan> modifications = List.copyOf(state.getModifications());
     BitSet variableIndexes = state.getVariableLiteralIndexes();
-    if (statement instanceof Statement.Explain) {
-      query = createExplanation(state, PlanPrinter.printPlan(query, modifications));
+    ExplainOptions options =
+        statement instanceof Statement.Explain explain ? explain.options() : null;
+    if (options != null) {
+      query = createExplanation(state, query, modifications, options);
       modifications = List.of();
-    } else if (!state.getFoldedConstants().isEmpty()) {
+    }
+    if ((options == null || options.shouldExecute()) && !state.getFoldedConstants().isEmpty()) {
       query = query.withRoot(ConstantEvaluation.of(query.root(), state.getFoldedConstants()));
     }
     List<PlannedLiteral> literals = new ArrayList<>();
@@ -118,26 +127,36 @@ public record StatementPlan(
         state.findPinnedZone(),
         state.getCatalog().getDependencies(),
         estimates.getAssumptions(),
+        state.listRelationIds(),
         state.getSlotCount(),
         state.readsWrittenTable(),
         state.canRemoveReferencedKeys(),
         state.getHeapBytes());
   }
 
-  private static QueryPlan createExplanation(PlanningState state, List<String> lines) {
-    lines.forEach(line -> state.countHeapBytes(MemoryPool.estimateSizeBytes(line)));
+  private static QueryPlan createExplanation(
+      PlanningState state,
+      QueryPlan query,
+      List<CommonTableScan> modifications,
+      ExplainOptions options) {
     var column =
         new Leaves.Column(state.allocateSlots(1), SqlType.TEXT, TypeModifiers.NONE, "QUERY PLAN");
-    List<List<Expression>> rows =
-        lines.stream()
-            .map(line -> List.<Expression>of(new Leaves.Constant(line, SqlType.TEXT)))
-            .toList();
-    return new QueryPlan(
-        new ValuesScan(rows, new int[] {column.slot()}),
-        List.of(column),
-        List.of(column.name()),
-        new BitSet(),
-        false);
+    PlanNode root;
+    if (options.shouldExecute()) {
+      root =
+          new AnalyzedPlan(
+              query, modifications, options.hasTiming(), options.hasSummary(), column.slot());
+    } else {
+      List<String> lines = PlanPrinter.printPlan(query, modifications);
+      lines.forEach(line -> state.countHeapBytes(MemoryPool.estimateSizeBytes(line)));
+      root =
+          new ValuesScan(
+              lines.stream()
+                  .map(line -> List.<Expression>of(new Leaves.Constant(line, SqlType.TEXT)))
+                  .toList(),
+              new int[] {column.slot()});
+    }
+    return new QueryPlan(root, List.of(column), List.of(column.name()), new BitSet(), false);
   }
 
   /** Returns whether the plan can serve a statement with these literals. */

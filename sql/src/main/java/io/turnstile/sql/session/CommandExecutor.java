@@ -189,7 +189,10 @@ final class CommandExecutor {
           runCommand(
               name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL", () -> deallocateStatements(name));
       case Command.Maintain maintain -> runCommand(maintain.tag(), () -> maintainTables(maintain));
-      case Command.CopyFrom copy -> new FixedResult("COPY " + copyFromClient(copy));
+      case Command.CopyFrom copy ->
+          new FixedResult(
+              "COPY "
+                  + context.getTracker().trackLoad(copy.tableName(), () -> copyFromClient(copy)));
       case Command.CopyTo copy -> new FixedResult("COPY " + copyToClient(copy));
     };
   }
@@ -379,7 +382,13 @@ final class CommandExecutor {
     return steps.runStep(
         statement,
         isLastStatement,
-        () -> executeStatement(statement, parameters, isLastStatement, rowLimit),
+        () ->
+            context
+                .getTracker()
+                .trackStatement(
+                    statement,
+                    rowLimit != StatementResult.ALL_ROWS,
+                    () -> executeStatement(statement, parameters, isLastStatement, rowLimit)),
         StatementResult::close);
   }
 

@@ -2,6 +2,7 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.activity.SessionActivity.Progress;
 import io.turnstile.sql.activity.SessionActivity.State;
+import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.Json;
 import java.time.Instant;
@@ -15,9 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger("io.turnstile.sql.SlowStatements");
-
-  /** PostgreSQL's default for {@code track_activity_query_size}. */
-  private static final int MAX_QUERY_LENGTH = 1024;
 
   private static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
@@ -62,7 +60,7 @@ final class QueryTracker {
    * of the query that has just been parsed or bound.
    */
   void startQuery(String text) {
-    String query = truncateQuery(text);
+    String query = StatementShape.truncateText(text);
     Status previous = status;
     if (isRetrying
         || (previous.state == State.ACTIVE && !hasExecuted && query.equals(previous.query))) {
@@ -141,15 +139,6 @@ final class QueryTracker {
           Json.format(context.getSettings().getValue("application_name")),
           Json.format(finished.query));
     }
-  }
-
-  /** Returns as much of {@code text} as a session shows and retains. */
-  static String truncateQuery(String text) {
-    if (text.length() <= MAX_QUERY_LENGTH) {
-      return text;
-    }
-    boolean isInsidePair = Character.isLowSurrogate(text.charAt(MAX_QUERY_LENGTH));
-    return text.substring(0, MAX_QUERY_LENGTH - (isInsidePair ? 1 : 0));
   }
 
   private static Optional<Long> toOptional(long timestamp) {

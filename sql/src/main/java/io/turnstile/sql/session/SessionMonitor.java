@@ -7,12 +7,16 @@ import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.activity.NodeActivity;
 import io.turnstile.sql.activity.SessionPeers;
 import io.turnstile.sql.activity.Signal;
+import io.turnstile.sql.activity.StatementStatistics;
+import io.turnstile.sql.activity.StatementTotals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
@@ -63,6 +67,44 @@ final class SessionMonitor implements ClusterSessions {
         (nodeId, request) ->
             awaitAnswer(request).ifPresentOrElse(reports::add, () -> onMissingNode.accept(nodeId)));
     return new ClusterActivity(reports);
+  }
+
+  @Override
+  public List<StatementTotals> collectStatements() {
+    return requestStatements(
+        new SessionPeers.StatementRequest(StatementStatistics.MAX_STATEMENT_COUNT, false));
+  }
+
+  @Override
+  public void resetStatements() {
+    if (!"on".equals(context.getSetting("is_superuser"))) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for function pg_stat_statements_reset");
+    }
+    var _ = requestStatements(new SessionPeers.StatementRequest(0, true));
+  }
+
+  private List<StatementTotals> requestStatements(SessionPeers.StatementRequest request) {
+    Queue<Integer> missingNodeIds = new ConcurrentLinkedQueue<>();
+    List<StatementTotals> totals =
+        context.await(registry.collectStatements(request, missingNodeIds::add));
+    missingNodeIds.forEach(
+        nodeId ->
+            context.sendWarning(
+                SqlState.WARNING,
+                "node %d did not answer, so its statements are omitted".formatted(nodeId)));
+    return totals;
+  }
+
+  @Override
+  public StatementStatistics.DatabaseTotals getDatabaseTotals() {
+    return registry.getStatistics().getDatabaseTotals();
+  }
+
+  @Override
+  public int getLocalSessionCount() {
+    return registry.getSessionCount();
   }
 
   @Override

@@ -4,6 +4,8 @@ import io.turnstile.sql.activity.NodeActivity;
 import io.turnstile.sql.activity.SessionActivity;
 import io.turnstile.sql.activity.SessionPeers;
 import io.turnstile.sql.activity.Signal;
+import io.turnstile.sql.activity.StatementStatistics;
+import io.turnstile.sql.activity.StatementTotals;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * A node's sessions by cancellation key, whose high half is the process ID and whose low half is a
@@ -25,16 +29,31 @@ public final class SessionRegistry {
   private record Entry(long cancellationKey, Session session) {}
 
   private final SessionPeers peers;
+  private final AuditLog auditLog;
+  private final StatementStatistics statistics = new StatementStatistics();
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Entry> entriesByProcessId = new ConcurrentHashMap<>();
   private char lastSessionNumber;
 
   public SessionRegistry(SessionPeers peers) {
+    this(peers, AuditLog.DISABLED);
+  }
+
+  public SessionRegistry(SessionPeers peers, AuditLog auditLog) {
     this.peers = peers;
+    this.auditLog = auditLog;
   }
 
   /** Returns the new session's key, or empty if there are {@code maxSessionCount} already. */
-  public synchronized OptionalLong addSession(Session session, int maxSessionCount) {
+  public OptionalLong addSession(Session session, int maxSessionCount) {
+    OptionalLong cancellationKey = assignKey(session, maxSessionCount);
+    if (cancellationKey.isPresent()) {
+      auditLog.logLogin(session.describeActivity(peers.getOwnNodeId()));
+    }
+    return cancellationKey;
+  }
+
+  private synchronized OptionalLong assignKey(Session session, int maxSessionCount) {
     if (entriesByProcessId.size() >= Math.min(maxSessionCount, 1 << SESSION_NUMBER_BITS)) {
       return OptionalLong.empty();
     }
@@ -99,6 +118,52 @@ public final class SessionRegistry {
             .map(entry -> entry.session().describeActivity(nodeId))
             .toList();
     return peers.listRowLocks().thenApply(rowLocks -> new NodeActivity(sessions, rowLocks));
+  }
+
+  /** Answers {@link SessionPeers#requestStatements}. */
+  public SessionPeers.StatementReport reportLocalStatements(SessionPeers.StatementRequest request) {
+    if (request.shouldReset()) {
+      statistics.resetStatements();
+    }
+    return new SessionPeers.StatementReport(statistics.listStatements(request.maxCount()));
+  }
+
+  /**
+   * Returns the {@code maxCount} statements with the most time on the nodes that answer. A node
+   * omits those that are not among its own first {@code maxCount}.
+   */
+  public CompletableFuture<List<StatementTotals>> collectStatements(
+      SessionPeers.StatementRequest request, IntConsumer onMissingNode) {
+    CompletableFuture<List<StatementTotals>> result =
+        CompletableFuture.completedFuture(reportLocalStatements(request).statements());
+    for (int nodeId : peers.listOtherNodeIds()) {
+      CompletableFuture<List<StatementTotals>> answer =
+          peers
+              .requestStatements(nodeId, request)
+              .thenApply(SessionPeers.StatementReport::statements)
+              .exceptionally(
+                  _ -> {
+                    onMissingNode.accept(nodeId);
+                    return List.of();
+                  });
+      result =
+          result.thenCombineAsync(
+              answer,
+              (first, second) ->
+                  StatementTotals.mergeAll(
+                      Stream.concat(first.stream(), second.stream()),
+                      StatementStatistics.MAX_STATEMENT_COUNT),
+              Thread::startVirtualThread);
+    }
+    return result.thenApply(totals -> totals.stream().limit(request.maxCount()).toList());
+  }
+
+  StatementStatistics getStatistics() {
+    return statistics;
+  }
+
+  AuditLog getAuditLog() {
+    return auditLog;
   }
 
   SessionPeers getPeers() {

@@ -45,6 +45,7 @@ public final class CatalogFunctions {
     addDescriptionFunctions();
     addAbsentObjectFunctions();
     ReplicationFunctions.addFunctions();
+    StatisticsRows.addSizeFunctions();
     add(
         "pg_blocking_pids",
         List.of(INT4),
@@ -257,9 +258,6 @@ public final class CatalogFunctions {
     add("pg_function_is_visible", List.of(OID), BOOL, absent);
 
     add("pg_is_other_temp_schema", List.of(OID), BOOL, (_, _) -> Optional.of(false));
-    // The store does not know the size of one relation.
-    List.of("pg_table_size", "pg_relation_size", "pg_indexes_size", "pg_total_relation_size")
-        .forEach(name -> add(name, List.of(REGCLASS), INT8, absent));
   }
 
   private static Optional<String> formatType(SystemCatalog catalog, Arguments arguments) {

@@ -65,7 +65,8 @@ final class Rows {
 
   private static Object convert(SqlType type, Object value) {
     return switch (value) {
-      case Number number when type == SqlType.FLOAT4 -> number.doubleValue();
+      case Number number when type == SqlType.FLOAT4 || type == SqlType.FLOAT8 ->
+          number.doubleValue();
       case Number number -> number.longValue();
       case String name when type == SqlType.REGPROC -> TypeRows.referToFunction(name);
       case List<?> list -> {

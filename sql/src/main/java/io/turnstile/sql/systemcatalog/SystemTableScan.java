@@ -36,6 +36,8 @@ public record SystemTableScan(SystemRelation.Table table, int[] slots, int catal
       case "pg_roles" -> ServerRows.addRoles(catalog, rows);
       case "pg_settings" -> ServerRows.addSettings(catalog, rows);
       case "pg_stat_activity" -> ActivityRows.addSessions(catalog, rows);
+      case "pg_stat_statements" -> StatisticsRows.addStatements(catalog, rows);
+      case "pg_stat_database" -> StatisticsRows.addDatabase(catalog, rows);
       case "pg_locks" -> ActivityRows.addLocks(catalog, rows);
       case "pg_publication" -> ReplicationRows.addPublications(catalog, rows);
       case "pg_publication_rel" -> ReplicationRows.addPublicationTables(catalog, rows);

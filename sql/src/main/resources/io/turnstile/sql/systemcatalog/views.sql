@@ -165,3 +165,19 @@ pg_catalog.pg_statio_all_tables
 SELECT c.oid AS relid, n.nspname AS schemaname, c.relname
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'r';
+
+pg_catalog.pg_stat_database_conflicts
+SELECT oid AS datid, datname, 0::int8 AS confl_tablespace, 0::int8 AS confl_lock, 0::int8 AS confl_snapshot,
+  0::int8 AS confl_bufferpin, 0::int8 AS confl_deadlock
+FROM pg_database;
+
+pg_catalog.pg_stat_bgwriter
+SELECT 0::int8 AS checkpoints_timed, 0::int8 AS checkpoints_req, 0::float8 AS checkpoint_write_time,
+  0::float8 AS checkpoint_sync_time, 0::int8 AS buffers_checkpoint, 0::int8 AS buffers_clean,
+  0::int8 AS maxwritten_clean, 0::int8 AS buffers_backend, 0::int8 AS buffers_backend_fsync,
+  0::int8 AS buffers_alloc, timestamptz 'epoch' AS stats_reset;
+
+pg_catalog.pg_stat_archiver
+SELECT 0::int8 AS archived_count, NULL::text AS last_archived_wal, NULL::timestamptz AS last_archived_time,
+  0::int8 AS failed_count, NULL::text AS last_failed_wal, NULL::timestamptz AS last_failed_time,
+  timestamptz 'epoch' AS stats_reset;

@@ -186,6 +186,11 @@ final class BufferedEngine implements ShardEngine {
   }
 
   @Override
+  public long estimateDiskBytes(KeyRange range) {
+    return database.estimateDiskBytes(range);
+  }
+
+  @Override
   public void close() {
     database.close();
     pageCache.removeAllPages();
