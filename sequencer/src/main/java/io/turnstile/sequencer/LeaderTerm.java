@@ -212,6 +212,9 @@ final class LeaderTerm {
           nodeId, membershipEditor.isVoter(nodeId) ? requests.appliedPosition() : 0);
 
       session.getCreditAccount().setReceivedBytes(requests.sentBytes());
+      if (!requests.requests().isEmpty()) {
+        pacing.addThinkTime(requests.thinkTimeMicros() * 1000);
+      }
       requests.requests().forEach(request -> processor.processRequest(session, request));
       if (requests.isAcknowledgmentDue()) {
         session.scheduleFlush();

@@ -3,13 +3,22 @@ package io.turnstile.sequencer;
 /**
  * Chooses how long the sequencer and the origins let work accumulate. Waiting saves packets and
  * wake-ups and costs latency, so it is a fraction of the measured commit latency, and vanishes with
- * the load. See journal/commit-path.md. Owned by the sequencer's event loop.
+ * the load. See journal/commit-path.md and journal/request-cost.md. Owned by the sequencer's event
+ * loop.
  */
 final class Pacing {
   private static final int BATCHES_PER_COMMIT_LATENCY = 3;
 
   /** Each batch costs every busy origin a reply and an apply, also where the network is fast. */
-  private static final long INTERVAL_NANOS_PER_BUSY_ORIGIN = 50_000;
+  private static final long MIN_INTERVAL_NANOS_PER_BUSY_ORIGIN = 50_000;
+
+  private static final long MAX_INTERVAL_NANOS_PER_BUSY_ORIGIN = 150_000;
+
+  /**
+   * Between those bounds the interval follows the clients' think time. Clients that commit back to
+   * back lose throughput with each delay, and others lose only that latency.
+   */
+  private static final int BATCHES_PER_THINK_TIME = 12;
 
   private static final long MAX_BATCH_INTERVAL_NANOS = 2_500_000;
   private static final long MAX_CALL_INTERVAL_NANOS = 4_000_000;
@@ -23,6 +32,7 @@ final class Pacing {
   private static final int SMOOTHING_SAMPLE_COUNT = 64;
 
   private long commitLatencyNanos;
+  private long thinkTimeNanos;
   private int busyOriginCount;
 
   /** Records the time from a batch's proposal to its commit. */
@@ -30,6 +40,11 @@ final class Pacing {
     long boundedNanos =
         Math.min(latencyNanos, 2 * BATCHES_PER_COMMIT_LATENCY * MAX_BATCH_INTERVAL_NANOS);
     commitLatencyNanos += (boundedNanos - commitLatencyNanos) / SMOOTHING_SAMPLE_COUNT;
+  }
+
+  /** Records what one call reports as its origin's mean think time. */
+  void addThinkTime(long sampleNanos) {
+    thinkTimeNanos += (sampleNanos - thinkTimeNanos) / SMOOTHING_SAMPLE_COUNT;
   }
 
   void setBusyOriginCount(int count) {
@@ -53,7 +68,10 @@ final class Pacing {
     return Math.min(
         Math.max(
             commitLatencyNanos / BATCHES_PER_COMMIT_LATENCY,
-            busyOriginCount * INTERVAL_NANOS_PER_BUSY_ORIGIN),
+            Math.clamp(
+                thinkTimeNanos / BATCHES_PER_THINK_TIME,
+                busyOriginCount * MIN_INTERVAL_NANOS_PER_BUSY_ORIGIN,
+                busyOriginCount * MAX_INTERVAL_NANOS_PER_BUSY_ORIGIN)),
         MAX_BATCH_INTERVAL_NANOS);
   }
 }

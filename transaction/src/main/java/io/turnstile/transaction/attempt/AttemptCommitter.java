@@ -223,7 +223,13 @@ final class AttemptCommitter {
     } else if (attempt.getSnapshot().isProvisional()) {
       statistics.unappliedReadCommitCount.increment();
     }
-    context.commitLatencyNanos().accept(context.getNowNanos() - startNanos);
+    long endNanos = context.getNowNanos();
+    context.commitLatencyNanos().accept(endNanos - startNanos);
+    attempt
+        .history()
+        .thinkTime()
+        .recordCommit(startNanos, endNanos)
+        .ifPresent(attempt.services().client()::addThinkTime);
   }
 
   private void endCommit(@Nullable Throwable failure) {

@@ -60,6 +60,11 @@ public final class CommitClient implements SessionClient.Listener {
 
   private static final long ANY_RECOVERY_COUNT = -1;
 
+  /** A few clients that were idle for long must not dominate the mean think time. */
+  private static final long MAX_THINK_TIME_MICROS = 40_000;
+
+  private static final int THINK_TIME_SAMPLE_COUNT = 32;
+
   /** A {@code CancelWait} or {@code Release} of the operation that has {@code outcome}. */
   private record Interruption(Operation operation, CompletableFuture<Outcome> outcome) {}
 
@@ -97,6 +102,9 @@ public final class CommitClient implements SessionClient.Listener {
   private volatile long sessionTerm;
   private volatile long connectedSinceNanos;
   private volatile long lastResponseNanos;
+
+  /** A moving average. Concurrent updates can get lost. */
+  private volatile long thinkTimeMicros;
 
   /** {@code recoveryCountListener} hears of each session before any of its outcomes is known. */
   public CommitClient(
@@ -172,6 +180,13 @@ public final class CommitClient implements SessionClient.Listener {
       context.eventLoop().execute(this::sendSubmitted);
     }
     return pending.outcome;
+  }
+
+  /** Records the time from a client's commit to its request for the next one. */
+  public void addThinkTime(long thinkTimeNanos) {
+    long sampleMicros = Math.min(thinkTimeNanos / 1000, MAX_THINK_TIME_MICROS);
+    long meanMicros = thinkTimeMicros;
+    thinkTimeMicros = meanMicros + (sampleMicros - meanMicros) / THINK_TIME_SAMPLE_COUNT;
   }
 
   /** Sends an operation that has no outcome. */
@@ -252,6 +267,11 @@ public final class CommitClient implements SessionClient.Listener {
   @Override
   public long getAppliedPosition() {
     return gate.getServedPosition();
+  }
+
+  @Override
+  public long getThinkTimeMicros() {
+    return thinkTimeMicros;
   }
 
   @Override

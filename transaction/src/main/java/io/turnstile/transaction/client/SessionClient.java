@@ -46,6 +46,9 @@ final class SessionClient {
     /** Returns the applied watermark to report, or 0. */
     long getAppliedPosition();
 
+    /** See {@link Requests#thinkTimeMicros}. */
+    long getThinkTimeMicros();
+
     /** Returns the size of all commits of this session. */
     CommitBytes getSentBytes();
 
@@ -168,7 +171,8 @@ final class SessionClient {
                 listener.getAppliedPosition(),
                 listener.getSentBytes(),
                 current.window.addCall(sequenceNumber, sizeBytes, clock.getMonotonicNanos()),
-                requests),
+                requests,
+                listener.getThinkTimeMicros()),
             CommitProtocol.SESSION_TIMEOUT),
         replies -> handleReplies(current, replies),
         failure -> abandonSession(current, String.valueOf(failure.getMessage())));
