@@ -26,8 +26,9 @@ import join_timeline
 
 SAMPLES_PER_SECOND = 49
 MIN_REPORTED_SHARE = 0.015
-MAX_COLUMN_COUNT = 24
-MACHINE_ROW_NAMES = "idle cores", "stolen", "written MB/s", "read", "discarded", "queue", "flushes"
+MAX_COLUMN_COUNT = 16
+MACHINE_ROW_NAMES = "idle cores", "stolen", "written MB/s", "read", "discarded", "queue"
+MACHINE_ROW_NAMES += "writes/s", "flushes", "discards"
 PROGRESS_LINE = re.compile(r" *(-?\d+) s (\w+) .*?p99 ([\d.]+),(?:.*; (\d+)% copied)?")
 
 
@@ -38,7 +39,7 @@ def read_machine_counters():
     disk = [sum(column) for column in zip(*disks)]
     written, read, discarded = (disk[index] * 512 / 1e6 for index in (6, 2, 13))
     idle, stolen = (ticks[3] + ticks[4]) / 100, ticks[7] / 100
-    return idle, stolen, written, read, discarded, disk[10] / 1000, disk[15]
+    return idle, stolen, written, read, discarded, disk[10] / 1000, disk[4], disk[15], disk[11]
 
 
 @dataclass

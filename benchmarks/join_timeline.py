@@ -10,7 +10,7 @@ from datetime import datetime
 from pathlib import Path
 
 SAMPLE_PERIOD_SECONDS = 0.25
-MIN_REPORTED_SECONDS = 0.25
+MAX_REPORTED_NAME_COUNT = 6
 LAST_JOINER_COUNT = 3
 
 # The first log line with each text ends the phase.
@@ -168,9 +168,9 @@ def print_timeline(sampler, ends_by_joiner, start_time):
         parts = [
             f"{name} {seconds / len(indexes):.1f}"
             for name, seconds in seconds_by_name.most_common()
-            if seconds / len(indexes) >= MIN_REPORTED_SECONDS and not BACKGROUND_THREAD.match(name)
+            if not BACKGROUND_THREAD.match(name)
         ]
-        print(f"seconds {title}:", ", ".join(parts))
+        print(f"seconds {title}:", ", ".join(parts[:MAX_REPORTED_NAME_COUNT]))
     for index in indexes[-LAST_JOINER_COUNT:]:
         print(
             f"node-{index}",
