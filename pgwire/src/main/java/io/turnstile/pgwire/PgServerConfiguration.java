@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param unbudgetedConnectionCount how many sockets have their {@link #HEAP_BYTES_PER_CONNECTION}
  *     outside {@code memoryBudget}; each further one reserves them, or is refused
  * @param memoryBudget shared by all large messages, prepared statements and retained results
+ * @param threadNamePrefix of the threads that run statements, whose names decide their priority
  */
 public record PgServerConfiguration(
     InetSocketAddress address,
@@ -19,26 +20,11 @@ public record PgServerConfiguration(
     int maxConnectionCount,
     int unbudgetedConnectionCount,
     MemoryBudget memoryBudget,
-    Optional<ClusterSlots> replicationSlots) {
+    Optional<ClusterSlots> replicationSlots,
+    String threadNamePrefix) {
   /**
    * The most that a connection holds without a charge: its objects, its small buffers, and the
    * guaranteed parts of its allowances. See journal/bug-connections-in-small-heap.md.
    */
   public static final int HEAP_BYTES_PER_CONNECTION = 72 << 10;
-
-  /** Configures a listener that refuses replication connections. */
-  public PgServerConfiguration(
-      InetSocketAddress listenAddress,
-      Optional<PgSecurity> security,
-      int maxConnectionCount,
-      int unbudgetedConnectionCount,
-      MemoryBudget memoryBudget) {
-    this(
-        listenAddress,
-        security,
-        maxConnectionCount,
-        unbudgetedConnectionCount,
-        memoryBudget,
-        Optional.empty());
-  }
 }

@@ -79,7 +79,7 @@ final class Scheduler implements Executor, AutoCloseable {
     private long runningPhase = -1;
 
     RunnerThread(Runnable body) {
-      super(null, body, "sql-" + threadCount.getAndIncrement(), STACK_BYTES, false);
+      super(null, body, threadNamePrefix + threadCount.getAndIncrement(), STACK_BYTES, false);
       setDaemon(true);
     }
 
@@ -99,6 +99,7 @@ final class Scheduler implements Executor, AutoCloseable {
   }
 
   private final SocketPoller poller;
+  private final String threadNamePrefix;
   private final int processorCount;
   private final Runnable pollTask = this::pollSockets;
   private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
@@ -123,7 +124,7 @@ final class Scheduler implements Executor, AutoCloseable {
   private volatile boolean isClosed;
 
   /** A thread beyond {@code maxThreadCount} counts as refused by the operating system. */
-  Scheduler(SocketPoller poller, int processorCount, int maxThreadCount) {
+  Scheduler(SocketPoller poller, String threadNamePrefix, int processorCount, int maxThreadCount) {
     threads =
         new ThreadPoolExecutor(
             0,
@@ -133,6 +134,7 @@ final class Scheduler implements Executor, AutoCloseable {
             new SynchronousQueue<>(),
             RunnerThread::new);
     this.poller = poller;
+    this.threadNamePrefix = threadNamePrefix;
     this.processorCount = processorCount;
     slots = Stream.generate(Slot::new).limit((long) SLOTS_PER_PROCESSOR * processorCount).toList();
     freeSlots = new ConcurrentLinkedQueue<>(slots);

@@ -41,7 +41,11 @@ final class ServerContext {
     this.sessions = sessions;
     poller = new SocketPoller();
     scheduler =
-        new Scheduler(poller, Runtime.getRuntime().availableProcessors(), Integer.MAX_VALUE);
+        new Scheduler(
+            poller,
+            configuration.threadNamePrefix(),
+            Runtime.getRuntime().availableProcessors(),
+            Integer.MAX_VALUE);
     timer.setRemoveOnCancelPolicy(true);
   }
 

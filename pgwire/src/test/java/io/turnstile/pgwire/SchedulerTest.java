@@ -126,7 +126,7 @@ final class SchedulerTest {
 
   private void startScheduler(int processorCount, int maxThreadCount) throws IOException {
     poller = new SocketPoller();
-    scheduler = new Scheduler(poller, processorCount, maxThreadCount);
+    scheduler = new Scheduler(poller, "sql-", processorCount, maxThreadCount);
     scheduler.start();
   }
 }

@@ -44,7 +44,9 @@ abstract class ServerTestBase {
                 Optional.empty(),
                 getMaxConnectionCount(),
                 getUnbudgetedConnectionCount(),
-                messageMemory),
+                messageMemory,
+                Optional.empty(),
+                "sql-"),
             sessions);
     client = connect();
     assertThat(

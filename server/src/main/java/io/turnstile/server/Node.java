@@ -322,7 +322,8 @@ public final class Node {
               maxSqlConnectionCount,
               unbudgetedSqlConnectionCount,
               budgets.messages(),
-              Optional.of(replicationSlots)),
+              Optional.of(replicationSlots),
+              "sql-"),
           new SessionFactory(
               sqlEngine,
               core.getOrigin(),

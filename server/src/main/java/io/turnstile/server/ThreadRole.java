@@ -19,7 +19,7 @@ enum ThreadRole {
   COPY(5, 5, 8, "peer-bulk", "copy-"),
 
   /** Below the priority of statements, compaction falls behind on a saturated node. */
-  MAINTENANCE(5, 8, 12, "ForkJoinPool-", "store-f", "store-delete", "shard-", "rocksdb:"),
+  MAINTENANCE(5, 12, 12, "ForkJoinPool-", "store-f", "store-delete", "shard-", "rocksdb:"),
 
   /** Must not wait behind a new replica's statements, which are interpreted until it has run. */
   BASELINE_COMPILER(-5, 5, 8, "C1 Compiler"),

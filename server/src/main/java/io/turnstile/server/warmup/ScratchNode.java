@@ -124,7 +124,9 @@ final class ScratchNode implements AutoCloseable {
             security,
             maxConnectionCount,
             /* unbudgetedConnectionCount= */ maxConnectionCount,
-            memory),
+            memory,
+            /* replicationSlots= */ Optional.empty(),
+            CodeWarmer.THREAD_NAME + "-sql-"),
         new SessionFactory(new SqlEngine(started.getOrigin(), memory), started.getOrigin()));
   }
 
