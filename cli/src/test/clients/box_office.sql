@@ -59,3 +59,16 @@ INSERT INTO seats
 INSERT INTO tickets (customer_id, show_id, seat_number)
   SELECT (SELECT min(id::text)::uuid FROM customers), show_id, number FROM seats WHERE state = 'sold';
 INSERT INTO audit_log VALUES ('twice'), ('twice'), (NULL);
+
+-- Another schema repeats the names of a table, an index and a type, and refers to both schemas.
+CREATE SCHEMA "Archive";
+COMMENT ON SCHEMA "Archive" IS 'past seasons';
+CREATE TYPE "Archive".season AS ENUM ('spring', 'autumn');
+CREATE TABLE "Archive".customers (
+  id serial PRIMARY KEY,
+  customer_id uuid REFERENCES public.customers,
+  season "Archive".season DEFAULT 'spring' CHECK (season <> 'autumn' OR customer_id IS NOT NULL)
+);
+INSERT INTO "Archive".customers (customer_id) SELECT id FROM public.customers LIMIT 1;
+CREATE VIEW "Archive".returning_customers AS
+  SELECT old.id, old.season FROM "Archive".customers old JOIN public.customers ON customers.id = old.customer_id;

@@ -60,9 +60,7 @@ CREATE TABLE u (seat int, CONSTRAINT one_seat EXCLUDE (seat WITH =))
 CREATE TABLE u (a regclass)
 CREATE TYPE pair AS (a int)
 CREATE MATERIALIZED VIEW v AS SELECT 1
-CREATE SCHEMA other
 SET random_page_cost = 1
-SET search_path = other
 LOCK TABLE t
 DECLARE c SCROLL CURSOR FOR SELECT 1
 SELECT to_char(now(), 'DDth')

@@ -69,7 +69,7 @@ final class ChangeCounter implements ChangeListener {
     changes.countsByOperation[change.operation().ordinal()]++;
     if (table != lastTable) {
       lastTable = table;
-      changes.name = table.name();
+      changes.name = table.getFullName().toString();
       changes.relationIds.add(table.relationId());
       changes.isComplete &= table.hasAllOperations();
     }

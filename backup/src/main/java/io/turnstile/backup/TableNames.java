@@ -173,10 +173,10 @@ final class TableNames {
         continue;
       }
       if (mutation.kind() == Mutation.Kind.DELETE) {
-        changedNames.add(Catalog.decodeName(mutation.key()));
+        changedNames.add(Catalog.decodeName(mutation.key()).toString());
       } else if (mutation.kind() == Mutation.Kind.PUT
           && Catalog.decodeEntry(mutation.value()) instanceof TableDefinition table) {
-        changedNames.add(table.name());
+        changedNames.add(table.fullName().toString());
       }
     }
     return changedNames;
@@ -343,7 +343,12 @@ final class TableNames {
             long relationId = table.indexes().getFirst().relationId();
             decoded.put(
                 relationId,
-                new Entry(relationId, table.name(), catalogPosition, table.id(), position));
+                new Entry(
+                    relationId,
+                    table.fullName().toString(),
+                    catalogPosition,
+                    table.id(),
+                    position));
           }
         });
     return List.copyOf(decoded.values());

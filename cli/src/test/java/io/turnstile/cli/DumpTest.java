@@ -25,7 +25,15 @@ import org.junit.jupiter.api.io.TempDir;
 final class DumpTest {
   private static final Path SERVER_SCRIPTS = Path.of("../benchmarks/postgres");
   private static final List<String> RELATION_NAMES =
-      List.of("customers", "\"Shows\"", "seats", "tickets", "audit_log", "revenue", "ranking");
+      List.of(
+          "customers",
+          "\"Shows\"",
+          "seats",
+          "tickets",
+          "audit_log",
+          "\"Archive\".returning_customers",
+          "revenue",
+          "ranking");
 
   /** The values that the sequences give next. */
   private static final String NEXT_VALUES =

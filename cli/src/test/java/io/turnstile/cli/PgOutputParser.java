@@ -96,8 +96,11 @@ final class PgOutputParser {
   }
 
   private static Relation readRelation(ByteBuffer input) {
-    assertThat(readString(input)).isEqualTo("public");
-    var relation = new Relation(readString(input), new ArrayList<>());
+    String schemaName = readString(input);
+    var relation =
+        new Relation(
+            (schemaName.equals("public") ? "" : schemaName + ".") + readString(input),
+            new ArrayList<>());
     input.get();
     for (int count = input.getShort(); count > 0; count--) {
       input.get();

@@ -112,6 +112,18 @@ final class PublisherTest {
   }
 
   @Test
+  void namesTheSchemaThatATableHadAtEachChange() throws Exception {
+    execute("CREATE SCHEMA sales; CREATE TABLE sales.t (id int PRIMARY KEY)");
+    FeedClient feed = publishAndStream();
+    execute("INSERT INTO sales.t VALUES (1); INSERT INTO t VALUES (2)");
+    execute("ALTER SCHEMA sales RENAME TO archive");
+    execute("INSERT INTO archive.t VALUES (3)");
+    execute("DROP SCHEMA archive CASCADE");
+    assertThat(feed.readChanges()).containsExactly("I sales.t {id=1}", "I t {id=2}");
+    assertThat(feed.readChanges()).containsExactly("I archive.t {id=3}");
+  }
+
+  @Test
   void replicaIdentitySelectsTheOldRow() throws Exception {
     execute("CREATE TABLE u (a int NOT NULL, b text); CREATE UNIQUE INDEX u_a ON u (a)");
     FeedClient feed = publishAndStream();

@@ -254,6 +254,7 @@ final class MessageWriter {
       case HINT -> 'H';
       case POSITION -> 'P';
       case CONTEXT -> 'W';
+      case SCHEMA -> 's';
       case TABLE -> 't';
       case COLUMN -> 'c';
       case CONSTRAINT -> 'n';

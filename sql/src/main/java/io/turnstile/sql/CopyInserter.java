@@ -2,12 +2,14 @@ package io.turnstile.sql;
 
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
+import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.executor.TableWriter;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.transaction.Transaction;
@@ -29,13 +31,13 @@ final class CopyInserter implements RowInserter {
 
   CopyInserter(
       Transaction transaction,
-      String tableName,
+      QualifiedName tableName,
       List<String> columnNames,
       ExecutionContext context,
       EngineServices services) {
     var catalog = new Catalog(transaction);
     var planner = new TablePlanner(catalog);
-    TableDefinition table = catalog.getTable(tableName);
+    TableDefinition table = new NameResolver(catalog, context.getSearchPath()).getTable(tableName);
     List<Integer> columnIndexes =
         columnNames.isEmpty()
             ? table.getVisibleColumnIndexes()

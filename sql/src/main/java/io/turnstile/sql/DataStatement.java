@@ -130,10 +130,15 @@ final class DataStatement implements SqlStatement {
   }
 
   @Override
-  public StatementDescription describe(Transaction transaction) {
+  public StatementDescription describe(Transaction transaction, ExecutionContext context) {
     SqlTimeZone zone = literalZone != null ? literalZone : SqlTimeZone.UTC;
     return entry
-        .getPlan(text, new StatementValues(literals, zone, null), transaction, services)
+        .getPlan(
+            text,
+            new StatementValues(literals, zone, null),
+            transaction,
+            context.getSearchPath(),
+            services)
         .description();
   }
 
@@ -285,7 +290,11 @@ final class DataStatement implements SqlStatement {
   private StatementPlan getPlan(
       TransactionView view, @Nullable Object[] parameters, ExecutionContext context) {
     return entry.getPlan(
-        text, new StatementValues(literals, getLiteralZone(context), parameters), view, services);
+        text,
+        new StatementValues(literals, getLiteralZone(context), parameters),
+        view,
+        context.getSearchPath(),
+        services);
   }
 
   private SqlTimeZone getLiteralZone(ExecutionContext context) {

@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition.ForeignKey;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
@@ -25,10 +26,13 @@ public final class DeferredConstraints {
    * @param writtenTableName the table whose change caused the violation
    */
   public record Violation(
-      String tableName, ForeignKey foreignKey, List<Object> values, String writtenTableName) {}
+      ObjectName tableName,
+      ForeignKey foreignKey,
+      List<Object> values,
+      ObjectName writtenTableName) {}
 
   /** Identifies a foreign key, whose name is unique only within its table. */
-  public record ConstraintName(String tableName, String name) {}
+  public record ConstraintName(ObjectName tableName, String name) {}
 
   /** An immutable list, so that a savepoint needs no copy. */
   private record Node(Violation violation, @Nullable Node previous) {}
@@ -79,7 +83,7 @@ public final class DeferredConstraints {
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
   }
 
-  public boolean isDeferred(String tableName, ForeignKey foreignKey) {
+  public boolean isDeferred(ObjectName tableName, ForeignKey foreignKey) {
     return foreignKey.deferral() != Deferral.NOT_DEFERRABLE
         && isDeferredByName.getOrDefault(
             new ConstraintName(tableName, foreignKey.name()),
@@ -103,7 +107,7 @@ public final class DeferredConstraints {
   }
 
   /** Keeps a new constraint from inheriting the mode of a dropped one with the same name. */
-  public void resetMode(String tableName, String name) {
+  public void resetMode(ObjectName tableName, String name) {
     renameModes(new ConstraintName(tableName, name)::equals, UnaryOperator.identity());
   }
 
@@ -139,8 +143,8 @@ public final class DeferredConstraints {
   }
 
   /** Makes the modes and violations follow a renamed table. */
-  public void renameTable(String oldName, String newName) {
-    UnaryOperator<String> rename = name -> name.equals(oldName) ? newName : name;
+  public void renameTable(ObjectName oldName, ObjectName newName) {
+    UnaryOperator<ObjectName> rename = name -> name.equals(oldName) ? newName : name;
     renameModes(
         key -> key.tableName.equals(newName),
         key ->
@@ -158,7 +162,7 @@ public final class DeferredConstraints {
   }
 
   /** Makes the modes and violations follow a renamed foreign key of {@code tableName}. */
-  public void renameForeignKey(String tableName, String oldName, String newName) {
+  public void renameForeignKey(ObjectName tableName, String oldName, String newName) {
     var oldKey = new ConstraintName(tableName, oldName);
     var newKey = new ConstraintName(tableName, newName);
     renameModes(
@@ -184,7 +188,7 @@ public final class DeferredConstraints {
   }
 
   /** Removes the violations of a dropped foreign key of {@code tableName}. */
-  public void removeViolations(String tableName, ForeignKey foreignKey) {
+  public void removeViolations(ObjectName tableName, ForeignKey foreignKey) {
     List<Violation> violations = new ArrayList<>(listViolations());
     if (violations.removeIf(
         violation ->
@@ -209,7 +213,7 @@ public final class DeferredConstraints {
     return lastViolation != null;
   }
 
-  public boolean hasPendingChecksOfWrites(String tableName) {
+  public boolean hasPendingChecksOfWrites(ObjectName tableName) {
     return listViolations().stream()
         .anyMatch(violation -> violation.writtenTableName.equals(tableName));
   }

@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.transaction.Transaction;
 import java.time.Duration;
@@ -9,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a statement needs from its session. */
 public interface ExecutionContext extends FunctionContext {
+  default SearchPath getSearchPath() {
+    return SearchPath.STORED;
+  }
+
   SessionSequenceValues getSequenceValues();
 
   DeferredConstraints getDeferredConstraints();

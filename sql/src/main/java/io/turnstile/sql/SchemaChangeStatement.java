@@ -76,7 +76,7 @@ final class SchemaChangeStatement implements SqlStatement {
   }
 
   @Override
-  public StatementDescription describe(Transaction transaction) {
+  public StatementDescription describe(Transaction transaction, ExecutionContext context) {
     return new StatementDescription(List.of(), List.of());
   }
 

@@ -4,6 +4,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.ddl.IndexBuildService;
 import io.turnstile.sql.ddl.IndexChecker;
 import io.turnstile.sql.executor.ForeignKeyEnforcer;
@@ -13,6 +14,7 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Parser;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.sql.parser.Token;
@@ -115,7 +117,7 @@ public final class SqlEngine {
   /** Starts {@code COPY FROM}; an empty {@code columnNames} means all columns. */
   public RowInserter createInserter(
       Transaction transaction,
-      String tableName,
+      QualifiedName tableName,
       List<String> columnNames,
       ExecutionContext context) {
     return new CopyInserter(transaction, tableName, columnNames, context, services);
@@ -124,7 +126,7 @@ public final class SqlEngine {
   /** Fails with {@code 23503} if a violation of a constraint that is no longer deferred remains. */
   public void checkDueConstraints(Transaction transaction, ExecutionContext context) {
     var catalog = new Catalog(transaction);
-    Map<String, ForeignKeyEnforcer> enforcers = new HashMap<>();
+    Map<ObjectName, ForeignKeyEnforcer> enforcers = new HashMap<>();
     try (var frame =
         new Frame(0, transaction, transaction, context, services, DeferredActions.create(false))) {
       for (DeferredConstraints.Violation violation :

@@ -16,6 +16,7 @@ public final class SqlException extends RuntimeException {
     HINT,
     POSITION,
     CONTEXT,
+    SCHEMA,
     TABLE,
     COLUMN,
     CONSTRAINT,
@@ -75,8 +76,8 @@ public final class SqlException extends RuntimeException {
     return withField(Field.CONTEXT, context);
   }
 
-  public SqlException withTable(String tableName) {
-    return withField(Field.TABLE, tableName);
+  public SqlException withTable(String schemaName, String tableName) {
+    return withField(Field.SCHEMA, schemaName).withField(Field.TABLE, tableName);
   }
 
   public SqlException withColumn(String columnName) {

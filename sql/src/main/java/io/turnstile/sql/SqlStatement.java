@@ -61,7 +61,7 @@ public interface SqlStatement {
   }
 
   /** Resolves the parameter and result types against the schema that {@code transaction} sees. */
-  StatementDescription describe(Transaction transaction);
+  StatementDescription describe(Transaction transaction, ExecutionContext context);
 
   /**
    * Executes the statement. A query without effects streams. Any other query has computed {@code

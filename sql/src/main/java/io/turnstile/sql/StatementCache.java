@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.runtime.BlockingHook;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.parser.Lexer;
@@ -19,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,8 @@ final class StatementCache {
   /** Counts each token as this many characters, because a list of digits makes a large plan. */
   private static final long TOKEN_WEIGHT = 4;
 
-  private static final int MAX_PLANS_PER_ENTRY = 16;
+  /** For one search path. With a schema for each tenant, each has plans of its own. */
+  private static final int MAX_PLANS_PER_PATH = 16;
 
   /** All plans are dropped when they exceed this. It includes those of prepared statements. */
   private static final long MAX_TOTAL_PLAN_BYTES = 32 << 20;
@@ -54,7 +55,7 @@ final class StatementCache {
     private final StatementShape shape;
     private final SkipLockedQueue skipLockedQueue = new SkipLockedQueue();
 
-    /** The newest first. They differ in their pinned literals, their estimates or the schema. */
+    /** The newest first. They differ in their pinned literals, estimates, search path or schema. */
     private volatile List<StatementPlan> plans = List.of();
 
     /** Held while the entry has no plan, and a session creates one. */
@@ -97,17 +98,21 @@ final class StatementCache {
 
     /** Returns a plan for the schema that {@code view} sees. */
     StatementPlan getPlan(
-        String text, StatementValues values, TransactionView view, EngineServices services) {
-      StatementPlan plan = findPlan(values, view, services);
+        String text,
+        StatementValues values,
+        TransactionView view,
+        SearchPath path,
+        EngineServices services) {
+      StatementPlan plan = findPlan(values, view, path, services);
       if (plan != null) {
         return plan;
       }
       if (!plans.isEmpty() || !tryLockFirstPlanning()) {
-        return createPlan(text, values, view, services);
+        return createPlan(text, values, view, path, services);
       }
       try {
-        plan = findPlan(values, view, services);
-        return plan != null ? plan : createPlan(text, values, view, services);
+        plan = findPlan(values, view, path, services);
+        return plan != null ? plan : createPlan(text, values, view, path, services);
       } finally {
         firstPlanningLock.unlock();
       }
@@ -129,9 +134,10 @@ final class StatementCache {
     }
 
     private @Nullable StatementPlan findPlan(
-        StatementValues values, TransactionView view, EngineServices services) {
+        StatementValues values, TransactionView view, SearchPath path, EngineServices services) {
       for (StatementPlan plan : plans) {
         if (plan.acceptsLiterals(values.literals(), values.literalZone())
+            && plan.pathCondition().acceptsPath(path)
             && plan.isCurrent(view)
             && plan.suitsEstimates(services.statistics(), values)) {
           return plan;
@@ -141,7 +147,11 @@ final class StatementCache {
     }
 
     private StatementPlan createPlan(
-        String text, StatementValues values, TransactionView view, EngineServices services) {
+        String text,
+        StatementValues values,
+        TransactionView view,
+        SearchPath path,
+        EngineServices services) {
       StatementPlan plan =
           services
               .memoryPool()
@@ -153,6 +163,7 @@ final class StatementCache {
                           parameterTypes,
                           values,
                           view,
+                          path,
                           services.statistics(),
                           memoryAccount));
       // The result of EXPLAIN is part of its plan, and changes with the statistics.
@@ -183,12 +194,20 @@ final class StatementCache {
     }
     if (entry.plans.isEmpty()) {
       plannedEntries.add(entry);
-    } else if (entry.plans.size() == MAX_PLANS_PER_ENTRY) {
-      totalPlanBytes -= entry.plans.getLast().heapBytes();
     }
+    List<StatementPlan> plans = new ArrayList<>(entry.plans.size() + 1);
+    plans.add(plan);
     totalPlanBytes += plan.heapBytes();
-    entry.plans =
-        Stream.concat(Stream.of(plan), entry.plans.stream()).limit(MAX_PLANS_PER_ENTRY).toList();
+    int samePathCount = 1;
+    for (StatementPlan older : entry.plans) {
+      if (older.pathCondition().equals(plan.pathCondition())
+          && ++samePathCount > MAX_PLANS_PER_PATH) {
+        totalPlanBytes -= older.heapBytes();
+      } else {
+        plans.add(older);
+      }
+    }
+    entry.plans = List.copyOf(plans);
   }
 
   Entry getEntry(String text, List<Token> tokens, List<SqlType> declaredTypes) {

@@ -7,6 +7,7 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -179,7 +180,7 @@ final class ChangedExpressionUpgradeTest {
         3,
         "labels",
         catalog ->
-            ((ViewDefinition) catalog.getRelation("labels"))
+            ((ViewDefinition) catalog.getRelation(ObjectName.ofPublic("labels")))
                 .withQueryText(query.formatted(element)));
     assertThat(database.query("SELECT nested[1] FROM labels")).isEqualTo("{12}");
     database.query("ALTER TABLE seats ADD note text");
@@ -206,7 +207,9 @@ final class ChangedExpressionUpgradeTest {
     storeEntry(
         3,
         "labels",
-        catalog -> ((ViewDefinition) catalog.getRelation("labels")).withQueryText(query));
+        catalog ->
+            ((ViewDefinition) catalog.getRelation(ObjectName.ofPublic("labels")))
+                .withQueryText(query));
     assertThat(database.query("SELECT codes FROM labels")).isEqualTo(database.query(query));
   }
 

@@ -52,7 +52,7 @@ final class ConcurrentPlanningTest {
 
   private StatementDescription describeStatement() {
     try (Transaction transaction = database.begin()) {
-      return database.getEngine().prepare(TEXT, List.of()).describe(transaction);
+      return database.getEngine().prepare(TEXT, List.of()).describe(transaction, database);
     }
   }
 
@@ -67,7 +67,10 @@ final class ConcurrentPlanningTest {
                 planningResumed.await();
                 return method.invoke(transaction, arguments);
               });
-      return database.getEngine().prepare(TEXT, List.of()).describe((Transaction) stalling);
+      return database
+          .getEngine()
+          .prepare(TEXT, List.of())
+          .describe((Transaction) stalling, database);
     }
   }
 }

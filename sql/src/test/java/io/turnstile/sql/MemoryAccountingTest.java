@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.sql.parser.Lexer;
@@ -159,7 +160,11 @@ final class MemoryAccountingTest {
               database.getEngine().getStatistics(),
               null);
       return entry.getPlan(
-          text, new StatementValues(literals, SqlTimeZone.UTC, null), transaction, services);
+          text,
+          new StatementValues(literals, SqlTimeZone.UTC, null),
+          transaction,
+          SearchPath.STORED,
+          services);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.type.OutputStyle;
+import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,9 +32,16 @@ record Outcome(String sqlState, List<String> columns, List<List<String>> rows, l
     String rowCount = commandTag.get().replaceAll(".*\\D", "");
     return new Outcome(
         "",
-        columns.stream().map(column -> column.name() + ":" + column.type().getOid()).toList(),
+        columns.stream()
+            .map(column -> formatColumn(column.name(), column.type().getOid()))
+            .toList(),
         rows,
         rowCount.isEmpty() ? rows.size() : Long.parseLong(rowCount));
+  }
+
+  /** The OIDs of user-defined types differ between servers. */
+  static String formatColumn(String name, int typeOid) {
+    return name + ":" + Math.min(typeOid, SqlType.FIRST_USER_OID);
   }
 
   Outcome sortRows() {

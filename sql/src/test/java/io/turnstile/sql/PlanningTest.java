@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
 import java.util.Arrays;
@@ -100,7 +101,7 @@ class PlanningTest {
                 "INSERT INTO seats SELECT $1, $2, $3, price + $4 FROM events WHERE event_id = ANY($5) LIMIT $6 RETURNING $7",
                 List.of(SqlType.UNKNOWN, SqlType.INT8));
     try (Transaction transaction = database.begin()) {
-      assertThat(statement.describe(transaction).parameterTypes())
+      assertThat(statement.describe(transaction, database).parameterTypes())
           .containsExactly(
               SqlType.INT4,
               SqlType.INT8,
@@ -145,7 +146,11 @@ class PlanningTest {
         RowInserter inserter =
             database
                 .getEngine()
-                .createInserter(transaction, "notes", List.of("event_id", "code"), database)) {
+                .createInserter(
+                    transaction,
+                    new QualifiedName(null, "notes"),
+                    List.of("event_id", "code"),
+                    database)) {
       inserter.insertRow(new Object[] {1L, "a"});
       assertThat(inserter.finish()).isEqualTo(1);
       assertThat(database.query(transaction, "TABLE notes")).isEqualTo("1,a  ,1");

@@ -68,6 +68,7 @@ class PostgresDifferentialTest {
         "queries",
         "modifications",
         "schema",
+        "schemas",
         "indexes",
         "statistics",
         "large-modifications",

@@ -34,6 +34,10 @@ final class PostgresServer implements AutoCloseable {
           WHERE refclassid = 'pg_namespace'::regclass AND refobjid = 'public'::regnamespace
           ORDER BY type <> 'table'
         LOOP EXECUTE command; END LOOP;
+        FOR command IN
+          SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace
+          WHERE nspname !~ '^(pg_.*|public|information_schema)$'
+        LOOP EXECUTE command; END LOOP;
       END $$""";
 
   private final Path directory;
@@ -94,7 +98,8 @@ final class PostgresServer implements AutoCloseable {
       PgResultSet result = statement.getResultSet().unwrap(PgResultSet.class);
       List<String> columns = new ArrayList<>();
       for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
-        columns.add(result.getMetaData().getColumnLabel(i) + ":" + result.getColumnOID(i));
+        columns.add(
+            Outcome.formatColumn(result.getMetaData().getColumnLabel(i), result.getColumnOID(i)));
       }
       List<List<String>> rows = new ArrayList<>();
       while (result.next()) {

@@ -7,6 +7,7 @@ import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexLayout;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.Version4Table;
@@ -40,12 +41,12 @@ final class ReleasedCatalog {
     InternalTransactions.run(
         database.getTransactionManager(),
         transaction -> {
-          TableDefinition table = new Catalog(transaction).getTable(tableName);
+          TableDefinition table = new Catalog(transaction).getTable(ObjectName.ofPublic(tableName));
           table.indexes().stream()
               .skip(1)
               .forEach(index -> writeVersion1Entries(database, transaction, table, index));
           transaction.put(
-              Catalog.encodeKey(tableName),
+              Catalog.encodeKey(ObjectName.ofPublic(tableName)),
               encodeTable(formatVersion, TableBuilder.modify(table, change)));
           return true;
         });
@@ -90,7 +91,7 @@ final class ReleasedCatalog {
     Codec.derive(Version4Table.class)
         .write(
             new Version4Table(
-                table.name(),
+                table.fullName(),
                 table.id(),
                 table.columns(),
                 table.indexes().stream().map(ReleasedCatalog::toVersion4).toList(),

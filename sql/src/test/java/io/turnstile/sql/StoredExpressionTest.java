@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import java.util.Optional;
@@ -57,7 +58,7 @@ class StoredExpressionTest {
           var catalog = new Catalog(transaction);
           catalog.putEntry(
               TableBuilder.modify(
-                  catalog.getTable("t"),
+                  catalog.getTable(ObjectName.ofPublic("t")),
                   builder -> {
                     builder
                         .columns()

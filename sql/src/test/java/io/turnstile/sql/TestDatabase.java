@@ -6,6 +6,8 @@ import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.ObjectName;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.AdvisoryLocks;
@@ -28,6 +30,8 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
   private final MemoryBudget memoryBudget = new MemoryBudget(16 << 20);
   private final SqlEngine engine;
   private final SessionSequenceValues sequenceValues = new SessionSequenceValues();
+
+  private SearchPath searchPath = SearchPath.STORED;
 
   TestDatabase() {
     this(new TestTransactionManager());
@@ -52,6 +56,15 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
             ReplicationSlots.NONE);
   }
 
+  void setSearchPath(SearchPath path) {
+    searchPath = path;
+  }
+
+  @Override
+  public SearchPath getSearchPath() {
+    return searchPath;
+  }
+
   TestTransactionManager getTransactionManager() {
     return transactionManager;
   }
@@ -71,7 +84,7 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
 
   TableDefinition getTable(String name) {
     try (Transaction transaction = begin()) {
-      return new Catalog(transaction).getTable(name);
+      return new Catalog(transaction).getTable(ObjectName.ofPublic(name));
     }
   }
 

@@ -125,7 +125,7 @@ final class PgOutputWriter {
       if (!column.enumTypeName().isEmpty()) {
         startMessage('Y', NO_LSN);
         buffer.writeInt(column.typeOid());
-        writeString(table.schemaName());
+        writeString(column.enumSchemaName());
         writeString(column.enumTypeName());
         endMessage();
       }

@@ -8,6 +8,7 @@ import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexLayout;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.Publication.Operation;
 import io.turnstile.sql.catalog.TableBuilder;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 final class RowChangeFormatTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final String TABLE =
-      "a0800111067075626c6963017400020269641700000101761900000001017012000101";
+      "a0800111067075626c69630174000202696417000000010176190000000001017012000101";
   private static final String KEY_UPDATE = "010c020200040162";
 
   @Test
@@ -49,7 +50,7 @@ final class RowChangeFormatTest {
             Optional.empty());
     TableDefinition table =
         TableBuilder.modify(
-                TableDefinition.createEmpty("t", 16),
+                TableDefinition.createEmpty(ObjectName.ofPublic("t"), 16),
                 builder -> {
                   builder.columns().add(createColumn("id", SqlType.INT4));
                   builder.columns().add(createColumn("old", SqlType.TEXT).toDropped());
@@ -68,8 +69,8 @@ final class RowChangeFormatTest {
 
     assertThat(PublishedTable.decode(new RowChanges.Table(HEX.parseHex(TABLE))).columns())
         .containsExactly(
-            new PublishedTable.Column("id", 23, Optional.empty(), "", true),
-            new PublishedTable.Column("v", 25, Optional.empty(), "", false));
+            new PublishedTable.Column("id", 23, Optional.empty(), "", "", true),
+            new PublishedTable.Column("v", 25, Optional.empty(), "", "", false));
     assertThat(
             RowChange.read(
                 new BinaryReader(HEX.parseHex(KEY_UPDATE)),

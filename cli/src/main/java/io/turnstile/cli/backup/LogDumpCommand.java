@@ -218,13 +218,14 @@ public final class LogDumpCommand implements Callable<Integer> {
     addRow(rows, "old", table, change.oldRow(), true);
     addRow(rows, "new", table, change.newRow(), false);
     if (format == OutputFormat.TABLE) {
-      return "%12s  %s %s %s".formatted(position, change.operation(), table.name(), rows);
+      return "%12s  %s %s %s"
+          .formatted(position, change.operation(), table.getFullName().toString(), rows);
     }
     return JSON.createObjectNode()
         .put("position", position)
         .put("type", "Row")
         .put("operation", change.operation().name())
-        .put("table", table.name())
+        .put("table", table.getFullName().toString())
         .setAll(rows)
         .toString();
   }

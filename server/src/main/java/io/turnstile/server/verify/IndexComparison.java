@@ -98,7 +98,7 @@ final class IndexComparison {
     List<IndexResult> results = new ArrayList<>();
     for (TableResult table : latest) {
       if (!table.error().isEmpty()) {
-        results.add(IndexResult.ofError(table.reference().name(), table.error()));
+        results.add(IndexResult.ofError(table.reference().name().toString(), table.error()));
         continue;
       }
       table.mismatches().forEach(mismatch -> results.add(IndexResult.of(mismatch, false)));

@@ -109,7 +109,7 @@ public record VerifyReport(
       String error) {
     static IndexResult of(IndexChecker.Mismatch mismatch, boolean isRepaired) {
       return new IndexResult(
-          mismatch.tableName(),
+          mismatch.tableName().toString(),
           mismatch.index().name(),
           mismatch.missingEntryCount(),
           mismatch.entryKeys().size() - mismatch.missingEntryCount(),

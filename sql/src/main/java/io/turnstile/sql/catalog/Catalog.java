@@ -1,6 +1,5 @@
 package io.turnstile.sql.catalog;
 
-import io.turnstile.log.Hashes;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BinaryReader;
@@ -10,30 +9,24 @@ import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.parser.ExpressionSyntax;
-import io.turnstile.sql.parser.NameUse;
-import io.turnstile.sql.parser.StoredText;
-import io.turnstile.sql.type.EnumType;
-import io.turnstile.sql.type.SqlType;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.KeyReader;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionView;
 import io.turnstile.transaction.snapshot.Keys;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +44,8 @@ public final class Catalog {
 
   private static final int FORMAT_VERSION = 5;
 
-  /** Takes the place of a counter ID in the keys of {@link #listPossibleReferrers}. */
-  private static final long REFERENCES_COMPONENT = -1;
+  /** In the version byte of an entry of {@code public}: another schema has had the same name. */
+  private static final int AMBIGUOUS_NAME_FLAG = 0x80;
 
   private static final Codec<CatalogEntry> ENTRY_CODEC = Codec.derive(CatalogEntry.class);
 
@@ -63,21 +56,37 @@ public final class Catalog {
     }
   }
 
-  private final TransactionView view;
+  private final KeyReader view;
+
+  /** Reads what the transaction need not conflict with. */
+  private final KeyReader inspector;
+
   private final @Nullable Transaction writer;
-  private final Map<String, Dependency> dependencies = new LinkedHashMap<>();
+  private final CatalogIndex entryIndex;
+  private final Map<ObjectName, Dependency> dependencies = new LinkedHashMap<>();
 
   public Catalog(Transaction transaction) {
-    this(transaction, transaction);
+    this(transaction, new InspectingReader(transaction), transaction);
   }
 
-  private Catalog(TransactionView view, @Nullable Transaction writer) {
+  private Catalog(KeyReader view, KeyReader inspector, @Nullable Transaction writer) {
     this.view = view;
+    this.inspector = inspector;
     this.writer = writer;
+    entryIndex = new CatalogIndex(view);
   }
 
   public static Catalog createReadOnly(TransactionView view) {
-    return new Catalog(view, null);
+    return new Catalog(view, new InspectingReader(view), null);
+  }
+
+  /** Returns a catalog whose reads are all those of an {@link InspectingReader}. */
+  public Catalog toInspection() {
+    return new Catalog(inspector, inspector, null);
+  }
+
+  public KeyReader getReader() {
+    return view;
   }
 
   private Transaction getWriter() {
@@ -105,63 +114,92 @@ public final class Catalog {
         .sum();
   }
 
-  public @Nullable CatalogEntry findEntry(String name) {
-    byte[] key = encodeKey(name);
-    byte[] value = view.get(key);
-    dependencies.put(name, new Dependency(key, value));
+  public @Nullable CatalogEntry findEntry(ObjectName name) {
+    byte[] value = readValue(name);
     return value == null ? null : decodeEntry(value);
   }
 
-  public TableDefinition getTable(String name) {
-    return getEntry(name, TableDefinition.class, "table");
+  private byte @Nullable [] readValue(ObjectName name) {
+    byte[] key = encodeKey(name);
+    byte[] value = view.get(key);
+    dependencies.put(name, new Dependency(key, value));
+    return value;
   }
 
-  public SequenceDefinition getSequence(String name) {
-    return getEntry(name, SequenceDefinition.class, "sequence");
+  /** Returns the entry {@code name} of {@code public}, if no other schema has that name. */
+  @Nullable CatalogEntry findUnambiguousEntry(String name) {
+    byte[] value = view.get(encodeKey(ObjectName.ofPublic(name)));
+    return value == null || isAmbiguous(value) ? null : findEntry(ObjectName.ofPublic(name));
+  }
+
+  /** Returns the entries of all schemas that have {@code name}. */
+  public List<CatalogEntry> listEntriesNamed(String name) {
+    return decodeLazily(scanValues(view, getNameRange(name)), CatalogEntry.class);
+  }
+
+  /** Returns the tables to which an online change is adding the primary key {@code keyName}. */
+  public List<TableDefinition> listTablesWithPendingKey(String keyName) {
+    return listReferrers(CatalogIndex.getPendingKeyName(keyName), TableDefinition.class);
+  }
+
+  /** Returns the entry that {@code oid} belongs to. See {@link ObjectIds}. */
+  public Optional<CatalogEntry> findOwnerOfOid(long oid) {
+    return isIndexComplete()
+        ? findIndexedOwnerName(oid).map(this::findEntry)
+        : listEntries().stream()
+            .filter(entry -> ObjectIds.listOids(entry).contains(ObjectIds.getIndexedOid(oid)))
+            .findAny();
+  }
+
+  /**
+   * Like {@link #findOwnerOfOid}, and also for a derived OID. Requires {@link #isIndexComplete}.
+   */
+  public Optional<ObjectName> findIndexedOwnerName(long oid) {
+    return entryIndex.findOwnerName(oid);
+  }
+
+  /** Returns the OID of one of {@link ObjectIds#listPartKeys}. */
+  public long getPartOid(String partKey) {
+    return entryIndex.getPartOid(partKey);
+  }
+
+  /** Returns the object with {@code id}, which had {@code lastName} before any rename. */
+  public <T extends SchemaObject> Optional<T> findById(
+      Class<T> type, long id, ObjectName lastName) {
+    Function<Optional<CatalogEntry>, Optional<T>> select =
+        entry -> entry.filter(type::isInstance).map(type::cast).filter(object -> object.id() == id);
+    return select
+        .apply(Optional.ofNullable(findEntry(lastName)))
+        .or(() -> select.apply(findOwnerOfOid(SchemaObject.toOid(id))));
+  }
+
+  public TableDefinition getTable(ObjectName name) {
+    return requireType(getRelation(name), TableDefinition.class, "table");
+  }
+
+  public SequenceDefinition getSequence(ObjectName name) {
+    return requireType(getRelation(name), SequenceDefinition.class, "sequence");
   }
 
   /** Returns the definition with the ID of {@code sequence}, perhaps under another name. */
   public Optional<SequenceDefinition> findSameSequence(SequenceDefinition sequence) {
-    return findEntry(sequence.name()) instanceof SequenceDefinition current
-            && current.id() == sequence.id()
-        ? Optional.of(current)
-        : listEntries(SequenceDefinition.class).stream()
-            .filter(other -> other.id() == sequence.id())
-            .findFirst();
-  }
-
-  public EnumDefinition getEnum(String name) {
-    if (findEntry(name) instanceof EnumDefinition definition) {
-      return definition;
-    }
-    if (name.equals("unknown")) {
-      throw SqlException.createUnsupported("type unknown");
-    }
-    throw findEntry(name) instanceof TableDefinition
-        ? SqlException.createUnsupported("the row type of table \"" + name + "\"")
-        : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+    return findById(SequenceDefinition.class, sequence.id(), sequence.fullName());
   }
 
   public EnumDefinition getEnum(int oid) {
-    return inspectEntries().stream()
+    return toInspection()
+        .findOwnerOfOid(oid)
+        .map(entry -> findEntry(entry.fullName()))
         .filter(entry -> entry instanceof EnumDefinition definition && definition.getOid() == oid)
-        .findAny()
-        .map(definition -> getEnum(definition.name()))
+        .map(EnumDefinition.class::cast)
         .orElseThrow(
             () ->
                 new SqlException(
                     SqlState.UNDEFINED_OBJECT, "type with OID " + oid + " does not exist"));
   }
 
-  public SqlType resolveType(ExpressionSyntax.TypeName name) {
-    SqlType builtInType = name.builtInType();
-    SqlType type =
-        builtInType != null ? builtInType : SqlType.ofEnum(getEnum(name.name()).toEnumType());
-    return name.isArray() ? type.getArrayType() : type;
-  }
-
   /** Returns a table, sequence, index or view. */
-  public CatalogEntry getRelation(String name) {
+  public CatalogEntry getRelation(ObjectName name) {
     CatalogEntry entry = findEntry(name);
     if (entry == null || entry instanceof EnumDefinition) {
       throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
@@ -169,25 +207,27 @@ public final class Catalog {
     return entry;
   }
 
-  private <T> T getEntry(String name, Class<T> expectedType, String typeName) {
-    CatalogEntry entry = getRelation(name);
+  public static <T> T requireType(CatalogEntry entry, Class<T> expectedType, String typeName) {
     if (!expectedType.isInstance(entry)) {
-      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a " + typeName);
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + entry.name() + "\" is not a " + typeName);
     }
     return expectedType.cast(entry);
   }
 
   /** Returns all entries in the order of their names. */
   public List<CatalogEntry> listEntries() {
-    return decodeLazily(scanEntries(true), CatalogEntry.class);
+    return decodeLazily(scanValues(view, Keys.getRelationRange(RELATION_ID)), CatalogEntry.class);
   }
 
-  /**
-   * Like {@link #listEntries} for the system tables, whose reads PostgreSQL does not validate
-   * either: a migration tool inspects the schema in one transaction while another changes it.
-   */
-  public List<CatalogEntry> inspectEntries() {
-    return decodeLazily(scanEntries(!view.isSnapshotStrict()), CatalogEntry.class);
+  /** Returns the names of the entries of a schema. */
+  public List<ObjectName> listMemberNames(String schemaName) {
+    return isIndexComplete()
+        ? entryIndex.listMemberNames(schemaName)
+        : listEntries().stream()
+            .map(CatalogEntry::fullName)
+            .filter(name -> name.schemaName().equals(schemaName))
+            .toList();
   }
 
   /** A decoded entry takes many times its stored size, so the list holds none. */
@@ -205,12 +245,10 @@ public final class Catalog {
     };
   }
 
-  private List<byte[]> scanEntries(boolean isTracked) {
+  private static List<byte[]> scanValues(KeyReader reader, KeyRange range) {
     List<byte[]> entries = new ArrayList<>();
     long sizeBytes = 0;
-    KeyRange range = KeyRange.ofPrefix(KeyLayout.startKey(RELATION_ID).toByteArray());
-    try (KeyValueIterator iterator =
-        isTracked ? view.scan(range, false) : view.scanUntracked(range, false)) {
+    try (KeyValueIterator iterator = reader.scan(range, false)) {
       while (iterator.advance()) {
         entries.add(iterator.getValue());
         sizeBytes += entries.getLast().length;
@@ -221,34 +259,80 @@ public final class Catalog {
   }
 
   public <T> List<T> listEntries(Class<T> type) {
-    return selectEntries(scanEntries(true), type);
-  }
-
-  private static <T> List<T> selectEntries(List<byte[]> values, Class<T> type) {
     return decodeLazily(
-        values.stream().filter(value -> type.isInstance(decodeEntry(value))).toList(), type);
+        scanValues(view, Keys.getRelationRange(RELATION_ID)).stream()
+            .filter(value -> type.isInstance(decodeEntry(value)))
+            .toList(),
+        type);
   }
 
   public List<TableDefinition> listTables() {
     return listEntries(TableDefinition.class);
   }
 
+  /** Returns false while the index can lack entries of earlier releases. */
+  public boolean isIndexComplete() {
+    return CatalogIndex.isComplete(inspector);
+  }
+
+  public boolean hasUnindexedEntries() {
+    return !isIndexComplete() && !listEntries().isEmpty();
+  }
+
+  /** Indexes the entries of earlier releases. All later ones are indexed when they are written. */
+  public void completeIndex() {
+    if (isIndexComplete()) {
+      return;
+    }
+    // A concurrent creation indexes its own entry, so the scan need not conflict with it.
+    for (byte[] value : scanValues(inspector, Keys.getRelationRange(RELATION_ID))) {
+      CatalogEntry entry = decodeEntry(value);
+      var _ = view.get(encodeKey(entry.fullName()));
+      entryIndex.putEntry(getWriter(), null, entry, value);
+    }
+    CatalogIndex.markComplete(getWriter());
+  }
+
   public void putEntry(CatalogEntry entry) {
+    ObjectName name = entry.fullName();
+    byte[] oldValue = readValue(name);
+    CatalogEntry oldEntry = oldValue == null ? null : decodeEntry(oldValue);
     deletePendingIndexes(
-        entry.name(),
+        oldEntry,
         entry instanceof TableDefinition table
             ? Stream.concat(table.indexes().stream(), table.pendingIndexes().stream()).toList()
             : List.of());
+    boolean isAmbiguous = oldValue == null ? registerName(name) : isAmbiguous(oldValue);
     var value = new BinaryWriter(256);
-    value.writeByte(FORMAT_VERSION);
+    value.writeByte(FORMAT_VERSION | (isAmbiguous ? AMBIGUOUS_NAME_FLAG : 0));
     ENTRY_CODEC.write(entry, value);
-    deleteReferences(entry.name());
     byte[] bytes = value.toByteArray();
-    getWriter().put(encodeKey(entry.name()), bytes);
-    // A refresh compares values, so they must differ after each change of the entry.
-    byte[] hash = ByteBuffer.allocate(Long.BYTES).putLong(Hashes.hashBytes(bytes, 0)).array();
-    listReferencedNames(entry)
-        .forEach(name -> getWriter().put(encodeReferenceKey(name, entry.name()), hash));
+    getWriter().put(encodeKey(name), bytes);
+    entryIndex.putEntry(getWriter(), oldEntry, entry, bytes);
+  }
+
+  /**
+   * Returns whether the new entry {@code name} needs {@link #AMBIGUOUS_NAME_FLAG}, or sets that on
+   * the entry of {@code public} which it can hide, and so invalidates the plans that use that one.
+   */
+  private boolean registerName(ObjectName name) {
+    if (name.isPublic()) {
+      try (KeyValueIterator others = view.scan(getNameRange(name.name()), false)) {
+        return others.advance();
+      }
+    }
+    byte[] publicKey = encodeKey(ObjectName.ofPublic(name.name()));
+    byte[] value = view.get(publicKey);
+    if (value != null && !isAmbiguous(value)) {
+      byte[] flaggedValue = value.clone();
+      flaggedValue[0] = (byte) (value[0] | AMBIGUOUS_NAME_FLAG);
+      getWriter().put(publicKey, flaggedValue);
+    }
+    return false;
+  }
+
+  private static boolean isAmbiguous(byte[] value) {
+    return (value[0] & AMBIGUOUS_NAME_FLAG) != 0;
   }
 
   /** Stores {@code sequence} with a new counter, and retires its present one. */
@@ -261,99 +345,40 @@ public final class Catalog {
   }
 
   /**
-   * Returns all entries of {@code type}, for a caller that needs only those which refer to {@code
-   * name}. The transaction conflicts with a change to any of those, but with no other entry.
+   * Returns the tables or views that refer to {@code name}. The transaction conflicts with a change
+   * to any of those, but with no other entry.
    */
-  public <T> List<T> listPossibleReferrers(String name, Class<T> type) {
-    trackReferrers(name);
-    return selectEntries(scanEntries(!view.isSnapshotStrict()), type);
+  public <T> List<T> listReferrers(ObjectName name, Class<T> type) {
+    Stream<CatalogEntry> referrers =
+        isIndexComplete()
+            ? entryIndex.listReferrerNames(name).stream()
+                .flatMap(referrer -> Stream.ofNullable(findEntry(referrer)))
+            : listEntries().stream()
+                .filter(entry -> CatalogIndex.listReferencedNames(entry).contains(name));
+    return referrers.filter(type::isInstance).map(type::cast).toList();
   }
 
-  /**
-   * Returns the entries that refer to {@code name}, directly or through others, and tracks them as
-   * {@link #listPossibleReferrers} does.
-   */
-  public List<CatalogEntry> listTransitiveReferrers(String name) {
-    Map<String, List<String>> referrersByName = new HashMap<>();
-    for (CatalogEntry entry : inspectEntries()) {
-      for (String referencedName : listReferencedNames(entry)) {
-        referrersByName.computeIfAbsent(referencedName, _ -> new ArrayList<>()).add(entry.name());
-      }
-    }
-    Set<String> referrerNames = new TreeSet<>();
-    Queue<String> names = new ArrayDeque<>(List.of(name));
-    for (String next = names.poll(); next != null; next = names.poll()) {
-      trackReferrers(next);
-      for (String referrerName : referrersByName.getOrDefault(next, List.of())) {
-        if (referrerNames.add(referrerName)) {
-          names.add(referrerName);
+  /** Returns the entries that refer to {@code name}, directly or through others. */
+  public List<CatalogEntry> listTransitiveReferrers(ObjectName name) {
+    Map<ObjectName, CatalogEntry> referrers = new TreeMap<>();
+    Queue<ObjectName> names = new ArrayDeque<>(List.of(name));
+    for (ObjectName next = names.poll(); next != null; next = names.poll()) {
+      for (CatalogEntry referrer : listReferrers(next, CatalogEntry.class)) {
+        if (referrers.putIfAbsent(referrer.fullName(), referrer) == null) {
+          names.add(referrer.fullName());
         }
       }
     }
-    return referrerNames.stream().map(this::getRelation).toList();
+    return List.copyOf(referrers.values());
   }
 
-  private void trackReferrers(String name) {
-    KeyRange range = KeyRange.ofPrefix(startReferenceKey(name).toByteArray());
-    try (KeyValueIterator iterator = view.scan(range, false)) {
-      while (iterator.advance()) {
-        // Only the tracked read matters: entries of earlier releases have no such keys.
-      }
+  public void deleteEntry(ObjectName name) {
+    CatalogEntry entry = findEntry(name);
+    if (entry != null) {
+      deletePendingIndexes(entry, List.of());
+      entryIndex.deleteEntry(getWriter(), entry);
+      getWriter().delete(encodeKey(name));
     }
-  }
-
-  /** Returns the entries that a view reads, and the enums and sequences that a table names. */
-  private static Set<String> listReferencedNames(@Nullable CatalogEntry entry) {
-    Set<String> names = new TreeSet<>();
-    if (entry instanceof ViewDefinition view) {
-      view.dependencies().forEach(dependency -> names.add(dependency.name()));
-    } else if (entry instanceof TableDefinition table) {
-      table
-          .columns()
-          .forEach(column -> column.type().enumType().map(EnumType::name).ifPresent(names::add));
-      Stream.of(
-              table.columns().stream().flatMap(column -> column.expression().stream()),
-              table.checks().stream().map(TableDefinition.Check::expression),
-              table.indexes().stream().flatMap(index -> index.predicate().stream()))
-          .flatMap(texts -> texts)
-          .forEach(text -> addReferencedNames(text, names));
-    }
-    return names;
-  }
-
-  private static void addReferencedNames(String expression, Set<String> names) {
-    try {
-      StoredText text = StoredText.ofExpression(expression);
-      names.addAll(text.listNames(NameUse.Kind.TYPE));
-      names.addAll(text.listNames(NameUse.Kind.RELATION_LITERAL));
-    } catch (SqlException e) {
-      // A table with text that only an earlier release could parse can still be changed or dropped.
-      e.rethrowIfTransient();
-    }
-  }
-
-  private static BinaryWriter startReferenceKey(String referencedName) {
-    BinaryWriter key = KeyLayout.startKey(CounterAllocator.RELATION_ID);
-    KeyLayout.writeInteger(key, REFERENCES_COMPONENT);
-    KeyLayout.writeBytes(key, referencedName.getBytes(StandardCharsets.UTF_8));
-    return key;
-  }
-
-  private static byte[] encodeReferenceKey(String referencedName, String referrerName) {
-    BinaryWriter key = startReferenceKey(referencedName);
-    KeyLayout.writeBytes(key, referrerName.getBytes(StandardCharsets.UTF_8));
-    return key.toByteArray();
-  }
-
-  private void deleteReferences(String referrerName) {
-    listReferencedNames(findEntry(referrerName))
-        .forEach(name -> getWriter().delete(encodeReferenceKey(name, referrerName)));
-  }
-
-  public void deleteEntry(String name) {
-    deletePendingIndexes(name, List.of());
-    deleteReferences(name);
-    getWriter().delete(encodeKey(name));
   }
 
   /** Deletes the entries of {@code index}, and those of its build. */
@@ -390,8 +415,9 @@ public final class Catalog {
   }
 
   /** Any other change to a table ends the online addition of its primary key. */
-  private void deletePendingIndexes(String tableName, List<IndexDefinition> retainedIndexes) {
-    if (findEntry(tableName) instanceof TableDefinition table) {
+  private void deletePendingIndexes(
+      @Nullable CatalogEntry entry, List<IndexDefinition> retainedIndexes) {
+    if (entry instanceof TableDefinition table) {
       table.pendingIndexes().stream()
           .filter(index -> !retainedIndexes.contains(index))
           .forEach(this::deleteIndexEntries);
@@ -405,21 +431,28 @@ public final class Catalog {
     return key.toByteArray();
   }
 
-  public static byte[] encodeKey(String name) {
+  /** The name comes first, so that its entries in all schemas are adjacent. */
+  public static byte[] encodeKey(ObjectName name) {
     BinaryWriter key = KeyLayout.startKey(RELATION_ID);
-    KeyLayout.writeBytes(key, name.getBytes(StandardCharsets.UTF_8));
+    KeyLayout.writeBytes(key, name.name().getBytes(StandardCharsets.UTF_8));
+    if (!name.isPublic()) {
+      KeyLayout.writeBytes(key, name.schemaName().getBytes(StandardCharsets.UTF_8));
+    }
     return key.toByteArray();
   }
 
-  /** Returns the name in the key of an entry. A name has no zero byte, so none is escaped. */
-  public static String decodeName(byte[] key) {
-    int start = encodeKey("").length - 1;
-    return new String(key, start, key.length - start - 1, StandardCharsets.UTF_8);
+  private static KeyRange getNameRange(String name) {
+    return KeyRange.ofPrefix(encodeKey(ObjectName.ofPublic(name)));
+  }
+
+  /** Returns the name in the key of an entry. */
+  public static ObjectName decodeName(byte[] key) {
+    return CatalogIndex.decodeName(key, KeyLayout.findComponentEnd(key, 0));
   }
 
   public static CatalogEntry decodeEntry(byte[] value) {
     var input = new BinaryReader(value);
-    int version = input.readUnsignedByte();
+    int version = input.readUnsignedByte() & ~AMBIGUOUS_NAME_FLAG;
     if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
           "catalog formatVersion=" + version + " is not between 1 and " + FORMAT_VERSION);

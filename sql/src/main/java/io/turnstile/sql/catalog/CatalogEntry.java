@@ -7,8 +7,13 @@ public sealed interface CatalogEntry
         CatalogEntry.IndexName,
         ViewDefinition,
         EnumDefinition {
-  String name();
+  ObjectName fullName();
+
+  /** Returns the name without its schema. */
+  default String name() {
+    return fullName().name();
+  }
 
   /** Reserves the name of an index, whose definition is part of its table's. */
-  record IndexName(String name, String tableName) implements CatalogEntry {}
+  record IndexName(ObjectName fullName, ObjectName tableName) implements CatalogEntry {}
 }

@@ -1,6 +1,5 @@
 package io.turnstile.sql.catalog;
 
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -25,7 +24,7 @@ public record ColumnDefinition(
     Kind kind,
     Optional<String> expression,
     Optional<byte[]> missingValue,
-    List<String> ownedSequenceNames) {
+    List<ObjectName> ownedSequenceNames) {
 
   /** How a column gets its values, and whether statements see it. */
   public enum Kind {
@@ -73,19 +72,18 @@ public record ColumnDefinition(
   }
 
   /** Returns the owned sequence that generates the values of an identity column. */
-  public Optional<String> findIdentitySequenceName() {
+  public Optional<ObjectName> findIdentitySequenceName() {
     if (!isIdentity()) {
       return Optional.empty();
     }
-    List<String> names =
+    List<ObjectName> names =
         ownedSequenceNames.size() == 1
             ? ownedSequenceNames
-            : StoredText.ofExpression(expression.orElseThrow())
-                .listNames(NameUse.Kind.RELATION_LITERAL);
+            : StoredText.ofExpression(expression.orElseThrow()).listObjectNames();
     return Optional.of(names.getFirst());
   }
 
-  public boolean hasIdentitySequence(String sequenceName) {
+  public boolean hasIdentitySequence(ObjectName sequenceName) {
     return findIdentitySequenceName().equals(Optional.of(sequenceName));
   }
 
@@ -122,12 +120,12 @@ public record ColumnDefinition(
     return new ColumnDefinition(name, type, isNotNull, kind, expression, value, ownedSequenceNames);
   }
 
-  public ColumnDefinition withOwnedSequence(String sequenceName) {
+  public ColumnDefinition withOwnedSequence(ObjectName sequenceName) {
     return withOwnedSequences(
         Stream.concat(ownedSequenceNames.stream(), Stream.of(sequenceName)).toList());
   }
 
-  public ColumnDefinition withOwnedSequences(List<String> sequenceNames) {
+  public ColumnDefinition withOwnedSequences(List<ObjectName> sequenceNames) {
     return new ColumnDefinition(
         name, type, isNotNull, kind, expression, missingValue, sequenceNames);
   }

@@ -54,11 +54,11 @@ public final class Publications {
   }
 
   public static byte[] encodeKey(String name) {
-    return Keys.replaceRelationId(Catalog.encodeKey(name), RELATION_ID);
+    return Keys.replaceRelationId(Catalog.encodeKey(ObjectName.ofPublic(name)), RELATION_ID);
   }
 
   public static String decodeName(byte[] key) {
-    return Catalog.decodeName(Keys.replaceRelationId(key, Catalog.RELATION_ID));
+    return Catalog.decodeName(Keys.replaceRelationId(key, Catalog.RELATION_ID)).name();
   }
 
   private static Publication decodePublication(byte[] value) {

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** A table, sequence, view or enum. */
 public interface SchemaObject {
-  String name();
+  ObjectName fullName();
 
   /** Returns an ID that stays the same when the object is renamed, truncated or rewritten. */
   long id();

@@ -14,11 +14,11 @@ import java.util.Optional;
  * @param ownerTableName the table of the column that owns it
  */
 public record SequenceDefinition(
-    String name,
+    ObjectName fullName,
     long id,
     Origin origin,
     Parameters parameters,
-    Optional<String> ownerTableName,
+    Optional<ObjectName> ownerTableName,
     List<Comment> comments)
     implements CatalogEntry, SchemaObject {
 
@@ -55,21 +55,21 @@ public record SequenceDefinition(
     }
   }
 
-  public SequenceDefinition withName(String newName) {
+  public SequenceDefinition withName(ObjectName newName) {
     return new SequenceDefinition(newName, id, origin, parameters, ownerTableName, comments);
   }
 
   public SequenceDefinition withValues(Origin newOrigin, Parameters newParameters) {
-    return new SequenceDefinition(name, id, newOrigin, newParameters, ownerTableName, comments);
+    return new SequenceDefinition(fullName, id, newOrigin, newParameters, ownerTableName, comments);
   }
 
-  public SequenceDefinition withOwner(Optional<String> tableName) {
-    return new SequenceDefinition(name, id, origin, parameters, tableName, comments);
+  public SequenceDefinition withOwner(Optional<ObjectName> tableName) {
+    return new SequenceDefinition(fullName, id, origin, parameters, tableName, comments);
   }
 
   @Override
   public SequenceDefinition withComments(List<Comment> newComments) {
-    return new SequenceDefinition(name, id, origin, parameters, ownerTableName, newComments);
+    return new SequenceDefinition(fullName, id, origin, parameters, ownerTableName, newComments);
   }
 
   /** Returns the value for the counter's unit {@code ordinal}, counted from 0. */
@@ -82,7 +82,7 @@ public record SequenceDefinition(
           "nextval: reached %s value of sequence \"%s\" (%d)"
               .formatted(
                   isAscending ? "maximum" : "minimum",
-                  name,
+                  name(),
                   isAscending ? parameters.maxValue : parameters.minValue));
     }
     return origin.firstValue + stepCount * parameters.increment;

@@ -11,7 +11,7 @@ public record TableBuilder(
     List<IndexDefinition> indexes,
     List<TableDefinition.Check> checks,
     List<TableDefinition.ForeignKey> foreignKeys,
-    List<String> referencingTableNames,
+    List<ObjectName> referencingTableNames,
     List<Comment> comments,
     List<TableDefinition.UnvalidatedConstraint> unvalidatedConstraints,
     List<TableDefinition.KeyUse> keyUses) {
@@ -34,7 +34,7 @@ public record TableBuilder(
     change.accept(builder);
     var result =
         new TableDefinition(
-            table.name(),
+            table.fullName(),
             table.id(),
             List.copyOf(builder.columns),
             List.copyOf(builder.indexes),

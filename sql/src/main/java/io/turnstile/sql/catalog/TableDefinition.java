@@ -24,13 +24,13 @@ import java.util.stream.Stream;
  *     version 4
  */
 public record TableDefinition(
-    String name,
+    ObjectName fullName,
     long id,
     List<ColumnDefinition> columns,
     List<IndexDefinition> indexes,
     List<Check> checks,
     List<ForeignKey> foreignKeys,
-    List<String> referencingTableNames,
+    List<ObjectName> referencingTableNames,
     List<Comment> comments,
     List<UnvalidatedConstraint> unvalidatedConstraints,
     List<IndexDefinition> pendingIndexes,
@@ -59,12 +59,12 @@ public record TableDefinition(
   public record ForeignKey(
       String name,
       List<Integer> columnIndexes,
-      String referencedTableName,
+      ObjectName referencedTableName,
       List<Integer> referencedColumnIndexes,
       ReferentialAction onDelete,
       ReferentialAction onUpdate,
       Deferral deferral) {
-    public ForeignKey withNames(String newName, String newReferencedTableName) {
+    public ForeignKey withNames(String newName, ObjectName newReferencedTableName) {
       return new ForeignKey(
           newName,
           columnIndexes,
@@ -111,9 +111,9 @@ public record TableDefinition(
     }
   }
 
-  public static TableDefinition createEmpty(String name, long id) {
+  public static TableDefinition createEmpty(ObjectName fullName, long id) {
     return new TableDefinition(
-        name,
+        fullName,
         id,
         List.of(),
         List.of(),
@@ -127,7 +127,7 @@ public record TableDefinition(
         TableReplication.DEFAULT);
   }
 
-  public TableDefinition withName(String newName) {
+  public TableDefinition withName(ObjectName newName) {
     return new TableDefinition(
         newName,
         id,
@@ -146,7 +146,7 @@ public record TableDefinition(
   @Override
   public TableDefinition withComments(List<Comment> newComments) {
     return new TableDefinition(
-        name,
+        fullName,
         id,
         columns,
         indexes,
@@ -162,7 +162,7 @@ public record TableDefinition(
 
   public TableDefinition withPendingIndexes(List<IndexDefinition> newIndexes) {
     return new TableDefinition(
-        name,
+        fullName,
         id,
         columns,
         indexes,
@@ -178,7 +178,7 @@ public record TableDefinition(
 
   public TableDefinition withReplication(TableReplication newReplication) {
     return new TableDefinition(
-        name,
+        fullName,
         id,
         columns,
         indexes,
@@ -258,6 +258,11 @@ public record TableDefinition(
         || findIndex(constraintName).filter(IndexDefinition::isConstraint).isPresent();
   }
 
+  /** An index is in the schema of its table. */
+  public ObjectName getIndexName(IndexDefinition index) {
+    return fullName.withName(index.name());
+  }
+
   public IndexDefinition getPrimaryIndex() {
     return indexes.getFirst();
   }
@@ -284,7 +289,7 @@ public record TableDefinition(
     if (index < 0) {
       throw new SqlException(
           SqlState.UNDEFINED_COLUMN,
-          "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
+          "column \"" + columnName + "\" of relation \"" + name() + "\" does not exist");
     }
     return index;
   }

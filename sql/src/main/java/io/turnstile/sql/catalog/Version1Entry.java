@@ -14,12 +14,12 @@ public sealed interface Version1Entry
 
   /** A table, whose ID becomes that of its present primary index. */
   record Table(
-      String name,
+      ObjectName name,
       List<Column> columns,
       List<Index> indexes,
       List<TableDefinition.Check> checks,
       List<ForeignKey> foreignKeys,
-      List<String> referencingTableNames)
+      List<ObjectName> referencingTableNames)
       implements Version1Entry {
     @Override
     public TableDefinition upgrade() {
@@ -41,7 +41,7 @@ public sealed interface Version1Entry
 
   /** A sequence. An explicit {@code CACHE 1} meant what {@code ORDER} means now. */
   record Sequence(
-      String name,
+      ObjectName name,
       long sequenceId,
       long counterId,
       long firstValue,
@@ -51,7 +51,7 @@ public sealed interface Version1Entry
       long minValue,
       long maxValue,
       long cacheSize,
-      Optional<String> ownerTableName)
+      Optional<ObjectName> ownerTableName)
       implements Version1Entry {
     @Override
     public SequenceDefinition upgrade() {
@@ -83,7 +83,7 @@ public sealed interface Version1Entry
   }
 
   /** The name of an index. */
-  record IndexName(String name, String tableName) implements Version1Entry {
+  record IndexName(ObjectName name, ObjectName tableName) implements Version1Entry {
     @Override
     public CatalogEntry upgrade() {
       return new CatalogEntry.IndexName(name, tableName);
@@ -99,7 +99,7 @@ public sealed interface Version1Entry
       ColumnDefinition.Kind kind,
       Optional<String> defaultExpression,
       Optional<byte[]> missingValue,
-      Optional<String> ownedSequenceName) {
+      Optional<ObjectName> ownedSequenceName) {
     ColumnDefinition upgrade() {
       return new ColumnDefinition(
           name,
@@ -131,7 +131,7 @@ public sealed interface Version1Entry
   record ForeignKey(
       String name,
       List<Integer> columnIndexes,
-      String referencedTableName,
+      ObjectName referencedTableName,
       List<Integer> referencedColumnIndexes,
       ReferentialAction onDelete,
       ReferentialAction onUpdate) {

@@ -8,13 +8,13 @@ import java.util.Optional;
  * {@code unvalidatedConstraints}. Declaration order is the format.
  */
 public record Version4Table(
-    String name,
+    ObjectName name,
     long id,
     List<ColumnDefinition> columns,
     List<Index> indexes,
     List<TableDefinition.Check> checks,
     List<TableDefinition.ForeignKey> foreignKeys,
-    List<String> referencingTableNames,
+    List<ObjectName> referencingTableNames,
     List<Comment> comments,
     List<TableDefinition.UnvalidatedConstraint> unvalidatedConstraints,
     List<Index> pendingIndexes,

@@ -10,7 +10,7 @@ import java.util.Optional;
  *     cannot change its meaning
  */
 public record ViewDefinition(
-    String name,
+    ObjectName fullName,
     long id,
     String queryText,
     List<Column> columns,
@@ -21,9 +21,9 @@ public record ViewDefinition(
   public record Column(String name, ColumnType type) {}
 
   /** An entry that the query names, and the columns that it reads if that is a table. */
-  public record Dependency(String name, List<Integer> columnIndexes) {}
+  public record Dependency(ObjectName name, List<Integer> columnIndexes) {}
 
-  public Optional<Dependency> findDependency(String entryName) {
+  public Optional<Dependency> findDependency(ObjectName entryName) {
     return dependencies.stream().filter(dependency -> dependency.name.equals(entryName)).findAny();
   }
 
@@ -31,16 +31,16 @@ public record ViewDefinition(
     return columns.stream().map(Column::name).toList();
   }
 
-  public ViewDefinition withName(String newName) {
+  public ViewDefinition withName(ObjectName newName) {
     return new ViewDefinition(newName, id, queryText, columns, dependencies, comments);
   }
 
   public ViewDefinition withQueryText(String newText) {
-    return new ViewDefinition(name, id, newText, columns, dependencies, comments);
+    return new ViewDefinition(fullName, id, newText, columns, dependencies, comments);
   }
 
   @Override
   public ViewDefinition withComments(List<Comment> newComments) {
-    return new ViewDefinition(name, id, queryText, columns, dependencies, newComments);
+    return new ViewDefinition(fullName, id, queryText, columns, dependencies, newComments);
   }
 }

@@ -6,6 +6,7 @@ import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ import java.util.Optional;
 public record BuildProgress(
     long relationId,
     long tableId,
-    String tableName,
+    ObjectName tableName,
     String userName,
     long heartbeatCount,
     byte[] nextKey) {

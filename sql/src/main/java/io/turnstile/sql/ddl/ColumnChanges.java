@@ -7,6 +7,7 @@ import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.ColumnDefinition.Kind;
 import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.ValueCodec;
@@ -14,8 +15,8 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Identifiers;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.Parser;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
 import io.turnstile.sql.parser.SchemaStatement.AddIdentity;
 import io.turnstile.sql.parser.SchemaStatement.DropColumn;
@@ -71,7 +72,7 @@ final class ColumnChanges {
     ColumnDefinition column =
         ColumnDefinition.create(add.name(), resolveColumnType(add.type()), Kind.ORDINARY)
             .withNotNull(add.isNotNull())
-            .withExpression(Optional.ofNullable(add.defaultExpression()));
+            .withExpression(Optional.ofNullable(add.defaultExpression()).map(editor::resolveNames));
     Identity identity = add.identity();
     if (identity != null) {
       column = addSequence(table, column, identity.options()).withKind(getKind(identity));
@@ -82,7 +83,7 @@ final class ColumnChanges {
   }
 
   ColumnType resolveColumnType(ExpressionSyntax.TypeName name) {
-    SqlType type = catalog.resolveType(name);
+    SqlType type = editor.getNames().resolveType(name);
     SqlType.Kind kind = type.getScalarType().getKind();
     if (kind == SqlType.Kind.OBJECT_REFERENCE || kind == SqlType.Kind.VOID || type.isVector()) {
       throw SqlException.createUnsupported("a column of type " + type);
@@ -101,13 +102,20 @@ final class ColumnChanges {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "an identity column takes no AS or OWNED BY option");
     }
-    String name =
-        options.name() != null
-            ? options.name()
-            : editor.chooseName(table, List.of(column.name()), "seq");
+    QualifiedName writtenName = options.name();
+    ObjectName name =
+        writtenName != null && writtenName.schemaName() != null
+            ? writtenName.toStoredName()
+            : table
+                .fullName()
+                .withName(
+                    writtenName != null
+                        ? writtenName.name()
+                        : editor.chooseName(table, List.of(column.name()), "seq"));
+    SequenceChanges.requireSameSchema(name, table);
     editor.checkNameIsFree(name, false);
     new SequenceChanges(editor)
-        .createSequence(name, options, column.getType(), Optional.of(table.name()));
+        .createSequence(name, options, column.getType(), Optional.of(table.fullName()));
     return column
         .withOwnedSequence(name)
         .withExpression(Optional.of(StoredText.formatNextValue(name)));
@@ -124,7 +132,8 @@ final class ColumnChanges {
     }
     ColumnDefinition changedColumn =
         addSequence(table, column, add.identity().options()).withKind(getKind(add.identity()));
-    editor.modifyTable(table.name(), builder -> builder.columns().set(columnIndex, changedColumn));
+    editor.modifyTable(
+        table.fullName(), builder -> builder.columns().set(columnIndex, changedColumn));
   }
 
   void dropIdentity(TableDefinition table, DropIdentity drop) {
@@ -139,7 +148,7 @@ final class ColumnChanges {
       return;
     }
     editor.modifyTable(
-        table.name(),
+        table.fullName(),
         builder ->
             builder
                 .columns()
@@ -171,7 +180,7 @@ final class ColumnChanges {
           Optional.ofNullable(defaultValue.evaluate(frame)).map(ValueCodec::encodeValue);
       TableDefinition changedTable =
           editor.modifyTable(
-              table.name(),
+              table.fullName(),
               builder -> builder.columns().add(column.withMissingValue(missingValue)));
       if (column.isNotNull() && missingValue.isEmpty()) {
         editor.visitRows(
@@ -194,21 +203,21 @@ final class ColumnChanges {
     new ViewChanges(editor).dropReadersOfColumn(table, columnIndex, drop.isCascade());
     var constraints = new ConstraintChanges(editor);
     constraints.dropForeignKeys(
-        table.name(), foreignKey -> foreignKey.columnIndexes().contains(columnIndex));
+        table.fullName(), foreignKey -> foreignKey.columnIndexes().contains(columnIndex));
     constraints.dropReferences(
-        catalog.getTable(table.name()),
+        catalog.getTable(table.fullName()),
         (_, foreignKey) -> foreignKey.referencedColumnIndexes().contains(columnIndex),
         drop.isCascade(),
         "column " + drop.name() + " of table " + table.name());
     for (IndexDefinition index : table.indexes().reversed()) {
       if (isColumnUsed(table, index, columnIndex)) {
-        new IndexChanges(editor).dropIndex(table.name(), index, drop.isCascade());
+        new IndexChanges(editor).dropIndex(table.fullName(), index, drop.isCascade());
       }
     }
     ColumnDefinition column = table.columns().get(columnIndex);
 
     editor.modifyTable(
-        table.name(),
+        table.fullName(),
         builder -> {
           builder.checks().removeIf(check -> isColumnUsed(table, check.expression(), columnIndex));
           builder.columns().set(columnIndex, column.toDropped());
@@ -225,7 +234,7 @@ final class ColumnChanges {
 
   static boolean isColumnUsed(TableDefinition table, String expression, int columnIndex) {
     return StoredText.ofExpression(expression)
-        .listNames(NameUse.Kind.COLUMN)
+        .listColumnNames()
         .contains(table.columns().get(columnIndex).name());
   }
 
@@ -236,8 +245,9 @@ final class ColumnChanges {
             .getResolver()
             .resolveDefault(
                 requireNoIdentity(table, columnIndex)
-                    .withExpression(Optional.ofNullable(set.expression())));
-    editor.modifyTable(table.name(), builder -> builder.columns().set(columnIndex, column));
+                    .withExpression(
+                        Optional.ofNullable(set.expression()).map(editor::resolveNames)));
+    editor.modifyTable(table.fullName(), builder -> builder.columns().set(columnIndex, column));
   }
 
   void setNotNull(TableDefinition table, SetNotNull set) {
@@ -251,7 +261,7 @@ final class ColumnChanges {
     }
     TableDefinition changedTable =
         editor.modifyTable(
-            table.name(),
+            table.fullName(),
             builder -> builder.columns().set(columnIndex, column.withNotNull(set.isNotNull())));
     if (set.isNotNull() && canHaveNulls(table, column)) {
       editor.visitRows(

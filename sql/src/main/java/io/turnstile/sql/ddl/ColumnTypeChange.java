@@ -55,7 +55,7 @@ final class ColumnTypeChange {
       constraints.recheckReferencesTo(table, newColumns.keySet());
     } else {
       constraints.recheckConstraints(
-          table.name(),
+          table.fullName(),
           table.checks().stream()
               .filter(
                   check ->
@@ -88,7 +88,8 @@ final class ColumnTypeChange {
           "changing the type of column \"" + column.name() + "\" twice");
     }
     String text =
-        Objects.requireNonNullElse(change.usingExpression(), Identifiers.quote(column.name()));
+        editor.resolveNames(
+            Objects.requireNonNullElse(change.usingExpression(), Identifiers.quote(column.name())));
     conversions.put(
         columnIndex,
         planner.bindConversion(

@@ -30,7 +30,7 @@ final class CommentChanges {
 
   void commentOnObject(CommentOnObject comment) {
     if (comment.objectType() != ObjectType.TYPE) {
-      catalog.getRelation(comment.name());
+      editor.getNames().getRelation(comment.name());
     }
     CatalogEntry entry =
         Objects.requireNonNull(editor.findObject(comment.objectType(), comment.name(), false));
@@ -45,7 +45,7 @@ final class CommentChanges {
           Comment.Target.OBJECT,
           "",
           OrderMarker.removeMarker(comment.text()).orElse(null));
-      new SequenceChanges(editor).enableOrder(sequence.name());
+      new SequenceChanges(editor).enableOrder(sequence.fullName());
     } else {
       setComment((SchemaObject) entry, Comment.Target.OBJECT, "", comment.text());
     }
@@ -53,7 +53,7 @@ final class CommentChanges {
 
   void commentOnPart(CommentOnPart comment) {
     if (comment.isColumn()
-        && catalog.getRelation(comment.relationName()) instanceof ViewDefinition view) {
+        && editor.getNames().getRelation(comment.relationName()) instanceof ViewDefinition view) {
       if (!view.getColumnNames().contains(comment.name())) {
         throw new SqlException(
             SqlState.UNDEFINED_COLUMN,
@@ -63,7 +63,7 @@ final class CommentChanges {
       setComment(view, Comment.Target.COLUMN, comment.name(), comment.text());
       return;
     }
-    TableDefinition table = catalog.getTable(comment.relationName());
+    TableDefinition table = editor.getNames().getTable(comment.relationName());
     if (comment.isColumn()) {
       table.getColumnIndex(comment.name());
     } else {

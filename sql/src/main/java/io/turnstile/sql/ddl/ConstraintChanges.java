@@ -6,13 +6,13 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexDefinition.Kind;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableDefinition.ForeignKey;
 import io.turnstile.sql.encoding.KeyCodec;
 import io.turnstile.sql.executor.TableWriter;
 import io.turnstile.sql.expression.Frame;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddForeignKey;
@@ -101,8 +101,8 @@ final class ConstraintChanges {
       }
       new IndexChanges(editor).dropUnfinishedIndex(table, add.name());
     }
-    IndexDefinition index = defineKey(catalog.getTable(table.name()), add);
-    editor.modifyTable(table.name(), builder -> builder.addSecondaryIndex(index));
+    IndexDefinition index = defineKey(catalog.getTable(table.fullName()), add);
+    editor.modifyTable(table.fullName(), builder -> builder.addSecondaryIndex(index));
     return index;
   }
 
@@ -115,7 +115,7 @@ final class ConstraintChanges {
 
   void addUnique(TableDefinition table, AddUnique add) {
     if (!add.isPrimary()) {
-      new IndexChanges(editor).buildIndex(table.name(), declareUnique(table, add));
+      new IndexChanges(editor).buildIndex(table.fullName(), declareUnique(table, add));
     } else if (table.getPrimaryIndex().kind() == Kind.ROW_ID) {
       editor.rewriteTable(table, setPrimaryKey(table, add));
     } else {
@@ -142,7 +142,7 @@ final class ConstraintChanges {
             ? addCheck(table, add)
             : addForeignKey(table, (AddForeignKey) action);
     editor.modifyTable(
-        table.name(),
+        table.fullName(),
         builder ->
             builder
                 .unvalidatedConstraints()
@@ -150,7 +150,7 @@ final class ConstraintChanges {
     return name;
   }
 
-  void validateConstraint(String tableName, String name) {
+  void validateConstraint(ObjectName tableName, String name) {
     TableDefinition table = catalog.getTable(tableName);
     requireConstraint(table, name);
     if (table.findIndex(name).filter(IndexDefinition::isConstraint).isPresent()) {
@@ -166,7 +166,7 @@ final class ConstraintChanges {
     }
   }
 
-  TableDefinition markValidated(String tableName, String name) {
+  TableDefinition markValidated(ObjectName tableName, String name) {
     return editor.modifyTable(
         tableName,
         builder ->
@@ -181,17 +181,17 @@ final class ConstraintChanges {
   }
 
   private String addCheck(TableDefinition table, AddCheck add) {
-    String text = editor.getResolver().resolveCheck(table, add.expression());
-    List<String> columnNames = StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN);
+    String text = editor.getResolver().resolveCheck(table, editor.resolveNames(add.expression()));
+    List<String> columnNames = StoredText.ofExpression(text).listColumnNames();
     String name =
         resolveName(table, add.name(), columnNames.size() == 1 ? columnNames : List.of(), "check");
     editor.modifyTable(
-        table.name(), builder -> builder.checks().add(new TableDefinition.Check(name, text)));
+        table.fullName(), builder -> builder.checks().add(new TableDefinition.Check(name, text)));
     return name;
   }
 
   private String addForeignKey(TableDefinition table, AddForeignKey add) {
-    TableDefinition referencedTable = catalog.getTable(add.referencedTableName());
+    TableDefinition referencedTable = editor.getNames().getTable(add.referencedTableName());
     List<Integer> columnIndexes = table.getColumnIndexes(add.columnNames());
     List<Integer> referencedIndexes = resolveReferencedColumns(referencedTable, add);
     String name = resolveName(table, add.name(), add.columnNames(), "fkey");
@@ -200,21 +200,22 @@ final class ConstraintChanges {
         new ForeignKey(
             name,
             columnIndexes,
-            referencedTable.name(),
+            referencedTable.fullName(),
             referencedIndexes,
             add.onDelete(),
             add.onUpdate(),
             add.deferral());
     requireCompatibleTypes(table, foreignKey);
-    editor.resetConstraintMode(table.name(), name);
+    editor.resetConstraintMode(table.fullName(), name);
     editor.modifyTable(
-        referencedTable.name(), builder -> builder.referencingTableNames().add(table.name()));
+        referencedTable.fullName(),
+        builder -> builder.referencingTableNames().add(table.fullName()));
     Optional<Boolean> usesPrimaryKey =
         add.referencedColumnNames().isEmpty()
             ? Optional.of(true)
             : isPrimaryKeyOldest(referencedTable, referencedIndexes);
     editor.modifyTable(
-        table.name(),
+        table.fullName(),
         builder -> {
           builder.foreignKeys().add(foreignKey);
           usesPrimaryKey.ifPresent(
@@ -235,7 +236,7 @@ final class ConstraintChanges {
 
   /** Checks the rows of the tables that refer to columns whose values were converted. */
   void recheckReferencesTo(TableDefinition table, Set<Integer> columnIndexes) {
-    for (String name : table.referencingTableNames()) {
+    for (ObjectName name : table.referencingTableNames()) {
       TableDefinition other = catalog.getTable(name);
       recheckConstraints(
           name,
@@ -250,7 +251,7 @@ final class ConstraintChanges {
    * Follows a change that can make rows violate the constraints {@code names}. Checks the validated
    * ones, and ends the online validation of the others, whose earlier batches no longer count.
    */
-  void recheckConstraints(String tableName, Set<String> names) {
+  void recheckConstraints(ObjectName tableName, Set<String> names) {
     TableDefinition table = catalog.getTable(tableName);
     if (names.stream().anyMatch(table::isValidated)) {
       editor.visitRows(table.retainConstraints(names::contains), ConstraintChanges::validateRow);
@@ -276,12 +277,14 @@ final class ConstraintChanges {
     return table
         .findUnvalidated(name)
         .filter(constraint -> !constraint.isValidating() && table.findForeignKey(name).isPresent())
-        .map(constraint -> replaceUnvalidated(table.name(), constraint, constraint.toValidating()))
+        .map(
+            constraint ->
+                replaceUnvalidated(table.fullName(), constraint, constraint.toValidating()))
         .orElse(table);
   }
 
   /** Gives {@code constraint} a new ID, which ends every running validation of it. */
-  void endValidation(String tableName, TableDefinition.UnvalidatedConstraint constraint) {
+  void endValidation(ObjectName tableName, TableDefinition.UnvalidatedConstraint constraint) {
     replaceUnvalidated(
         tableName,
         constraint,
@@ -289,7 +292,7 @@ final class ConstraintChanges {
   }
 
   private TableDefinition replaceUnvalidated(
-      String tableName,
+      ObjectName tableName,
       TableDefinition.UnvalidatedConstraint oldConstraint,
       TableDefinition.UnvalidatedConstraint newConstraint) {
     return editor.modifyTable(
@@ -300,7 +303,7 @@ final class ConstraintChanges {
 
   void requireCompatibleForeignKeys(TableDefinition table) {
     table.foreignKeys().forEach(foreignKey -> requireCompatibleTypes(table, foreignKey));
-    for (String name : table.referencingTableNames()) {
+    for (ObjectName name : table.referencingTableNames()) {
       TableDefinition other = catalog.getTable(name);
       listReferences(other, table).forEach(foreignKey -> requireCompatibleTypes(other, foreignKey));
     }
@@ -309,7 +312,7 @@ final class ConstraintChanges {
   private static Stream<ForeignKey> listReferences(
       TableDefinition referencing, TableDefinition referenced) {
     return referencing.foreignKeys().stream()
-        .filter(foreignKey -> foreignKey.referencedTableName().equals(referenced.name()));
+        .filter(foreignKey -> foreignKey.referencedTableName().equals(referenced.fullName()));
   }
 
   private void requireCompatibleTypes(TableDefinition table, ForeignKey foreignKey) {
@@ -398,16 +401,16 @@ final class ConstraintChanges {
         .map(ForeignKey::referencedTableName)
         .ifPresent(editor::requireNoPendingChecksOfWrites);
     editor.modifyTable(
-        table.name(), builder -> builder.checks().removeIf(check -> check.name().equals(name)));
-    dropForeignKeys(table.name(), foreignKey -> foreignKey.name().equals(name));
+        table.fullName(), builder -> builder.checks().removeIf(check -> check.name().equals(name)));
+    dropForeignKeys(table.fullName(), foreignKey -> foreignKey.name().equals(name));
     table.indexes().stream()
         .filter(index -> index.isConstraint() && index.name().equals(name))
         .forEach(
-            index -> new IndexChanges(editor).dropIndex(table.name(), index, drop.isCascade()));
+            index -> new IndexChanges(editor).dropIndex(table.fullName(), index, drop.isCascade()));
   }
 
   /** Drops the selected foreign keys of the table {@code tableName}. */
-  void dropForeignKeys(String tableName, Predicate<ForeignKey> isDropped) {
+  void dropForeignKeys(ObjectName tableName, Predicate<ForeignKey> isDropped) {
     List<ForeignKey> droppedKeys =
         catalog.getTable(tableName).foreignKeys().stream().filter(isDropped).toList();
     for (ForeignKey dropped : droppedKeys) {
@@ -429,10 +432,10 @@ final class ConstraintChanges {
       BiPredicate<TableDefinition, ForeignKey> isAffected,
       boolean isCascade,
       String droppedObject) {
-    for (String referencingName : table.referencingTableNames()) {
+    for (ObjectName referencingName : table.referencingTableNames()) {
       TableDefinition referencingTable = catalog.getTable(referencingName);
       for (ForeignKey foreignKey : referencingTable.foreignKeys()) {
-        if (foreignKey.referencedTableName().equals(table.name())
+        if (foreignKey.referencedTableName().equals(table.fullName())
             && isAffected.test(referencingTable, foreignKey)) {
           editor.requireCascade(
               isCascade,

@@ -4,6 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import java.util.Optional;
 
@@ -13,7 +14,7 @@ import java.util.Optional;
  * @param tableName the name at the declaration
  */
 record Declaration(
-    long tableId, String tableName, IndexDefinition primaryIndex, PendingChange change) {
+    long tableId, ObjectName tableName, IndexDefinition primaryIndex, PendingChange change) {
   /** What {@link #removeUnlessPublished} has found. */
   enum Removal {
     REMOVED,
@@ -23,14 +24,12 @@ record Declaration(
   }
 
   Declaration(TableDefinition table, PendingChange change) {
-    this(table.id(), table.name(), table.getPrimaryIndex(), change);
+    this(table.id(), table.fullName(), table.getPrimaryIndex(), change);
   }
 
   /** Follows a rename of the table that had {@code tableName}. */
-  static Optional<TableDefinition> findTable(Catalog catalog, long tableId, String tableName) {
-    return catalog.findEntry(tableName) instanceof TableDefinition table && table.id() == tableId
-        ? Optional.of(table)
-        : catalog.listTables().stream().filter(other -> other.id() == tableId).findAny();
+  static Optional<TableDefinition> findTable(Catalog catalog, long tableId, ObjectName tableName) {
+    return catalog.findById(TableDefinition.class, tableId, tableName);
   }
 
   Optional<TableDefinition> findTable(SchemaEditor editor) {

@@ -2,8 +2,8 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.StoredText;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -22,21 +22,20 @@ final class Dependents {
    *
    * @param description names the dropped object in messages
    */
-  void dropDependents(NameUse.Kind kind, String name, String description, boolean isCascade) {
+  void dropDependents(ObjectName name, String description, boolean isCascade) {
     new ViewChanges(editor).dropReaders(name, description, isCascade);
     Predicate<String> usesName =
-        text -> StoredText.ofExpression(text).listNames(kind).contains(name);
-    for (TableDefinition table :
-        editor.getCatalog().listPossibleReferrers(name, TableDefinition.class)) {
+        text -> StoredText.ofExpression(text).listObjectNames().contains(name);
+    for (TableDefinition table : editor.getCatalog().listReferrers(name, TableDefinition.class)) {
       for (int columnIndex : table.getVisibleColumnIndexes()) {
         ColumnDefinition column = table.columns().get(columnIndex);
         if (column.expression().filter(usesName).isPresent()) {
           editor.requireCascade(
               isCascade,
               description,
-              "default value for column " + column.name() + " of table " + table.name());
+              "default value for column " + column.name() + " of table " + table.fullName());
           editor.modifyTable(
-              table.name(),
+              table.fullName(),
               builder ->
                   builder.columns().set(columnIndex, column.withExpression(Optional.empty())));
         }
@@ -44,14 +43,16 @@ final class Dependents {
       for (TableDefinition.Check check : table.checks()) {
         if (usesName.test(check.expression())) {
           editor.requireCascade(
-              isCascade, description, "constraint " + check.name() + " on table " + table.name());
-          editor.modifyTable(table.name(), builder -> builder.checks().remove(check));
+              isCascade,
+              description,
+              "constraint " + check.name() + " on table " + table.fullName());
+          editor.modifyTable(table.fullName(), builder -> builder.checks().remove(check));
         }
       }
       for (IndexDefinition index : table.indexes()) {
         if (table.listExpressions(index).anyMatch(usesName)) {
           editor.requireCascade(isCascade, description, "index " + index.name());
-          new IndexChanges(editor).dropIndex(table.name(), index, true);
+          new IndexChanges(editor).dropIndex(table.fullName(), index, true);
         }
       }
     }

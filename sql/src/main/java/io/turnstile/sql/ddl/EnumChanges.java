@@ -6,10 +6,10 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.EnumDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.Identifiers;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.SchemaStatement.AddEnumLabel;
 import io.turnstile.sql.parser.SchemaStatement.CreateEnum;
 import io.turnstile.sql.parser.SchemaStatement.DropColumn;
@@ -42,25 +42,26 @@ final class EnumChanges {
   }
 
   void createEnum(CreateEnum create) {
-    requireFreeTypeName(create.name());
+    ObjectName typeName = editor.resolveNewName(create.name());
+    requireFreeTypeName(typeName);
     List<Label> labels = new ArrayList<>();
     for (String name : create.labels()) {
       labels.add(new Label(name, labels.size() * RANK_STEP));
     }
-    putEnum(new EnumDefinition(create.name(), editor.allocateId(), labels, List.of()));
+    putEnum(new EnumDefinition(typeName, editor.allocateId(), labels, List.of()));
   }
 
-  void requireFreeTypeName(String name) {
+  void requireFreeTypeName(ObjectName name) {
     if (catalog.findEntry(name) != null) {
       throw new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
     }
-    if (SqlType.findByName(name).isPresent()) {
+    if (SqlType.findByName(name.name()).isPresent()) {
       throw SqlException.createUnsupported("an enum with the name of a built-in type");
     }
   }
 
   void addLabel(AddEnumLabel add) {
-    EnumDefinition definition = catalog.getEnum(add.typeName());
+    EnumDefinition definition = editor.getNames().getEnum(add.typeName());
     if (definition.toEnumType().findLabelIndex(add.label()) >= 0) {
       editor.failUnless(
           add.isIfNotExists(),
@@ -74,7 +75,8 @@ final class EnumChanges {
             ? labels.size()
             : getLabelIndex(definition, add.neighbor()) + (add.isBefore() ? 0 : 1);
     labels.add(index, new Label(add.label(), chooseRank(labels, index)));
-    putEnum(new EnumDefinition(definition.name(), definition.id(), labels, definition.comments()));
+    putEnum(
+        new EnumDefinition(definition.fullName(), definition.id(), labels, definition.comments()));
   }
 
   private static long chooseRank(List<Label> labels, int index) {
@@ -102,7 +104,7 @@ final class EnumChanges {
   }
 
   void renameLabel(RenameEnumLabel rename) {
-    EnumDefinition definition = catalog.getEnum(rename.typeName());
+    EnumDefinition definition = editor.getNames().getEnum(rename.typeName());
     int index = getLabelIndex(definition, rename.label());
     if (definition.toEnumType().findLabelIndex(rename.newLabel()) >= 0) {
       throw new SqlException(
@@ -111,12 +113,12 @@ final class EnumChanges {
     List<Label> labels = new ArrayList<>(definition.labels());
     labels.set(index, new Label(rename.newLabel(), labels.get(index).rank()));
     var renamed =
-        new EnumDefinition(definition.name(), definition.id(), labels, definition.comments());
+        new EnumDefinition(definition.fullName(), definition.id(), labels, definition.comments());
     var resolver =
         new ExpressionResolver(catalog, LiteralContext.ofRelabeledEnum(renamed.toEnumType()));
     List<CatalogEntry> changedEntries = new ArrayList<>();
     // A view can use a label without naming its type.
-    for (CatalogEntry entry : catalog.listTransitiveReferrers(definition.name())) {
+    for (CatalogEntry entry : catalog.listTransitiveReferrers(definition.fullName())) {
       CatalogEntry resolved =
           switch (entry) {
             case TableDefinition table -> {
@@ -161,15 +163,19 @@ final class EnumChanges {
     return index;
   }
 
-  void putEnum(EnumDefinition definition) {
+  private void putEnum(EnumDefinition definition) {
+    replaceEnum(definition.fullName(), definition);
+  }
+
+  /** Stores {@code definition}, and copies it to the columns that use it as {@code oldName}. */
+  void replaceEnum(ObjectName oldName, EnumDefinition definition) {
     validateLabels(definition.labels());
     catalog.putEntry(definition);
     EnumType type = definition.toEnumType();
-    for (TableDefinition table :
-        catalog.listPossibleReferrers(type.name(), TableDefinition.class)) {
+    for (TableDefinition table : catalog.listReferrers(oldName, TableDefinition.class)) {
       if (table.columns().stream().anyMatch(column -> column.type().usesEnum(type))) {
         editor.modifyTable(
-            table.name(),
+            table.fullName(),
             builder ->
                 builder
                     .columns()
@@ -198,18 +204,18 @@ final class EnumChanges {
     }
   }
 
-  void dropEnum(String name, boolean isCascade) {
-    EnumType type = catalog.getEnum(name).toEnumType();
-    new Dependents(editor).dropDependents(NameUse.Kind.TYPE, name, "type " + name, isCascade);
-    for (TableDefinition table :
-        catalog.listPossibleReferrers(type.name(), TableDefinition.class)) {
+  void dropEnum(EnumDefinition definition, boolean isCascade) {
+    ObjectName name = definition.fullName();
+    EnumType type = definition.toEnumType();
+    new Dependents(editor).dropDependents(name, "type " + name, isCascade);
+    for (TableDefinition table : catalog.listReferrers(name, TableDefinition.class)) {
       for (ColumnDefinition column : table.columns()) {
         if (column.isVisible() && column.type().usesEnum(type)) {
           editor.requireCascade(
               isCascade, "type " + name, "column " + column.name() + " of table " + table.name());
           new ColumnChanges(editor)
               .dropColumn(
-                  catalog.getTable(table.name()), new DropColumn(column.name(), false, true));
+                  catalog.getTable(table.fullName()), new DropColumn(column.name(), false, true));
         }
       }
     }

@@ -148,6 +148,7 @@ public final class IndexBuildService implements AutoCloseable {
       }
     }
     if (!hasLoggedChecks) {
+      completeCatalogIndex();
       hasLoggedChecks =
           readLocally(
               transaction -> {
@@ -163,6 +164,18 @@ public final class IndexBuildService implements AutoCloseable {
     }
     if (canHaveUpgrades && !containsUpgrade(builds)) {
       upgradeIndexes();
+    }
+  }
+
+  /** A new database gets its index with its first schema change. */
+  private void completeCatalogIndex() {
+    if (readLocally(transaction -> new Catalog(transaction).hasUnindexedEntries())) {
+      createSteps("")
+          .runStep(
+              editor -> {
+                editor.getCatalog().completeIndex();
+                return true;
+              });
     }
   }
 

@@ -8,6 +8,7 @@ import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexDefinition.Kind;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.KeyCodec;
@@ -58,8 +59,7 @@ final class IndexChanges {
     if (name.equals(table.name())) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
-    editor.checkNameIsFree(name, false);
-    catalog.putEntry(new CatalogEntry.IndexName(name, table.name()));
+    reserveName(table, name);
     return new IndexDefinition(
         editor.allocateId(),
         name,
@@ -71,6 +71,12 @@ final class IndexChanges {
         includedColumnIndexes,
         kind.getDefaultLayout(),
         Optional.empty());
+  }
+
+  void reserveName(TableDefinition table, String indexName) {
+    ObjectName name = table.fullName().withName(indexName);
+    editor.checkNameIsFree(name, false);
+    catalog.putEntry(new CatalogEntry.IndexName(name, table.fullName()));
   }
 
   static void requireIndexable(SqlType type) {
@@ -125,12 +131,12 @@ final class IndexChanges {
   }
 
   /** Returns the index of the column that {@code key} names, or of one added for its expression. */
-  private int resolveKey(String tableName, SchemaStatement.IndexKey key) {
+  private int resolveKey(ObjectName tableName, SchemaStatement.IndexKey key) {
     TableDefinition table = catalog.getTable(tableName);
     if (Parser.parseExpression(key.text()) instanceof ExpressionSyntax.ColumnReference column) {
       return table.getColumnIndex(column.columnName());
     }
-    ColumnDefinition hiddenColumn = defineExpression(table, key.text());
+    ColumnDefinition hiddenColumn = defineExpression(table, editor.resolveNames(key.text()));
     // The position of a dropped expression is free. Its type is how old values there are skipped.
     int freeIndex = table.columns().indexOf(hiddenColumn.toDropped());
     if (freeIndex >= 0) {
@@ -148,9 +154,10 @@ final class IndexChanges {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
     }
-    IndexDefinition index = declareIndex(create);
+    TableDefinition table = editor.getNames().getTable(create.tableName());
+    IndexDefinition index = declareIndex(table, create);
     if (index != null) {
-      buildIndex(create.tableName(), index);
+      buildIndex(table.fullName(), index);
     }
   }
 
@@ -160,11 +167,13 @@ final class IndexChanges {
    *
    * @return null if {@code IF NOT EXISTS} skipped the index
    */
-  @Nullable IndexDefinition declareIndex(SchemaStatement.CreateIndex create) {
-    TableDefinition table = catalog.getTable(create.tableName());
+  @Nullable IndexDefinition declareIndex(
+      TableDefinition table, SchemaStatement.CreateIndex create) {
 
     Optional<String> predicate =
-        Optional.ofNullable(create.predicate()).map(text -> definePredicate(table, text));
+        Optional.ofNullable(create.predicate())
+            .map(editor::resolveNames)
+            .map(text -> definePredicate(table, text));
     String name =
         create.name() != null
             ? create.name()
@@ -200,21 +209,21 @@ final class IndexChanges {
       return existing;
     }
     dropUnfinishedIndex(table, name);
-    if (!editor.checkNameIsFree(name, create.isIfNotExists())) {
+    if (!editor.checkNameIsFree(table.fullName().withName(name), create.isIfNotExists())) {
       return null;
     }
     List<Integer> columnIndexes =
-        create.keys().stream().map(key -> resolveKey(table.name(), key)).toList();
+        create.keys().stream().map(key -> resolveKey(table.fullName(), key)).toList();
     IndexDefinition index =
         defineIndex(
-            catalog.getTable(table.name()),
+            catalog.getTable(table.fullName()),
             name,
             kind,
             columnIndexes,
             create.includedColumnNames(),
             predicate,
             columnOptions);
-    editor.modifyTable(table.name(), builder -> builder.addSecondaryIndex(index));
+    editor.modifyTable(table.fullName(), builder -> builder.addSecondaryIndex(index));
     return index;
   }
 
@@ -233,11 +242,13 @@ final class IndexChanges {
     }
     ColumnDefinition column = table.columns().get(columnIndex);
     return column.kind() == ColumnDefinition.Kind.INDEX_EXPRESSION
-        && column.expression().equals(defineExpression(table, key.text()).expression());
+        && column
+            .expression()
+            .equals(defineExpression(table, editor.resolveNames(key.text())).expression());
   }
 
   /** Writes all entries of a declared index, and publishes it. */
-  void buildIndex(String tableName, IndexDefinition index) {
+  void buildIndex(ObjectName tableName, IndexDefinition index) {
     TableDefinition table = catalog.getTable(tableName);
     int position = table.indexes().indexOf(index);
     editor.visitRows(
@@ -252,7 +263,7 @@ final class IndexChanges {
   }
 
   /** Computes the entries of a secondary index again. An unfinished one is dropped instead. */
-  void rebuildIndex(String tableName, IndexDefinition index) {
+  void rebuildIndex(ObjectName tableName, IndexDefinition index) {
     if (!index.isPublished()) {
       dropIndex(tableName, index, false);
       return;
@@ -277,9 +288,10 @@ final class IndexChanges {
   }
 
   /** Drops an index. Dropping the primary key rewrites the table under a hidden key. */
-  void dropIndex(String tableName, IndexDefinition index, boolean isCascade) {
+  void dropIndex(ObjectName tableName, IndexDefinition index, boolean isCascade) {
     if (index.isPrimary()) {
-      new ViewChanges(editor).dropReaders(index.name(), "constraint " + index.name(), isCascade);
+      new ViewChanges(editor)
+          .dropReaders(tableName.withName(index.name()), "constraint " + index.name(), isCascade);
     }
     var constraints = new ConstraintChanges(editor);
     TableDefinition oldTable = catalog.getTable(tableName);
@@ -289,7 +301,7 @@ final class IndexChanges {
             isIndexUsed(oldTable, index, referencingTable, foreignKey),
         isCascade,
         "index " + index.name());
-    catalog.deleteEntry(index.name());
+    catalog.deleteEntry(tableName.withName(index.name()));
     if (index.isPrimary()) {
       TableDefinition table = catalog.getTable(tableName);
       editor.rewriteTable(table, constraints.addRowId(table));
@@ -318,7 +330,7 @@ final class IndexChanges {
   }
 
   /** Drops the unfinished indexes of a table, whose builds would not find them after a rename. */
-  void dropUnfinishedIndexes(String tableName) {
+  void dropUnfinishedIndexes(ObjectName tableName) {
     catalog.getTable(tableName).indexes().stream()
         .filter(index -> !index.isPublished())
         .forEach(index -> dropIndex(tableName, index, false));
@@ -329,6 +341,6 @@ final class IndexChanges {
     table
         .findIndex(name)
         .filter(index -> !index.isPublished())
-        .ifPresent(index -> dropIndex(table.name(), index, false));
+        .ifPresent(index -> dropIndex(table.fullName(), index, false));
   }
 }

@@ -7,6 +7,7 @@ import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec.Entry;
 import io.turnstile.sql.executor.BoundIndex;
@@ -45,7 +46,7 @@ public final class IndexChecker {
    * @param isTruncated whether there are further entries
    */
   public record Mismatch(
-      String tableName,
+      ObjectName tableName,
       IndexDefinition index,
       List<byte[]> entryKeys,
       int missingEntryCount,
@@ -74,7 +75,7 @@ public final class IndexChecker {
                 .transactionManager()
                 .begin(new Freshness.Strict(), ClientHistory.create(_ -> false)))) {
       // A change of either that affects an index also rewrites the table's definition.
-      byte[] definitionKey = Catalog.encodeKey(table.name());
+      byte[] definitionKey = Catalog.encodeKey(table.fullName());
       if (!Arrays.equals(snapshot.get(definitionKey), transaction.get(definitionKey))) {
         return Optional.empty();
       }
@@ -160,7 +161,7 @@ public final class IndexChecker {
       int entryCount = Math.min(entryKeys.size(), MAX_MISMATCH_COUNT);
       // Equal lookups and unequal sums mean that a scan has returned a key twice.
       return new Mismatch(
-          writer.getTable().name(),
+          writer.getTable().fullName(),
           index.getCodec().getDefinition(),
           entryKeys.subList(0, entryCount),
           missingEntryCount,

@@ -4,6 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexLayout;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.parser.Identifiers;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param relationId that of the index's present entries
  */
-record IndexUpgrade(long tableId, String tableName, long relationId, boolean isStale) {
+record IndexUpgrade(long tableId, ObjectName tableName, long relationId, boolean isStale) {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexUpgrade.class);
 
   /** Returns the upgrades that no build has begun. Those of stale indexes come first. */
@@ -38,7 +39,8 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
         if (hasOtherLayout(index)) {
           boolean isStale = isStale(catalog, table, index);
           if (isStale || index.isUnique()) {
-            upgrades.add(new IndexUpgrade(table.id(), table.name(), index.relationId(), isStale));
+            upgrades.add(
+                new IndexUpgrade(table.id(), table.fullName(), index.relationId(), isStale));
           }
         }
       }
@@ -54,7 +56,7 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
         if (check.isUpgraded()) {
           LOGGER.warn(
               "A check constraint was evaluated differently before an upgrade, so stored rows can violate it; find them with: ALTER TABLE {} VALIDATE CONSTRAINT {}",
-              Identifiers.quoteIfNeeded(table.name()),
+              table.fullName().formatStored(),
               Identifiers.quoteIfNeeded(check.name()));
         }
       }
@@ -130,7 +132,7 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
         "Unique index={} has duplicates that an earlier release admitted; find them with: SELECT {} FROM {} WHERE ({}) IS NOT NULL{} GROUP BY {} HAVING count(*) > 1",
         index.name(),
         keys,
-        Identifiers.quoteIfNeeded(table.name()),
+        table.fullName().formatStored(),
         keys,
         index.predicate().map(text -> " AND (" + text + ")").orElse(""),
         keys);
@@ -142,7 +144,9 @@ record IndexUpgrade(long tableId, String tableName, long relationId, boolean isS
         .flatMap(
             table ->
                 findIndex(table)
-                    .map(index -> PendingIndex.declareRebuild(editor, table.name(), index, layout))
+                    .map(
+                        index ->
+                            PendingIndex.declareRebuild(editor, table.fullName(), index, layout))
                     .map(change -> new Declaration(table, change)));
   }
 }

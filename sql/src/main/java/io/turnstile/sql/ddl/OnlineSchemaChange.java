@@ -81,29 +81,31 @@ public final class OnlineSchemaChange {
   /** Returns nothing if the statement needs no rows, and is therefore complete. */
   private static Optional<Declaration> declareChange(
       SchemaEditor editor, SchemaStatement statement) {
-    String tableName =
-        statement instanceof CreateIndex create
-            ? create.tableName()
-            : ((AlterTable) statement).name();
-    Optional<PendingChange> change =
-        statement instanceof CreateIndex create
-            ? Optional.ofNullable(new IndexChanges(editor).declareIndex(create))
-                .map(index -> PendingIndex.declareNewIndex(editor, tableName, index))
-            : declareAction(editor, (AlterTable) statement);
-    return change.map(pending -> new Declaration(editor.getCatalog().getTable(tableName), pending));
+    editor.getCatalog().completeIndex();
+    if (!(statement instanceof CreateIndex create)) {
+      return declareAction(editor, (AlterTable) statement);
+    }
+    TableDefinition table = editor.getNames().getTable(create.tableName());
+    return Optional.ofNullable(new IndexChanges(editor).declareIndex(table, create))
+        .map(
+            index ->
+                new Declaration(
+                    table, PendingIndex.declareNewIndex(editor, table.fullName(), index)));
   }
 
-  private static Optional<PendingChange> declareAction(SchemaEditor editor, AlterTable alter) {
+  private static Optional<Declaration> declareAction(SchemaEditor editor, AlterTable alter) {
     TableAction action = alter.actions().getFirst();
-    PendingChange change = null;
-    if (editor.getCatalog().findEntry(alter.name()) instanceof TableDefinition table) {
-      change =
+    if (editor.getNames().findRelation(alter.name()).orElse(null)
+        instanceof TableDefinition table) {
+      PendingChange change =
           switch (action) {
             case AddUnique add when !add.isPrimary() ->
                 PendingIndex.declareNewIndex(
-                    editor, table.name(), new ConstraintChanges(editor).declareUnique(table, add));
+                    editor,
+                    table.fullName(),
+                    new ConstraintChanges(editor).declareUnique(table, add));
             case AddUnique add when table.getPrimaryIndex().kind() == IndexDefinition.Kind.ROW_ID ->
-                PendingPrimaryKey.declareKey(editor, table.name(), add);
+                PendingPrimaryKey.declareKey(editor, table.fullName(), add);
             case AddCheck _, AddForeignKey _ ->
                 PendingConstraint.declareConstraint(editor, table, action, OptionalInt.empty());
             case SetNotNull set
@@ -119,11 +121,12 @@ public final class OnlineSchemaChange {
                     .orElse(null);
             default -> null;
           };
+      if (change != null) {
+        return Optional.of(new Declaration(table, change));
+      }
     }
-    if (change == null) {
-      new TableChanges(editor).alterTable(alter);
-    }
-    return Optional.ofNullable(change);
+    new TableChanges(editor).alterTable(alter);
+    return Optional.empty();
   }
 
   /**

@@ -51,7 +51,7 @@ record PendingConstraint(Object definition, long id, boolean isNew, OptionalInt 
       OptionalInt notNullColumnIndex) {
     String name = new ConstraintChanges(editor).declareProvisionalConstraint(table, action);
     return findUnvalidated(
-            editor.getCatalog().getTable(table.name()), name, true, notNullColumnIndex)
+            editor.getCatalog().getTable(table.fullName()), name, true, notNullColumnIndex)
         .orElseThrow();
   }
 
@@ -103,8 +103,8 @@ record PendingConstraint(Object definition, long id, boolean isNew, OptionalInt 
   @Override
   public void publishChange(SchemaEditor editor, TableDefinition table) {
     String name = findName(table).orElseThrow();
-    new ConstraintChanges(editor).markValidated(table.name(), name);
-    editor.modifyTable(table.name(), builder -> replaceCheckWithNotNull(builder, name));
+    new ConstraintChanges(editor).markValidated(table.fullName(), name);
+    editor.modifyTable(table.fullName(), builder -> replaceCheckWithNotNull(builder, name));
   }
 
   private void replaceCheckWithNotNull(TableBuilder builder, String name) {
@@ -126,7 +126,8 @@ record PendingConstraint(Object definition, long id, boolean isNew, OptionalInt 
           .findUnvalidated(name)
           .filter(constraint -> constraint.isValidating() && !constraint.isProvisional())
           .ifPresent(
-              constraint -> new ConstraintChanges(editor).endValidation(table.name(), constraint));
+              constraint ->
+                  new ConstraintChanges(editor).endValidation(table.fullName(), constraint));
     }
   }
 }

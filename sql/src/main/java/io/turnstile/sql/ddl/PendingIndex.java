@@ -2,6 +2,7 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexLayout;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import java.util.Collections;
@@ -15,7 +16,7 @@ import java.util.Optional;
 record PendingIndex(long relationId) implements PendingChange {
   /** Declares the build of the unpublished {@code index}, unless an equal statement has. */
   static PendingIndex declareNewIndex(
-      SchemaEditor editor, String tableName, IndexDefinition index) {
+      SchemaEditor editor, ObjectName tableName, IndexDefinition index) {
     return index.build().isPresent()
         ? new PendingIndex(index.relationId())
         : declareBuild(editor, tableName, index, index.relationId(), index.layout());
@@ -23,13 +24,13 @@ record PendingIndex(long relationId) implements PendingChange {
 
   /** Declares new entries in {@code layout} for the published {@code index}. */
   static PendingIndex declareRebuild(
-      SchemaEditor editor, String tableName, IndexDefinition index, IndexLayout layout) {
+      SchemaEditor editor, ObjectName tableName, IndexDefinition index, IndexLayout layout) {
     return declareBuild(editor, tableName, index, editor.allocateId(), layout);
   }
 
   private static PendingIndex declareBuild(
       SchemaEditor editor,
-      String tableName,
+      ObjectName tableName,
       IndexDefinition index,
       long relationId,
       IndexLayout layout) {
@@ -88,7 +89,7 @@ record PendingIndex(long relationId) implements PendingChange {
       editor.getCatalog().deleteBuildEntries(index);
       replaceIndex(editor, table, index, index.withBuild(Optional.empty()));
     } else {
-      new IndexChanges(editor).dropIndex(table.name(), index, false);
+      new IndexChanges(editor).dropIndex(table.fullName(), index, false);
     }
   }
 }

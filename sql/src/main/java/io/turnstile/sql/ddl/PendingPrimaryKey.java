@@ -1,9 +1,9 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.catalog.Catalog;
-import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexLayout;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.executor.TableWriter;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange.OfRows {
   static PendingPrimaryKey declareKey(
-      SchemaEditor editor, String tableName, SchemaStatement.AddUnique add) {
+      SchemaEditor editor, ObjectName tableName, SchemaStatement.AddUnique add) {
     Catalog catalog = editor.getCatalog();
     TableDefinition oldTable = catalog.getTable(tableName);
     if (oldTable
@@ -43,7 +43,7 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
                 .map(index -> index.withStorage(editor.allocateId(), chooseLayout(index)))
                 .toList();
     // The name is reserved on publication, so that an abandoned key leaves no entry.
-    catalog.deleteEntry(indexes.getFirst().name());
+    catalog.deleteEntry(table.getIndexName(indexes.getFirst()));
     catalog.putEntry(table.withPendingIndexes(indexes));
     return new PendingPrimaryKey(indexes);
   }
@@ -102,9 +102,7 @@ record PendingPrimaryKey(List<IndexDefinition> indexes) implements PendingChange
   @Override
   public void publishChange(SchemaEditor editor, TableDefinition table) {
     Catalog catalog = editor.getCatalog();
-    String name = indexes.getFirst().name();
-    editor.checkNameIsFree(name, false);
-    catalog.putEntry(new CatalogEntry.IndexName(name, table.name()));
+    new IndexChanges(editor).reserveName(table, indexes.getFirst().name());
     catalog.putEntry(table.getPendingTable());
     table.indexes().forEach(catalog::deleteIndexEntries);
   }

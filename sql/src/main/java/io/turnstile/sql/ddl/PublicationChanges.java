@@ -9,6 +9,7 @@ import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.Publications;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.replication.RowChange;
 import io.turnstile.sql.replication.RowChangeEncoder;
@@ -115,12 +116,13 @@ final class PublicationChanges {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "publication \"" + alter.name() + "\" is defined as FOR ALL TABLES");
     }
+    List<TableDefinition> tables = getTables(alter.tableNames());
     if (alter.change() == SchemaStatement.TableListChange.SET) {
       listTables(publication)
-          .filter(table -> !alter.tableNames().contains(table.name()))
+          .filter(table -> !tables.contains(table))
           .forEach(table -> removeTable(publication, table));
     }
-    for (TableDefinition table : getTables(alter.tableNames())) {
+    for (TableDefinition table : tables) {
       boolean isMember = table.replication().isPublishedBy(publication.id());
       if (alter.change() == SchemaStatement.TableListChange.DROP) {
         if (!isMember) {
@@ -163,8 +165,8 @@ final class PublicationChanges {
     }
   }
 
-  private List<TableDefinition> getTables(List<String> names) {
-    return names.stream().map(catalog::getTable).toList();
+  private List<TableDefinition> getTables(List<QualifiedName> names) {
+    return names.stream().map(editor.getNames()::getTable).distinct().toList();
   }
 
   private Stream<TableDefinition> listTables(Publication publication) {

@@ -7,11 +7,13 @@ import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.Comment;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.catalog.ViewDefinition;
-import io.turnstile.sql.parser.NameUse;
+import io.turnstile.sql.parser.QualifiedName;
+import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.Rename;
 import io.turnstile.sql.parser.SchemaStatement.RenameColumn;
 import io.turnstile.sql.parser.SchemaStatement.RenameConstraint;
@@ -39,15 +41,58 @@ final class Renaming {
     }
   }
 
+  void setSchema(SchemaStatement.SetSchema set) {
+    CatalogEntry entry = editor.findAlteredObject(set.objectType(), set.name(), set.isIfExists());
+    if (entry == null) {
+      return;
+    }
+    if (entry instanceof CatalogEntry.IndexName) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "cannot change schema of index \"" + entry.name() + "\"")
+          .withHint("Change the schema of the table instead.");
+    }
+    if (entry instanceof SequenceDefinition sequence && sequence.ownerTableName().isPresent()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot move an owned sequence into another schema");
+    }
+    if (!editor
+        .resolveNewName(new QualifiedName(set.schemaName(), entry.name()))
+        .equals(entry.fullName())) {
+      moveEntry(entry, set.schemaName());
+    }
+  }
+
+  /** Moves {@code entry} to another schema, and a table's indexes and sequences with it. */
+  void moveEntry(CatalogEntry entry, String schemaName) {
+    var newName = new ObjectName(schemaName, entry.name());
+    replaceName(entry, newName);
+    if (entry instanceof TableDefinition table) {
+      table.columns().stream()
+          .flatMap(column -> column.ownedSequenceNames().stream())
+          .forEach(sequenceName -> moveEntry(catalog.getSequence(sequenceName), schemaName));
+    }
+  }
+
   private void renameEntry(CatalogEntry entry, String newName) {
+    ObjectName newFullName = entry.fullName().withName(newName);
+    requireFreeName(entry, newFullName);
+    new ViewChanges(editor).requireNoReaders(entry.fullName());
+    replaceName(entry, newFullName);
+  }
+
+  private void requireFreeName(CatalogEntry entry, ObjectName newName) {
     if (entry instanceof EnumDefinition) {
       new EnumChanges(editor).requireFreeTypeName(newName);
     }
     editor.checkNameIsFree(newName, false);
-    new ViewChanges(editor).requireNoReaders(entry.name());
+  }
+
+  private void replaceName(CatalogEntry entry, ObjectName newName) {
+    ObjectName name = entry.fullName();
+    requireFreeName(entry, newName);
     switch (entry) {
-      case TableDefinition table -> renameTable(table.name(), newName);
-      case CatalogEntry.IndexName index -> renameIndex(index, newName);
+      case TableDefinition _ -> renameTable(name, newName);
+      case CatalogEntry.IndexName index -> renameIndex(index, newName.name());
       case ViewDefinition view -> catalog.putEntry(view.withName(newName));
       case SequenceDefinition sequence -> {
         catalog.putEntry(sequence.withName(newName));
@@ -55,16 +100,16 @@ final class Renaming {
       }
       case EnumDefinition type ->
           new EnumChanges(editor)
-              .putEnum(new EnumDefinition(newName, type.id(), type.labels(), type.comments()));
+              .replaceEnum(
+                  name, new EnumDefinition(newName, type.id(), type.labels(), type.comments()));
     }
-    catalog.deleteEntry(entry.name());
-    NameUse.Kind kind =
-        entry instanceof EnumDefinition ? NameUse.Kind.TYPE : NameUse.Kind.RELATION_LITERAL;
+    catalog.deleteEntry(name);
     editor.replaceExpressions(
-        entry.name(), text -> StoredText.ofExpression(text).rename(kind, entry.name(), newName));
+        name, text -> StoredText.ofExpression(text).renameObject(name, newName));
+    new ViewChanges(editor).followMove(name, newName);
   }
 
-  private void renameTable(String name, String newName) {
+  private void renameTable(ObjectName name, ObjectName newName) {
     editor.renameTableOfPendingChecks(name, newName);
     new IndexChanges(editor).dropUnfinishedIndexes(name);
     TableDefinition table =
@@ -73,10 +118,10 @@ final class Renaming {
             builder ->
                 builder.replaceExpressions(
                     text -> StoredText.ofExpression(text).removeColumnQualifiers()));
-    Set<String> relatedNames = new LinkedHashSet<>(table.referencingTableNames());
+    Set<ObjectName> relatedNames = new LinkedHashSet<>(table.referencingTableNames());
     table.foreignKeys().forEach(foreignKey -> relatedNames.add(foreignKey.referencedTableName()));
-    UnaryOperator<String> substitution = other -> other.equals(name) ? newName : other;
-    for (String relatedName : relatedNames) {
+    UnaryOperator<ObjectName> substitution = other -> other.equals(name) ? newName : other;
+    for (ObjectName relatedName : relatedNames) {
       editor.modifyTable(
           relatedName,
           builder -> {
@@ -91,7 +136,7 @@ final class Renaming {
     catalog.putEntry(catalog.getTable(name).withName(newName));
     table.indexes().stream()
         .filter(index -> index.kind() != IndexDefinition.Kind.ROW_ID)
-        .forEach(index -> catalog.putEntry(new CatalogEntry.IndexName(index.name(), newName)));
+        .forEach(index -> moveIndexName(table.getIndexName(index), newName));
     table.columns().stream()
         .flatMap(column -> column.ownedSequenceNames().stream())
         .forEach(
@@ -100,20 +145,31 @@ final class Renaming {
                     catalog.getSequence(sequenceName).withOwner(Optional.of(newName))));
   }
 
+  private void moveIndexName(ObjectName name, ObjectName tableName) {
+    ObjectName newName = tableName.withName(name.name());
+    if (!newName.equals(name)) {
+      editor.checkNameIsFree(newName, false);
+      catalog.deleteEntry(name);
+      new ViewChanges(editor).followMove(name, newName);
+    }
+    catalog.putEntry(new CatalogEntry.IndexName(newName, tableName));
+  }
+
   private void renameIndex(CatalogEntry.IndexName entry, String newName) {
     TableDefinition table = catalog.getTable(entry.tableName());
     IndexDefinition index = table.findIndex(entry.name()).orElseThrow();
     if (index.isConstraint()) {
       ConstraintChanges.requireFreeName(table, newName);
     }
-    catalog.putEntry(new CatalogEntry.IndexName(newName, table.name()));
+    catalog.putEntry(
+        new CatalogEntry.IndexName(table.fullName().withName(newName), table.fullName()));
     if (table.replication().identityIndexName().equals(index.name())) {
       catalog.putEntry(
           table.withReplication(
               table.replication().withIdentity(TableReplication.Identity.INDEX, newName)));
     }
     editor.modifyTable(
-        table.name(),
+        table.fullName(),
         builder -> {
           builder.indexes().set(table.indexes().indexOf(index), index.withName(newName));
           builder.renameKeyUse(index.name(), newName, false);
@@ -134,18 +190,16 @@ final class Renaming {
               .formatted(rename.newName(), table.name()));
     }
     new ViewChanges(editor).requireNoReadersOfColumn(table, columnIndex, "renaming");
-    new IndexChanges(editor).dropUnfinishedIndexes(table.name());
+    new IndexChanges(editor).dropUnfinishedIndexes(table.fullName());
     editor.modifyTable(
-        table.name(),
+        table.fullName(),
         builder -> {
           builder
               .columns()
               .set(columnIndex, table.columns().get(columnIndex).withName(rename.newName()));
           builder.renameCommentTarget(Comment.Target.COLUMN, rename.name(), rename.newName());
           builder.replaceExpressions(
-              text ->
-                  StoredText.ofExpression(text)
-                      .rename(NameUse.Kind.COLUMN, rename.name(), rename.newName()));
+              text -> StoredText.ofExpression(text).renameColumn(rename.name(), rename.newName()));
         });
   }
 
@@ -154,13 +208,13 @@ final class Renaming {
     String newName = rename.newName();
     ConstraintChanges.requireConstraint(table, name);
     if (table.findIndex(name).filter(IndexDefinition::isConstraint).isPresent()) {
-      renameEntry(catalog.getRelation(name), newName);
+      renameEntry(catalog.getRelation(table.fullName().withName(name)), newName);
       return;
     }
     ConstraintChanges.requireFreeName(table, newName);
-    editor.renameConstraintOfPendingChecks(table.name(), name, newName);
+    editor.renameConstraintOfPendingChecks(table.fullName(), name, newName);
     editor.modifyTable(
-        table.name(),
+        table.fullName(),
         builder -> {
           builder
               .checks()

@@ -1,7 +1,8 @@
 package io.turnstile.sql.ddl;
 
-import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.CatalogEntry;
+import io.turnstile.sql.catalog.EnumDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddEnumLabel;
 import io.turnstile.sql.parser.SchemaStatement.AlterSequence;
@@ -27,6 +28,7 @@ public final class SchemaChanges {
 
   /** Returns the command tag. */
   public static String execute(SchemaStatement statement, SchemaEditor editor) {
+    editor.getCatalog().completeIndex();
     switch (statement) {
       case CreateTable create -> new TableChanges(editor).createTable(create);
       case AlterTable alter -> new TableChanges(editor).alterTable(alter);
@@ -35,11 +37,9 @@ public final class SchemaChanges {
       case CreateSequence create -> new SequenceChanges(editor).createStandaloneSequence(create);
       case AlterSequence alter -> new SequenceChanges(editor).alterSequence(alter);
       case CreateView create -> new ViewChanges(editor).createView(create);
-      case SchemaStatement.CreatePublicSchema create ->
-          editor.failUnless(
-              create.isIfNotExists(),
-              SqlState.DUPLICATE_SCHEMA,
-              "schema \"public\" already exists");
+      case SchemaStatement.NamespaceStatement change ->
+          new NamespaceChanges(editor).executeStatement(change);
+      case SchemaStatement.SetSchema set -> new Renaming(editor).setSchema(set);
       case CreateEnum create -> new EnumChanges(editor).createEnum(create);
       case AddEnumLabel add -> new EnumChanges(editor).addLabel(add);
       case RenameEnumLabel rename -> new EnumChanges(editor).renameLabel(rename);
@@ -64,12 +64,15 @@ public final class SchemaChanges {
       case CreateSequence _ -> "CREATE SEQUENCE";
       case AlterSequence _ -> "ALTER SEQUENCE";
       case CreateView _ -> "CREATE VIEW";
-      case SchemaStatement.CreatePublicSchema _ -> "CREATE SCHEMA";
+      case SchemaStatement.CreateSchema _ -> "CREATE SCHEMA";
+      case SchemaStatement.RenameSchema _, SchemaStatement.ChangeSchemaOwner _ -> "ALTER SCHEMA";
+      case SchemaStatement.DropSchemas _ -> "DROP SCHEMA";
+      case SchemaStatement.SetSchema set -> "ALTER " + set.objectType();
       case CreateEnum _ -> "CREATE TYPE";
       case AddEnumLabel _, RenameEnumLabel _ -> "ALTER TYPE";
       case Rename rename -> "ALTER " + rename.objectType();
       case ChangeOwner change -> "ALTER " + change.objectType();
-      case CommentOnObject _, CommentOnPart _ -> "COMMENT";
+      case CommentOnObject _, CommentOnPart _, SchemaStatement.CommentOnSchema _ -> "COMMENT";
       case Drop drop -> "DROP " + drop.objectType();
       case SchemaStatement.CreatePublication _ -> "CREATE PUBLICATION";
       case SchemaStatement.DropPublications _ -> "DROP PUBLICATION";
@@ -87,20 +90,29 @@ public final class SchemaChanges {
   private static void dropObjects(Drop drop, SchemaEditor editor) {
     List<CatalogEntry> entries =
         drop.names().stream()
-            .distinct()
             .flatMap(
                 name ->
                     Stream.ofNullable(
                         editor.findObject(drop.objectType(), name, drop.isIfExists())))
+            .distinct()
             .toList();
-    List<String> names = entries.stream().map(CatalogEntry::name).toList();
-    boolean isCascade = drop.isCascade();
-    switch (drop.objectType()) {
+    dropEntries(editor, drop.objectType(), entries, drop.isCascade());
+  }
+
+  static void dropEntries(
+      SchemaEditor editor,
+      SchemaStatement.ObjectType type,
+      List<CatalogEntry> entries,
+      boolean isCascade) {
+    List<ObjectName> names = entries.stream().map(CatalogEntry::fullName).toList();
+    switch (type) {
       case TABLE -> new TableChanges(editor).dropTables(names, isCascade);
       case VIEW -> new ViewChanges(editor).dropViews(names, isCascade);
       case SEQUENCE ->
           names.forEach(name -> new SequenceChanges(editor).dropSequence(name, isCascade));
-      case TYPE -> names.forEach(name -> new EnumChanges(editor).dropEnum(name, isCascade));
+      case TYPE ->
+          entries.forEach(
+              entry -> new EnumChanges(editor).dropEnum((EnumDefinition) entry, isCascade));
       case INDEX ->
           entries.forEach(
               entry ->

@@ -8,6 +8,8 @@ import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -20,7 +22,9 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.RowExpression;
 import io.turnstile.sql.expression.SequenceAccess;
 import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement.ObjectType;
+import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.planner.ExpressionResolver;
 import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.TablePlanner;
@@ -59,6 +63,23 @@ public final class SchemaEditor {
 
   Catalog getCatalog() {
     return catalog;
+  }
+
+  /** Returns the resolver of the names in this session's statement. */
+  NameResolver getNames() {
+    return new NameResolver(catalog, context.getSearchPath());
+  }
+
+  /**
+   * Returns the expression {@code text} of this session's statement with the names of stored text.
+   */
+  String resolveNames(String text) {
+    return StoredText.ofExpression(text).resolveNames(getNames()::resolveUse);
+  }
+
+  /** Returns the name of a new object. */
+  ObjectName resolveNewName(QualifiedName name) {
+    return new ObjectName(getNames().chooseSchema(name).name(), name.name());
   }
 
   Transaction getTransaction() {
@@ -107,19 +128,19 @@ public final class SchemaEditor {
     return new ExpressionResolver(catalog, getLiteralContext());
   }
 
-  void resetConstraintMode(String tableName, String name) {
+  void resetConstraintMode(ObjectName tableName, String name) {
     context.getDeferredConstraints().resetMode(tableName, name);
   }
 
-  void renameTableOfPendingChecks(String oldName, String newName) {
+  void renameTableOfPendingChecks(ObjectName oldName, ObjectName newName) {
     context.getDeferredConstraints().renameTable(oldName, newName);
   }
 
-  void renameConstraintOfPendingChecks(String tableName, String oldName, String newName) {
+  void renameConstraintOfPendingChecks(ObjectName tableName, String oldName, String newName) {
     context.getDeferredConstraints().renameForeignKey(tableName, oldName, newName);
   }
 
-  void removePendingChecks(String tableName, TableDefinition.ForeignKey foreignKey) {
+  void removePendingChecks(ObjectName tableName, TableDefinition.ForeignKey foreignKey) {
     context.getDeferredConstraints().removeViolations(tableName, foreignKey);
   }
 
@@ -131,15 +152,19 @@ public final class SchemaEditor {
    * Returns the object {@code name}, which must be of {@code type}; null if {@code isIfExists}
    * skips it.
    */
-  @Nullable CatalogEntry findObject(ObjectType type, String name, boolean isIfExists) {
-    CatalogEntry entry = catalog.findEntry(name);
+  @Nullable CatalogEntry findObject(ObjectType type, QualifiedName name, boolean isIfExists) {
+    NameResolver names = getNames();
+    CatalogEntry entry =
+        (type == ObjectType.TYPE ? names.findType(name) : names.findRelation(name)).orElse(null);
     if (entry == null) {
-      failUnless(
-          isIfExists,
-          type == ObjectType.INDEX || type == ObjectType.TYPE
-              ? SqlState.UNDEFINED_OBJECT
-              : SqlState.UNDEFINED_TABLE,
-          type.getKeyword() + " \"" + name + "\" does not exist");
+      SqlException error =
+          names.createUndefined(
+              name,
+              type == ObjectType.INDEX || type == ObjectType.TYPE
+                  ? SqlState.UNDEFINED_OBJECT
+                  : SqlState.UNDEFINED_TABLE,
+              type.getKeyword());
+      failUnless(isIfExists, error.getState(), error.getMessage());
     } else if (getObjectType(entry) != type) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not of type " + type.getKeyword());
@@ -150,16 +175,20 @@ public final class SchemaEditor {
   /**
    * Like {@link #findObject}, but {@code ALTER TABLE} and {@code ALTER INDEX} take any relation.
    */
-  @Nullable CatalogEntry findAlteredObject(ObjectType type, String name, boolean isIfExists) {
+  @Nullable CatalogEntry findAlteredObject(
+      ObjectType type, QualifiedName name, boolean isIfExists) {
     if (type != ObjectType.TABLE && type != ObjectType.INDEX) {
       return findObject(type, name, isIfExists);
     }
-    return catalog.findEntry(name) == null
-        ? findObject(ObjectType.TABLE, name, isIfExists)
-        : catalog.getRelation(name);
+    CatalogEntry entry = getNames().findRelation(name).orElse(null);
+    if (entry == null) {
+      SqlException error = getNames().createUndefined(name, SqlState.UNDEFINED_TABLE, "relation");
+      failUnless(isIfExists, error.getState(), error.getMessage());
+    }
+    return entry;
   }
 
-  private static ObjectType getObjectType(CatalogEntry entry) {
+  static ObjectType getObjectType(CatalogEntry entry) {
     return switch (entry) {
       case TableDefinition _ -> ObjectType.TABLE;
       case CatalogEntry.IndexName _ -> ObjectType.INDEX;
@@ -170,29 +199,29 @@ public final class SchemaEditor {
   }
 
   /** Fails if writes to {@code tableName} have left checks that await the commit. */
-  void requireNoPendingChecksOfWrites(String tableName) {
+  void requireNoPendingChecksOfWrites(ObjectName tableName) {
     if (context.getDeferredConstraints().hasPendingChecksOfWrites(tableName)) {
       throw createPendingChecksError(tableName);
     }
   }
 
-  private static SqlException createPendingChecksError(String tableName) {
+  private static SqlException createPendingChecksError(ObjectName tableName) {
     return new SqlException(
         SqlState.OBJECT_IN_USE,
         "cannot change table \"" + tableName + "\" because it has pending trigger events");
   }
 
   /** Changes the stored expressions that use {@code name}; an unchanged table is not written. */
-  void replaceExpressions(String name, UnaryOperator<String> change) {
-    for (TableDefinition table : catalog.listPossibleReferrers(name, TableDefinition.class)) {
+  void replaceExpressions(ObjectName name, UnaryOperator<String> change) {
+    for (TableDefinition table : catalog.listReferrers(name, TableDefinition.class)) {
       if (!TableBuilder.modify(table, builder -> builder.replaceExpressions(change))
           .equals(table.withPendingIndexes(List.of()))) {
-        modifyTable(table.name(), builder -> builder.replaceExpressions(change));
+        modifyTable(table.fullName(), builder -> builder.replaceExpressions(change));
       }
     }
   }
 
-  TableDefinition modifyTable(String name, Consumer<TableBuilder> change) {
+  TableDefinition modifyTable(ObjectName name, Consumer<TableBuilder> change) {
     TableDefinition table = TableBuilder.modify(catalog.getTable(name), change);
     catalog.putEntry(table);
     return table;
@@ -207,11 +236,13 @@ public final class SchemaEditor {
   }
 
   /** Returns whether {@code name} is free; if not, {@code isIfNotExists} prevents the error. */
-  boolean checkNameIsFree(String name, boolean isIfNotExists) {
+  boolean checkNameIsFree(ObjectName name, boolean isIfNotExists) {
     boolean isFree = catalog.findEntry(name) == null;
     if (!isFree) {
       failUnless(
-          isIfNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+          isIfNotExists,
+          SqlState.DUPLICATE_TABLE,
+          "relation \"" + name.name() + "\" already exists");
     }
     return isFree;
   }
@@ -233,7 +264,8 @@ public final class SchemaEditor {
         }
       }
       String name = tablePart + columnPart + ending;
-      if (!table.hasConstraint(name) && catalog.findEntry(name) == null) {
+      if (!table.hasConstraint(name)
+          && catalog.findEntry(table.fullName().withName(name)) == null) {
         return name;
       }
     }
@@ -344,7 +376,7 @@ public final class SchemaEditor {
   TableDefinition assignNewRelationIds(TableDefinition table) {
     table.indexes().stream()
         .filter(index -> !index.isPublished())
-        .forEach(index -> catalog.deleteEntry(index.name()));
+        .forEach(index -> catalog.deleteEntry(table.getIndexName(index)));
     TableDefinition newTable =
         TableBuilder.modify(
             table,

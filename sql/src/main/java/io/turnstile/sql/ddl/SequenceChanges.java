@@ -4,11 +4,12 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition.Origin;
 import io.turnstile.sql.catalog.SequenceDefinition.Parameters;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.parser.NameUse;
+import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AlterSequence;
 import io.turnstile.sql.parser.SchemaStatement.CreateSequence;
 import io.turnstile.sql.parser.SchemaStatement.ObjectType;
@@ -34,14 +35,18 @@ final class SequenceChanges {
   }
 
   void createStandaloneSequence(CreateSequence create) {
-    if (editor.checkNameIsFree(create.name(), create.isIfNotExists())) {
-      createSequence(create.name(), create.options(), SqlType.INT8, Optional.empty());
-      changeOwner(create.name(), create.options());
+    ObjectName name = editor.resolveNewName(create.name());
+    if (editor.checkNameIsFree(name, create.isIfNotExists())) {
+      createSequence(name, create.options(), SqlType.INT8, Optional.empty());
+      changeOwner(name, create.options());
     }
   }
 
   void createSequence(
-      String name, SequenceOptions options, SqlType defaultType, Optional<String> ownerTableName) {
+      ObjectName name,
+      SequenceOptions options,
+      SqlType defaultType,
+      Optional<ObjectName> ownerTableName) {
     Parameters parameters = resolveParameters(options, resolveType(options, defaultType), null);
     long id = editor.allocateId();
     var origin =
@@ -57,15 +62,15 @@ final class SequenceChanges {
       if (options.type() != null || options.isOrdered() != null || !options.values().isEmpty()) {
         changeParameters(sequence, options, resolveType(options, sequence.parameters().getType()));
       }
-      changeOwner(sequence.name(), options);
+      changeOwner(sequence.fullName(), options);
     }
   }
 
-  void changeType(String name, SqlType type) {
+  void changeType(ObjectName name, SqlType type) {
     changeParameters(catalog.getSequence(name), SequenceOptions.DEFAULTS, type);
   }
 
-  void enableOrder(String name) {
+  void enableOrder(ObjectName name) {
     SequenceDefinition sequence = catalog.getSequence(name);
     changeParameters(
         sequence,
@@ -73,7 +78,7 @@ final class SequenceChanges {
         sequence.parameters().getType());
   }
 
-  void restartSequence(String name) {
+  void restartSequence(ObjectName name) {
     SequenceDefinition sequence = catalog.getSequence(name);
     replaceCounter(
         sequence,
@@ -124,7 +129,7 @@ final class SequenceChanges {
   }
 
   private SqlType resolveType(SequenceOptions options, SqlType defaultType) {
-    return options.type() == null ? defaultType : catalog.resolveType(options.type());
+    return options.type() == null ? defaultType : editor.getNames().resolveType(options.type());
   }
 
   /** Applies {@code options} to {@code old}, or to the defaults if that is null. */
@@ -197,11 +202,11 @@ final class SequenceChanges {
     }
   }
 
-  private void changeOwner(String name, SequenceOptions options) {
+  private void changeOwner(ObjectName name, SequenceOptions options) {
     if (options.name() != null) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "invalid sequence option SEQUENCE NAME");
     }
-    List<String> owner = options.owner();
+    List<SchemaStatement.ColumnName> owner = options.owner();
     if (owner == null) {
       return;
     }
@@ -210,14 +215,24 @@ final class SequenceChanges {
       throw SqlException.createUnsupported("changing the owner of an identity's sequence");
     }
     replaceInOwner(sequence, Optional.empty());
-    catalog.putEntry(sequence.withOwner(owner.stream().findFirst()));
-    if (!owner.isEmpty()) {
-      TableDefinition table = catalog.getTable(owner.getFirst());
-      int columnIndex = table.getColumnIndex(owner.getLast());
+    TableDefinition table =
+        owner.isEmpty() ? null : editor.getNames().getTable(owner.getFirst().tableName());
+    catalog.putEntry(sequence.withOwner(Optional.ofNullable(table).map(TableDefinition::fullName)));
+    if (table != null) {
+      requireSameSchema(name, table);
+      int columnIndex = table.getColumnIndex(owner.getFirst().name());
       ColumnDefinition column = table.columns().get(columnIndex);
       editor.modifyTable(
-          table.name(),
+          table.fullName(),
           builder -> builder.columns().set(columnIndex, column.withOwnedSequence(name)));
+    }
+  }
+
+  static void requireSameSchema(ObjectName name, TableDefinition table) {
+    if (!name.schemaName().equals(table.fullName().schemaName())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "sequence must be in same schema as table it is linked to");
     }
   }
 
@@ -232,16 +247,16 @@ final class SequenceChanges {
   private boolean isOwnedByIdentity(SequenceDefinition sequence) {
     return findOwner(sequence).stream()
         .flatMap(table -> table.columns().stream())
-        .anyMatch(column -> column.hasIdentitySequence(sequence.name()));
+        .anyMatch(column -> column.hasIdentitySequence(sequence.fullName()));
   }
 
   /** Makes the column that owns {@code sequence} own the sequence {@code newName} instead. */
-  void replaceInOwner(SequenceDefinition sequence, Optional<String> newName) {
+  void replaceInOwner(SequenceDefinition sequence, Optional<ObjectName> newName) {
     findOwner(sequence)
         .ifPresent(
             table ->
                 editor.modifyTable(
-                    table.name(),
+                    table.fullName(),
                     builder ->
                         builder
                             .columns()
@@ -250,19 +265,19 @@ final class SequenceChanges {
                                     column.withOwnedSequences(
                                         replaceName(
                                             column.ownedSequenceNames(),
-                                            sequence.name(),
+                                            sequence.fullName(),
                                             newName)))));
   }
 
-  private static List<String> replaceName(
-      List<String> names, String oldName, Optional<String> newName) {
+  private static List<ObjectName> replaceName(
+      List<ObjectName> names, ObjectName oldName, Optional<ObjectName> newName) {
     return names.stream()
         .flatMap(name -> name.equals(oldName) ? newName.stream() : Stream.of(name))
         .toList();
   }
 
   /** Drops a sequence, and with {@code isCascade} the views and column defaults that use it. */
-  void dropSequence(String name, boolean isCascade) {
+  void dropSequence(ObjectName name, boolean isCascade) {
     SequenceDefinition sequence = catalog.getSequence(name);
     if (isOwnedByIdentity(sequence)) {
       editor.requireCascade(
@@ -270,8 +285,7 @@ final class SequenceChanges {
           "sequence " + name,
           "an identity column of table " + sequence.ownerTableName().orElseThrow());
     }
-    new Dependents(editor)
-        .dropDependents(NameUse.Kind.RELATION_LITERAL, name, "sequence " + name, isCascade);
+    new Dependents(editor).dropDependents(name, "sequence " + name, isCascade);
     replaceInOwner(sequence, Optional.empty());
     catalog.deleteEntry(name);
   }

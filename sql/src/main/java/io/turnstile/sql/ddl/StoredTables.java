@@ -3,6 +3,7 @@ package io.turnstile.sql.ddl;
 import io.turnstile.log.KeyRange;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.KeyCodec;
@@ -35,7 +36,7 @@ public final class StoredTables {
   private static final int MAX_SHOWN_BYTES = 200;
 
   /** Identifies a table across snapshots. */
-  public record TableReference(String name, long id) {}
+  public record TableReference(ObjectName name, long id) {}
 
   private record Relation(TableDefinition table, IndexDefinition index) {}
 
@@ -52,7 +53,7 @@ public final class StoredTables {
     visitTables(
         table -> {
           if (table.indexes().size() > 1) {
-            references.add(new TableReference(table.name(), table.id()));
+            references.add(new TableReference(table.fullName(), table.id()));
           }
         });
     return references;
@@ -77,7 +78,9 @@ public final class StoredTables {
     }
     TableDefinition table = relation.table();
     String name =
-        relation.index().isPrimary() ? "table " + table.name() : "index " + relation.index().name();
+        relation.index().isPrimary()
+            ? "table " + table.fullName()
+            : "index " + table.getIndexName(relation.index());
     var codec = new IndexCodec(table, relation.index());
     var row = new Object[table.columns().size()];
     var isNeeded = new boolean[row.length];

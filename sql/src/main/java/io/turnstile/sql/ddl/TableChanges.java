@@ -3,12 +3,13 @@ package io.turnstile.sql.ddl;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
@@ -32,7 +33,6 @@ import io.turnstile.sql.parser.StoredText;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,7 +54,7 @@ final class TableChanges {
   }
 
   void createTable(CreateTable create) {
-    String name = create.name();
+    ObjectName name = editor.resolveNewName(create.name());
     if (!editor.checkNameIsFree(name, create.isIfNotExists())) {
       return;
     }
@@ -69,7 +69,7 @@ final class TableChanges {
         definitions.add(columns.defineColumn(emptyTable, column));
         actions.addAll(column.constraints());
       } else if (element instanceof CopyColumns copy) {
-        definitions.addAll(copyColumns(catalog.getTable(copy.tableName())));
+        definitions.addAll(copyColumns(editor.getNames().getTable(copy.tableName())));
       } else {
         actions.add(element);
       }
@@ -116,41 +116,41 @@ final class TableChanges {
   }
 
   void alterTable(AlterTable alter) {
-    if (catalog.findEntry(alter.name()) == null) {
-      editor.failUnless(
-          alter.isIfExists(),
-          SqlState.UNDEFINED_TABLE,
-          "relation \"" + alter.name() + "\" does not exist");
+    CatalogEntry entry =
+        editor.findAlteredObject(
+            SchemaStatement.ObjectType.TABLE, alter.name(), alter.isIfExists());
+    if (entry == null) {
       return;
     }
-    if (catalog.findEntry(alter.name()) instanceof ViewDefinition) {
+    ObjectName name = entry.fullName();
+    if (entry instanceof ViewDefinition) {
       throw SqlException.createUnsupported("this ALTER TABLE action on a view");
     }
     if (!alter.actions().stream()
         .allMatch(action -> action instanceof RenameColumn || action instanceof RenameConstraint)) {
-      editor.requireNoPendingChecksOfWrites(alter.name());
+      editor.requireNoPendingChecksOfWrites(name);
     }
-    Runnable change = () -> applyActions(alter.name(), alter.actions());
+    Runnable change = () -> applyActions(name, alter.actions());
     if (alter.actions().stream()
         .anyMatch(
             action ->
                 action instanceof AddColumn
                     || action instanceof DropColumn
                     || action instanceof RenameColumn)) {
-      new ViewChanges(editor).preserveReaders(alter.name(), change);
+      new ViewChanges(editor).preserveReaders(name, change);
     } else {
       change.run();
     }
   }
 
   /** Follows the order of PostgreSQL, whatever the written one. */
-  private void applyActions(String tableName, List<TableAction> actions) {
+  private void applyActions(ObjectName tableName, List<TableAction> actions) {
     List<SetType> typeChanges =
         actions.stream().filter(SetType.class::isInstance).map(SetType.class::cast).toList();
     List<String> convertedNames =
         typeChanges.stream()
             .flatMap(change -> Stream.ofNullable(change.usingExpression()))
-            .flatMap(text -> StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN).stream())
+            .flatMap(text -> StoredText.ofExpression(text).listColumnNames().stream())
             .filter(
                 name -> typeChanges.stream().noneMatch(change -> change.columnName().equals(name)))
             .toList();
@@ -202,7 +202,7 @@ final class TableChanges {
     };
   }
 
-  private void applyAction(String tableName, TableAction action) {
+  private void applyAction(ObjectName tableName, TableAction action) {
     TableDefinition table = catalog.getTable(tableName);
     switch (action) {
       case DropColumn drop -> columns.dropColumn(table, drop);
@@ -229,11 +229,16 @@ final class TableChanges {
   }
 
   void truncateTables(Truncate truncate) {
-    List<String> names = new ArrayList<>(new LinkedHashSet<>(truncate.tableNames()));
+    List<ObjectName> names =
+        new ArrayList<>(
+            truncate.tableNames().stream()
+                .map(name -> editor.getNames().getTable(name).fullName())
+                .distinct()
+                .toList());
     for (int i = 0; i < names.size(); i++) {
       TableDefinition table = catalog.getTable(names.get(i));
-      editor.requireNoPendingChecksOfWrites(table.name());
-      for (String referencingName : table.referencingTableNames()) {
+      editor.requireNoPendingChecksOfWrites(table.fullName());
+      for (ObjectName referencingName : table.referencingTableNames()) {
         if (!names.contains(referencingName)) {
           if (!truncate.isCascade()) {
             throw new SqlException(
@@ -261,18 +266,18 @@ final class TableChanges {
     }
   }
 
-  void dropTables(List<String> names, boolean isCascade) {
-    List<String> sequenceNames = new ArrayList<>();
+  void dropTables(List<ObjectName> names, boolean isCascade) {
+    List<ObjectName> sequenceNames = new ArrayList<>();
     names.forEach(editor::requireNoPendingChecksOfWrites);
     names.forEach(name -> new ViewChanges(editor).dropReaders(name, "table " + name, isCascade));
     names.forEach(name -> constraints.dropForeignKeys(name, _ -> true));
-    for (String name : names) {
+    for (ObjectName name : names) {
       TableDefinition table = catalog.getTable(name);
       constraints.dropReferences(table, (_, _) -> true, isCascade, "table " + name);
       for (IndexDefinition index : table.indexes()) {
         catalog.deleteIndexEntries(index);
         if (index.kind() != IndexDefinition.Kind.ROW_ID) {
-          catalog.deleteEntry(index.name());
+          catalog.deleteEntry(table.getIndexName(index));
         }
       }
       table.columns().forEach(column -> column.ownedSequenceNames().forEach(sequenceNames::add));

@@ -41,18 +41,21 @@ final class TimeZoneRefresh {
       var unvalidated = table.findUnvalidated(check.name()).orElse(null);
       if (unvalidated != null && unvalidated.isUpgraded()) {
         if (ChangedExpressions.dependedOnJdk(check.expression())) {
-          constraints.validateConstraint(table.name(), check.name());
+          constraints.validateConstraint(table.fullName(), check.name());
         }
       } else if (hasChanged && ChangedExpressions.usesZoneRules(check.expression())) {
         if (unvalidated == null) {
           editor.visitRows(
-              editor.getCatalog().getTable(table.name()).retainConstraints(check.name()::equals),
+              editor
+                  .getCatalog()
+                  .getTable(table.fullName())
+                  .retainConstraints(check.name()::equals),
               ConstraintChanges::validateRow);
         } else if (unvalidated.isProvisional()) {
           // This and the next end an online validation, which has used the earlier rules.
           constraints.dropConstraint(table, new DropConstraint(check.name(), false, false));
         } else {
-          constraints.endValidation(table.name(), unvalidated);
+          constraints.endValidation(table.fullName(), unvalidated);
         }
       }
     }
@@ -62,7 +65,7 @@ final class TimeZoneRefresh {
       SchemaEditor editor, TableDefinition table, boolean hasChanged) {
     for (IndexDefinition index : table.indexes()) {
       if (hasChanged && table.listExpressions(index).anyMatch(ChangedExpressions::usesZoneRules)) {
-        new IndexChanges(editor).rebuildIndex(table.name(), index);
+        new IndexChanges(editor).rebuildIndex(table.fullName(), index);
       }
     }
   }

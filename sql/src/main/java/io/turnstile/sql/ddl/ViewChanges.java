@@ -4,18 +4,20 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnType;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.SchemaStatement.CreateView;
-import io.turnstile.sql.parser.SchemaStatement.ObjectType;
+import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.ViewAnalyzer;
 import io.turnstile.sql.type.SqlType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,27 +34,31 @@ final class ViewChanges {
   }
 
   void createView(CreateView create) {
+    NameResolver names = editor.getNames();
     ViewAnalyzer.Result query =
-        ViewAnalyzer.analyzeQuery(
-            catalog, create.queryText(), create.columnNames(), editor.getLiteralContext());
+        ViewAnalyzer.analyzeNewQuery(
+            catalog,
+            names,
+            StoredText.ofQuery(create.queryText()).resolveNames(names::resolveUse),
+            create.columnNames(),
+            editor.getLiteralContext());
+    ObjectName name = editor.resolveNewName(create.name());
     List<ViewDefinition.Column> columns =
         query.columns().stream().map(ViewChanges::defineColumn).toList();
     ViewDefinition old = null;
-    if (create.isReplacing() && catalog.findEntry(create.name()) != null) {
-      old =
-          (ViewDefinition)
-              Objects.requireNonNull(editor.findObject(ObjectType.VIEW, create.name(), false));
+    if (create.isReplacing() && catalog.findEntry(name) instanceof CatalogEntry entry) {
+      old = Catalog.requireType(entry, ViewDefinition.class, "view");
       requireSameLeadingColumns(old.columns(), columns);
       if (query.dependencies().stream()
-          .anyMatch(dependency -> readsView(dependency.name(), create.name(), new HashSet<>()))) {
+          .anyMatch(dependency -> readsView(dependency.name(), name, new HashSet<>()))) {
         throw SqlException.createUnsupported("a view that reads itself");
       }
     } else {
-      editor.checkNameIsFree(create.name(), false);
+      editor.checkNameIsFree(name, false);
     }
     var view =
         new ViewDefinition(
-            create.name(),
+            name,
             old == null ? editor.allocateId() : old.id(),
             query.text(),
             columns,
@@ -62,7 +68,7 @@ final class ViewChanges {
     if (old == null) {
       catalog.putEntry(view);
     } else {
-      preserveReaders(view.name(), () -> catalog.putEntry(view));
+      preserveReaders(view.fullName(), () -> catalog.putEntry(view));
     }
   }
 
@@ -81,16 +87,14 @@ final class ViewChanges {
    * view then reads other columns. SQL cannot qualify the names in {@code USING} or in a column
    * alias list.
    */
-  void preserveReaders(String name, Runnable change) {
-    Map<String, ViewAnalyzer.Result> oldQueries = new TreeMap<>();
-    for (ViewDefinition view : catalog.listPossibleReferrers(name, ViewDefinition.class)) {
-      if (view.findDependency(name).isEmpty()) {
-        continue;
-      }
+  void preserveReaders(ObjectName name, Runnable change) {
+    Map<ObjectName, ViewAnalyzer.Result> oldQueries = new TreeMap<>();
+    for (ViewDefinition view : catalog.listReferrers(name, ViewDefinition.class)) {
+
       analyzeView(view)
           .ifPresent(
               query -> {
-                oldQueries.put(view.name(), query);
+                oldQueries.put(view.fullName(), query);
                 if (!query.text().equals(view.queryText())) {
                   catalog.putEntry(view.withQueryText(query.text()));
                 }
@@ -133,7 +137,8 @@ final class ViewChanges {
     }
   }
 
-  private boolean readsView(String readerName, String viewName, Set<String> visitedNames) {
+  private boolean readsView(
+      ObjectName readerName, ObjectName viewName, Set<ObjectName> visitedNames) {
     return readerName.equals(viewName)
         || (visitedNames.add(readerName)
             && catalog.findEntry(readerName) instanceof ViewDefinition reader
@@ -141,13 +146,13 @@ final class ViewChanges {
                 .anyMatch(dependency -> readsView(dependency.name(), viewName, visitedNames)));
   }
 
-  void dropViews(List<String> names, boolean isCascade) {
+  void dropViews(List<ObjectName> names, boolean isCascade) {
     names.forEach(catalog::deleteEntry);
     names.forEach(name -> dropReaders(name, "view " + name, isCascade));
   }
 
   /** Drops the views that use the entry {@code name}, which requires {@code isCascade}. */
-  void dropReaders(String name, String description, boolean isCascade) {
+  void dropReaders(ObjectName name, String description, boolean isCascade) {
     dropAll(findReaders(name, _ -> true), description, isCascade);
   }
 
@@ -158,13 +163,36 @@ final class ViewChanges {
         isCascade);
   }
 
-  private void dropAll(List<String> viewNames, String description, boolean isCascade) {
+  private void dropAll(List<ObjectName> viewNames, String description, boolean isCascade) {
     viewNames.forEach(
         viewName -> editor.requireCascade(isCascade, description, "view " + viewName));
     dropViews(viewNames, true);
   }
 
-  void requireNoReaders(String name) {
+  /**
+   * Makes the views that use the entry {@code name} use {@code newName}, which is in another
+   * schema.
+   */
+  void followMove(ObjectName name, ObjectName newName) {
+    for (ViewDefinition view : catalog.listReferrers(name, ViewDefinition.class)) {
+      catalog.putEntry(
+          new ViewDefinition(
+              view.fullName(),
+              view.id(),
+              StoredText.ofQuery(view.queryText()).renameObject(name, newName),
+              view.columns(),
+              view.dependencies().stream()
+                  .map(
+                      used ->
+                          used.name().equals(name)
+                              ? new ViewDefinition.Dependency(newName, used.columnIndexes())
+                              : used)
+                  .toList(),
+              view.comments()));
+    }
+  }
+
+  void requireNoReaders(ObjectName name) {
     requireNone(findReaders(name, _ -> true), "renaming \"" + name + "\"");
   }
 
@@ -177,7 +205,7 @@ final class ViewChanges {
         action + " column \"" + table.columns().get(columnIndex).name() + "\"");
   }
 
-  private static void requireNone(List<String> viewNames, String action) {
+  private static void requireNone(List<ObjectName> viewNames, String action) {
     if (!viewNames.isEmpty()) {
       throw SqlException.createUnsupported(
               action + ", which view \"" + viewNames.getFirst() + "\" uses,")
@@ -185,15 +213,16 @@ final class ViewChanges {
     }
   }
 
-  private List<String> findReadersOfColumn(TableDefinition table, int columnIndex) {
+  private List<ObjectName> findReadersOfColumn(TableDefinition table, int columnIndex) {
     return findReaders(
-        table.name(), dependency -> dependency.columnIndexes().contains(columnIndex));
+        table.fullName(), dependency -> dependency.columnIndexes().contains(columnIndex));
   }
 
-  private List<String> findReaders(String name, Predicate<ViewDefinition.Dependency> isAffected) {
-    return catalog.listPossibleReferrers(name, ViewDefinition.class).stream()
+  private List<ObjectName> findReaders(
+      ObjectName name, Predicate<ViewDefinition.Dependency> isAffected) {
+    return catalog.listReferrers(name, ViewDefinition.class).stream()
         .filter(view -> view.findDependency(name).filter(isAffected).isPresent())
-        .map(ViewDefinition::name)
+        .map(ViewDefinition::fullName)
         .toList();
   }
 }

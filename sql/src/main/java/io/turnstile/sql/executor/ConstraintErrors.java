@@ -3,6 +3,7 @@ package io.turnstile.sql.executor;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.type.Strings;
@@ -34,7 +35,7 @@ public final class ConstraintErrors {
             "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
                 .formatted(columnName, table.name()))
         .withDetail(formatFailingRow(frame, table, row))
-        .withTable(table.name())
+        .withTable(table.fullName().schemaName(), table.name())
         .withColumn(columnName);
   }
 
@@ -45,7 +46,7 @@ public final class ConstraintErrors {
             "new row for relation \"%s\" violates check constraint \"%s\""
                 .formatted(table.name(), name))
         .withDetail(formatFailingRow(frame, table, row))
-        .withTable(table.name())
+        .withTable(table.fullName().schemaName(), table.name())
         .withConstraint(name);
   }
 
@@ -55,7 +56,7 @@ public final class ConstraintErrors {
             SqlState.UNIQUE_VIOLATION,
             "duplicate key value violates unique constraint \"" + index.name() + "\"")
         .withDetail(formatKey(frame, table, index.columnIndexes(), row) + " already exists.")
-        .withTable(table.name())
+        .withTable(table.fullName().schemaName(), table.name())
         .withConstraint(index.name());
   }
 
@@ -72,27 +73,27 @@ public final class ConstraintErrors {
             "%s is not present in table \"%s\"."
                 .formatted(
                     formatKey(frame, table, foreignKey.columnIndexes(), row),
-                    foreignKey.referencedTableName()))
-        .withTable(table.name())
+                    foreignKey.referencedTableName().name()))
+        .withTable(table.fullName().schemaName(), table.name())
         .withConstraint(foreignKey.name());
   }
 
   static SqlException createRemainingReference(
       Frame frame,
       TableDefinition table,
-      String referencingTableName,
+      ObjectName referencingTableName,
       TableDefinition.ForeignKey foreignKey,
       @Nullable Object[] row) {
     return new SqlException(
             SqlState.FOREIGN_KEY_VIOLATION,
             "update or delete on table \"%s\" violates foreign key constraint \"%s\" on table \"%s\""
-                .formatted(table.name(), foreignKey.name(), referencingTableName))
+                .formatted(table.name(), foreignKey.name(), referencingTableName.name()))
         .withDetail(
             "%s is still referenced from table \"%s\"."
                 .formatted(
                     formatKey(frame, table, foreignKey.referencedColumnIndexes(), row),
-                    referencingTableName))
-        .withTable(referencingTableName)
+                    referencingTableName.name()))
+        .withTable(referencingTableName.schemaName(), referencingTableName.name())
         .withConstraint(foreignKey.name());
   }
 

@@ -7,6 +7,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableDefinition.ForeignKey;
 import io.turnstile.sql.encoding.IndexCodec;
@@ -48,10 +49,10 @@ public final class ForeignKeyEnforcer {
       outgoingReferences.add(
           createReference(table, foreignKey, catalog.getTable(foreignKey.referencedTableName())));
     }
-    for (String name : canRemoveKeys ? table.referencingTableNames() : List.<String>of()) {
+    for (ObjectName name : canRemoveKeys ? table.referencingTableNames() : List.<ObjectName>of()) {
       TableDefinition referencingTable = catalog.getTable(name);
       for (ForeignKey foreignKey : referencingTable.foreignKeys()) {
-        if (foreignKey.referencedTableName().equals(table.name())) {
+        if (foreignKey.referencedTableName().equals(table.fullName())) {
           incomingReferences.add(createReference(referencingTable, foreignKey, table));
         }
       }
@@ -166,13 +167,13 @@ public final class ForeignKeyEnforcer {
       Frame frame, Reference reference, List<Integer> columnIndexes, @Nullable Object[] row) {
     DeferredConstraints constraints = frame.getContext().getDeferredConstraints();
     if (!frame.getDeferredActions().canDeferToCommit()
-        || !constraints.isDeferred(reference.referencingTable.name(), reference.foreignKey)) {
+        || !constraints.isDeferred(reference.referencingTable.fullName(), reference.foreignKey)) {
       return false;
     }
     List<Object> values = columnIndexes.stream().map(i -> Objects.requireNonNull(row[i])).toList();
     constraints.addViolation(
         new DeferredConstraints.Violation(
-            reference.referencingTable.name(), reference.foreignKey, values, table.name()));
+            reference.referencingTable.fullName(), reference.foreignKey, values, table.fullName()));
     return true;
   }
 
@@ -219,7 +220,7 @@ public final class ForeignKeyEnforcer {
   }
 
   private static String formatTableName(Reference reference) {
-    return "public." + Identifiers.quote(reference.referencingTable.name());
+    return reference.referencingTable.fullName().formatQualified();
   }
 
   /**
@@ -315,7 +316,7 @@ public final class ForeignKeyEnforcer {
         && (action == ReferentialAction.RESTRICT
             || !deferViolation(frame, reference, foreignKey.referencedColumnIndexes(), oldRow))) {
       throw ConstraintErrors.createRemainingReference(
-          frame, table, reference.referencingTable.name(), foreignKey, oldRow);
+          frame, table, reference.referencingTable.fullName(), foreignKey, oldRow);
     }
   }
 

@@ -15,10 +15,20 @@ public sealed interface RowSource {
 
   List<Expression> getOperands();
 
-  /** A list of values or of row values. */
-  record OfList(List<List<Expression>> rows) implements RowSource {
+  /** Rows that need no workspace. */
+  sealed interface OfValues extends RowSource {
+    List<@Nullable Object[]> evaluateRows(Frame frame);
+
     @Override
-    public List<@Nullable Object[]> evaluateRows(Frame frame, Workspace workspace) {
+    default List<@Nullable Object[]> evaluateRows(Frame frame, Workspace workspace) {
+      return evaluateRows(frame);
+    }
+  }
+
+  /** A list of values or of row values. */
+  record OfList(List<List<Expression>> rows) implements OfValues {
+    @Override
+    public List<@Nullable Object[]> evaluateRows(Frame frame) {
       List<@Nullable Object[]> values = new ArrayList<>(rows.size());
       rows.forEach(row -> values.add(frame.evaluateAll(row)));
       return values;
@@ -31,9 +41,9 @@ public sealed interface RowSource {
   }
 
   /** The elements of an array. A null array compares like a single null. */
-  record OfArray(Expression array) implements RowSource {
+  record OfArray(Expression array) implements OfValues {
     @Override
-    public List<@Nullable Object[]> evaluateRows(Frame frame, Workspace workspace) {
+    public List<@Nullable Object[]> evaluateRows(Frame frame) {
       List<@Nullable Object[]> rows = new ArrayList<>();
       for (Object element :
           array.evaluate(frame) instanceof List<?> list ? list : Collections.singletonList(null)) {

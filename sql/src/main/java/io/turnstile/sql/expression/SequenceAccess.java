@@ -6,10 +6,11 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CounterAllocator;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.SequenceFence;
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.transaction.Transaction;
 import java.math.BigInteger;
@@ -215,10 +216,10 @@ public final class SequenceAccess {
 
   /** Returns the quoted name of the sequence of a serial or identity column, or null. */
   public @Nullable String findSerialSequence(String tableArgument, String columnName) {
-    TableDefinition table = catalog.getTable(Parser.parseRelationName(tableArgument));
+    TableDefinition table = createResolver().getTable(Parser.parseQualifiedName(tableArgument));
     return table.columns().get(table.getColumnIndex(columnName)).ownedSequenceNames().stream()
         .findFirst()
-        .map(name -> "public." + Identifiers.quoteIfNeeded(name))
+        .map(ObjectName::formatQualified)
         .orElse(null);
   }
 
@@ -229,7 +230,11 @@ public final class SequenceAccess {
 
   private SequenceDefinition getSequence(String argument) {
     return sequencesByArgument.computeIfAbsent(
-        argument, _ -> catalog.getSequence(Parser.parseRelationName(argument)));
+        argument, _ -> createResolver().getSequence(Parser.parseQualifiedName(argument)));
+  }
+
+  private NameResolver createResolver() {
+    return new NameResolver(catalog, context.getSearchPath());
   }
 
   private static Long requireDefined(@Nullable Long value, String description) {

@@ -5,7 +5,6 @@ import static io.turnstile.sql.function.Volatility.VOLATILE;
 import static io.turnstile.sql.type.SqlType.BOOL;
 import static io.turnstile.sql.type.SqlType.INT4;
 import static io.turnstile.sql.type.SqlType.INT8;
-import static io.turnstile.sql.type.SqlType.NAME;
 import static io.turnstile.sql.type.SqlType.TEXT;
 import static io.turnstile.sql.type.SqlType.VOID;
 
@@ -13,29 +12,16 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.activity.Signal;
-import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.Numbers;
 import io.turnstile.sql.type.SqlType;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Functions on the session's settings and advisory locks, and on other sessions. */
 public final class SessionFunctions {
-  private static final Pattern PUBLIC_SCHEMA_ELEMENT =
-      Pattern.compile("(?:^|,)\\s*(?:(?i:public)|\"public\")\\s*(?:,|$)");
-
   private SessionFunctions() {}
-
-  /** Returns whether {@code search_path} names the only schema, so that printed names omit it. */
-  public static boolean isPublicSchemaVisible(FunctionContext context) {
-    return PUBLIC_SCHEMA_ELEMENT
-        .matcher(Objects.requireNonNull(context.getSetting("search_path")))
-        .find();
-  }
 
   static void register(FunctionRegistry registry) {
     registry.add("current_setting", List.of(TEXT), TEXT, STABLE, SessionFunctions::getSetting);
@@ -43,18 +29,7 @@ public final class SessionFunctions {
         "current_setting", List.of(TEXT, BOOL), TEXT, STABLE, SessionFunctions::getSetting);
     registry.addNonStrict(
         "set_config", List.of(TEXT, TEXT, BOOL), TEXT, VOLATILE, SessionFunctions::changeSetting);
-    registry.add(
-        "current_schema",
-        List.of(),
-        NAME,
-        STABLE,
-        (context, _) -> isPublicSchemaVisible(context) ? QualifiedName.PUBLIC_SCHEMA : null);
-    registry.add(
-        "current_schemas",
-        List.of(BOOL),
-        NAME.getArrayType(),
-        STABLE,
-        SessionFunctions::listSchemas);
+
     registry.add(
         "pg_advisory_unlock_all",
         List.of(),
@@ -159,17 +134,6 @@ public final class SessionFunctions {
                 | (FunctionRegistry.<Long>getArgument(arguments, 1) & Numbers.MAX_OID)
             : first;
     return new AdvisoryLocks.Lock(key, isPair, isShared);
-  }
-
-  private static List<String> listSchemas(FunctionContext context, @Nullable Object[] arguments) {
-    List<String> names = new ArrayList<>();
-    if (FunctionRegistry.<Boolean>getArgument(arguments, 0)) {
-      names.add(QualifiedName.CATALOG_SCHEMA);
-    }
-    if (isPublicSchemaVisible(context)) {
-      names.add(QualifiedName.PUBLIC_SCHEMA);
-    }
-    return names;
   }
 
   private static @Nullable String getSetting(

@@ -31,6 +31,7 @@ import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Parses expressions by precedence climbing, with PostgreSQL's precedence table. */
 final class ExpressionParser {
@@ -176,27 +177,42 @@ final class ExpressionParser {
   }
 
   private TypeCast finishCast(ExpressionSyntax operand, TypeName type, int start) {
-    if (type.builtInType() == SqlType.REGCLASS && !type.isArray()) {
-      addRelationLiteral(operand, start);
-    }
-    return new TypeCast(operand, type);
+    boolean isRelation = type.builtInType() == SqlType.REGCLASS && !type.isArray();
+    return new TypeCast(isRelation ? resolveRelationLiteral(operand, start, false) : operand, type);
   }
 
   /**
    * Records the text since {@code start} as a relation's name, if {@code operand} is a string
-   * constant.
+   * constant. Returns {@code operand}, with the schema that stored text implies.
    */
-  void addRelationLiteral(ExpressionSyntax operand, int start) {
-    if (operand instanceof Literal literal && literal.kind() == Kind.STRING) {
-      tokens.addNameUse(
-          NameUse.Kind.RELATION_LITERAL,
-          () -> {
-            QualifiedName name = Parser.parseQualifiedName(literal.text());
-            boolean isSystemName = name.schemaName() == null && name.name().startsWith("pg_");
-            return name.canBeIn(QualifiedName.PUBLIC_SCHEMA) && !isSystemName ? name.name() : null;
-          },
-          start);
+  ExpressionSyntax resolveRelationLiteral(ExpressionSyntax operand, int start, boolean isSequence) {
+    if (!(operand instanceof Literal literal) || literal.kind() != Kind.STRING) {
+      return operand;
     }
+    tokens.addNameUse(
+        NameUse.Kind.RELATION_LITERAL,
+        () -> findUserRelationName(literal.text(), isSequence),
+        start);
+    QualifiedName name =
+        tokens.hasStoredText() ? findUserRelationName(literal.text(), isSequence) : null;
+    return name == null || name.schemaName() != null
+        ? operand
+        : new Literal(Kind.STRING, name.toStoredName().formatQualified(), -1);
+  }
+
+  /**
+   * Returns null for an OID, and for what may be a system relation. None of those is a sequence.
+   */
+  private static @Nullable QualifiedName findUserRelationName(String text, boolean isSequence) {
+    if (text.matches("[0-9]+|-")) {
+      return null;
+    }
+    QualifiedName name = Parser.parseQualifiedName(text);
+    boolean isSystemName =
+        name.schemaName() == null
+            ? !isSequence && name.name().startsWith("pg_")
+            : QualifiedName.isSystemSchema(name.schemaName());
+    return isSystemName ? null : name;
   }
 
   private String parseOperatorName() {
@@ -402,20 +418,18 @@ final class ExpressionParser {
       return functions.parseCall();
     }
     int start = tokens.peek().start();
-    if (tokens.peek(3).matches(".")
-        && !tokens.acceptQualifier(QualifiedName.PUBLIC_SCHEMA)
-        && !tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA)) {
-      tokens.acceptQualifier(QualifiedName.INFORMATION_SCHEMA);
-    }
-    String first = tokens.parseIdentifier();
+    String schemaName =
+        tokens.peek(1).matches(".") && tokens.peek(3).matches(".") ? tokens.parseQualifier() : null;
+    String first = schemaName == null ? tokens.parseIdentifier() : tokens.parseLabel();
     if (tokens.accept(".", "*")) {
-      return new Star(first);
+      return new Star(new QualifiedName(schemaName, first));
     }
     var column =
         tokens.accept(".")
-            ? new ColumnReference(first, tokens.parseLabel())
+            ? new ColumnReference(new QualifiedName(schemaName, first), tokens.parseLabel())
             : new ColumnReference(null, first);
-    tokens.addNameUse(NameUse.Kind.COLUMN, column::columnName, start);
+    tokens.addNameUse(
+        NameUse.Kind.COLUMN, () -> new QualifiedName(null, column.columnName()), start);
     return parseIndirection(tokens.addSpan(start, column));
   }
 

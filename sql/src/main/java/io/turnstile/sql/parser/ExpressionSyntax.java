@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression as written, before names and types are resolved. */
 public sealed interface ExpressionSyntax {
-  record ColumnReference(@Nullable String tableName, String columnName)
+  record ColumnReference(@Nullable QualifiedName tableName, String columnName)
       implements ExpressionSyntax {}
 
   /** All columns. */
-  record Star(@Nullable String tableName) implements ExpressionSyntax {}
+  record Star(@Nullable QualifiedName tableName) implements ExpressionSyntax {}
 
   /** A number or string; {@code literalIndex} is {@link Token#literalIndex}. */
   record Literal(Token.Kind kind, String text, int literalIndex) implements ExpressionSyntax {}
@@ -104,6 +104,7 @@ public sealed interface ExpressionSyntax {
    *     isSerial}
    */
   record TypeName(
+      @Nullable String schemaName,
       String name,
       @Nullable SqlType builtInType,
       boolean isArray,
@@ -116,11 +117,15 @@ public sealed interface ExpressionSyntax {
         boolean isArray,
         int modifier,
         boolean isSerial) {
-      this(name, builtInType, isArray, modifier, isSerial, null);
+      this(null, name, builtInType, isArray, modifier, isSerial, null);
+    }
+
+    public QualifiedName getQualifiedName() {
+      return new QualifiedName(schemaName, name);
     }
 
     TypeName withCollation(Collation newCollation) {
-      return new TypeName(name, builtInType, isArray, modifier, isSerial, newCollation);
+      return new TypeName(schemaName, name, builtInType, isArray, modifier, isSerial, newCollation);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.ExpressionSyntax.FunctionCall;
 import io.turnstile.sql.parser.ExpressionSyntax.Literal;
+import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -107,10 +108,19 @@ final class FunctionCallParser {
     int start = tokens.peek().start();
     boolean isFirst = tokens.peek(-1).matches("(");
     ExpressionSyntax argument = expressions.parseExpression();
-    if (isFirst && Set.of("nextval", "currval", "setval").contains(functionName)) {
-      expressions.addRelationLiteral(argument, start);
+    if (!isFirst || !Set.of("nextval", "currval", "setval").contains(functionName)) {
+      return argument;
     }
-    return argument;
+    // The cast has left a name alone that begins like those of the system relations.
+    boolean hasSystemPrefix =
+        argument
+                instanceof
+                ExpressionSyntax.TypeCast(Literal literal, ExpressionSyntax.TypeName type)
+            && type.builtInType() == SqlType.REGCLASS
+            && literal.text().startsWith("pg_")
+            && !literal.text().contains(".");
+    return expressions.resolveRelationLiteral(
+        hasSystemPrefix ? ((ExpressionSyntax.TypeCast) argument).operand() : argument, start, true);
   }
 
   private FunctionCall parseOrdinaryCall(String name) {

@@ -1,8 +1,11 @@
 package io.turnstile.sql.parser;
 
 import io.turnstile.sql.type.Strings;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,7 +46,27 @@ public final class Identifiers {
 
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
+  private static final Pattern LIST_ELEMENT =
+      Pattern.compile("\\G\\s*+(\"(?:[^\"]++|\"\")*+\"|[^\\s,\"][^\\s,]*+)\\s*+(?:,(?!\\s*$)|$)");
+
   private Identifiers() {}
+
+  /** Parses names that are separated by commas. Returns empty if the syntax is invalid. */
+  public static Optional<List<String>> parseList(String text) {
+    List<String> names = new ArrayList<>();
+    int end = 0;
+    for (Matcher element = LIST_ELEMENT.matcher(text); element.find(); end = element.end()) {
+      names.add(unquoteName(element.group(1)));
+    }
+    return text.substring(end).isBlank() ? Optional.of(names) : Optional.empty();
+  }
+
+  static String unquoteName(String text) {
+    return Strings.truncateName(
+        text.startsWith("\"")
+            ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+            : foldCase(text));
+  }
 
   /** Returns whether every PostgreSQL table has a hidden column called {@code name}. */
   public static boolean isSystemColumn(String name) {

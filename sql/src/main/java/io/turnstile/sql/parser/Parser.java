@@ -2,7 +2,6 @@ package io.turnstile.sql.parser;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.type.Strings;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -144,11 +143,6 @@ public final class Parser {
     return query;
   }
 
-  /** Parses the name in an argument such as that of {@code nextval}. */
-  public static String parseRelationName(String text) {
-    return parseQualifiedName(text).requirePublic();
-  }
-
   /** Parses the input of {@code regclass}, in which any word can be a name. */
   public static QualifiedName parseQualifiedName(String text) {
     Matcher match = QUALIFIED_NAME.matcher(text);
@@ -156,15 +150,9 @@ public final class Parser {
       throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax: \"" + text + "\"");
     }
     return match.group(2) == null
-        ? new QualifiedName(null, unquoteName(match.group(1)))
-        : new QualifiedName(unquoteName(match.group(1)), unquoteName(match.group(2)));
-  }
-
-  private static String unquoteName(String text) {
-    return Strings.truncateName(
-        text.startsWith("\"")
-            ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
-            : Identifiers.foldCase(text));
+        ? new QualifiedName(null, Identifiers.unquoteName(match.group(1)))
+        : new QualifiedName(
+            Identifiers.unquoteName(match.group(1)), Identifiers.unquoteName(match.group(2)));
   }
 
   /** Parses the input of {@code regtype}. */

@@ -24,7 +24,8 @@ final class PublicationParser {
   SchemaStatement parseCreate() {
     String name = tokens.parseIdentifier();
     boolean hasAllTables = tokens.accept("for", "all", "tables");
-    List<String> tableNames = !hasAllTables && tokens.accept("for") ? parseTables() : List.of();
+    List<QualifiedName> tableNames =
+        !hasAllTables && tokens.accept("for") ? parseTables() : List.of();
     return new SchemaStatement.CreatePublication(
         name,
         hasAllTables,
@@ -64,17 +65,17 @@ final class PublicationParser {
     return new SchemaStatement.DropPublications(names, isIfExists);
   }
 
-  private List<String> parseTables() {
+  private List<QualifiedName> parseTables() {
     if (!tokens.isAtAny("table", "tables")) {
       throw tokens.createSyntaxError();
     }
     return tokens.parseList(this::parseTable).stream().distinct().toList();
   }
 
-  private String parseTable() {
+  private QualifiedName parseTable() {
     tokens.refuse("a publication of", "tables in schema");
     tokens.accept("table");
-    String name = tokens.parseTableName();
+    QualifiedName name = tokens.parseTableName();
     if (tokens.isAtAny("(", "where")) {
       throw SqlException.createUnsupported(
           tokens.isAt("(") ? "a publication's column list" : "a publication's row filter");

@@ -392,7 +392,9 @@ final class QueryParser {
 
   private TableReference parseTable() {
     tokens.accept("only");
-    QualifiedName name = tokens.addSpan(tokens.peek().start(), tokens.parseQualifiedName());
+    int start = tokens.peek().start();
+    QualifiedName name = tokens.addSpan(start, tokens.parseQualifiedName());
+    tokens.addNameUse(NameUse.Kind.RELATION, () -> name.schemaName() == null ? null : name, start);
     return new TableReference(name, parseAlias(name.name()));
   }
 

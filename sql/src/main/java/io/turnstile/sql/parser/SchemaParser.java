@@ -39,6 +39,13 @@ final class SchemaParser {
     } else if (tokens.accept("drop", "publication")) {
       return new PublicationParser(tokens).parseDrop();
     }
+    if (tokens.accept("alter", "schema")) {
+      return parseAlterSchema();
+    } else if (tokens.accept("drop", "schema")) {
+      boolean isIfExists = tokens.accept("if", "exists");
+      return new SchemaStatement.DropSchemas(
+          tokens.parseList(tokens::parseIdentifier), isIfExists, tokens.parseCascade());
+    }
     return switch (tokens.next().text()) {
       case "create" -> parseCreate();
       case "alter" ->
@@ -49,6 +56,16 @@ final class SchemaParser {
       case "comment" -> parseComment();
       default -> parseTruncate();
     };
+  }
+
+  private SchemaStatement parseAlterSchema() {
+    String name = tokens.parseIdentifier();
+    if (tokens.accept("rename", "to")) {
+      return new SchemaStatement.RenameSchema(name, tokens.parseIdentifier());
+    }
+    tokens.expect("owner", "to");
+    tokens.parseLabel();
+    return new SchemaStatement.ChangeSchemaOwner(name);
   }
 
   private ObjectType parseObjectType(String context) {
@@ -69,10 +86,10 @@ final class SchemaParser {
     }
     if (tokens.accept("schema")) {
       boolean isIfNotExists = tokens.accept("if", "not", "exists");
-      if (!tokens.parseLabel().equals(QualifiedName.PUBLIC_SCHEMA)) {
-        throw SqlException.createUnsupported("a schema other than public");
-      }
-      return new SchemaStatement.CreatePublicSchema(isIfNotExists);
+      tokens.refuse("CREATE SCHEMA", "authorization");
+      String name = tokens.parseIdentifier();
+      tokens.refuse("CREATE SCHEMA with", "authorization", "create", "grant");
+      return new SchemaStatement.CreateSchema(name, isIfNotExists);
     }
     if (tokens.accept("unique", "index")) {
       return tables.parseCreateIndex(true);
@@ -85,13 +102,13 @@ final class SchemaParser {
       case SEQUENCE -> {
         boolean isIfNotExists = tokens.accept("if", "not", "exists");
         yield new CreateSequence(
-            tokens.parseRelationName(), isIfNotExists, SequenceOptionParser.parseOptions(tokens));
+            tokens.parseQualifiedName(), isIfNotExists, SequenceOptionParser.parseOptions(tokens));
       }
     };
   }
 
   private CreateView parseCreateView(boolean isReplacing) {
-    String name = tokens.parseRelationName();
+    QualifiedName name = tokens.parseQualifiedName();
     List<String> columnNames = tokens.parseOptionalNames();
     tokens.refuse("CREATE VIEW", "with");
     tokens.expect("as");
@@ -101,7 +118,7 @@ final class SchemaParser {
   }
 
   private CreateEnum parseCreateEnum() {
-    String name = tokens.parseRelationName();
+    QualifiedName name = tokens.parseQualifiedName();
     if (!tokens.accept("as", "enum")) {
       throw SqlException.createUnsupported("a user-defined type other than an enum");
     }
@@ -112,7 +129,10 @@ final class SchemaParser {
 
   private SchemaStatement parseAlter(ObjectType type) {
     boolean isIfExists = tokens.accept("if", "exists");
-    String name = tokens.parseTableName();
+    QualifiedName name = tokens.parseTableName();
+    if (type != ObjectType.INDEX && tokens.accept("set", "schema")) {
+      return new SchemaStatement.SetSchema(type, name, isIfExists, tokens.parseIdentifier());
+    }
     if (tokens.accept("rename", "to")) {
       return new Rename(type, name, isIfExists, tokens.parseIdentifier());
     }
@@ -131,7 +151,7 @@ final class SchemaParser {
     };
   }
 
-  private SchemaStatement parseAlterEnum(String name) {
+  private SchemaStatement parseAlterEnum(QualifiedName name) {
     if (tokens.accept("rename", "value")) {
       String label = tokens.parseString();
       tokens.expect("to");
@@ -157,7 +177,7 @@ final class SchemaParser {
     var drop =
         new Drop(
             type,
-            tokens.parseList(tokens::parseRelationName),
+            tokens.parseList(tokens::parseQualifiedName),
             isIfExists,
             tokens.parseCascade(),
             isConcurrent);
@@ -170,7 +190,7 @@ final class SchemaParser {
 
   private Truncate parseTruncate() {
     tokens.accept("table");
-    List<String> names = tokens.parseList(tokens::parseTableName);
+    List<QualifiedName> names = tokens.parseList(tokens::parseTableName);
     boolean shouldRestart =
         !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
     return new Truncate(names, shouldRestart, tokens.parseCascade());
@@ -179,16 +199,19 @@ final class SchemaParser {
   private SchemaStatement parseComment() {
     tokens.expect("on");
     if (tokens.accept("column")) {
-      List<String> names = tokens.parseColumnName();
-      return new CommentOnPart(names.getFirst(), true, names.getLast(), parseCommentText());
+      SchemaStatement.ColumnName column = tokens.parseColumnName();
+      return new CommentOnPart(column.tableName(), true, column.name(), parseCommentText());
+    }
+    if (tokens.accept("schema")) {
+      return new SchemaStatement.CommentOnSchema(tokens.parseIdentifier(), parseCommentText());
     }
     if (tokens.accept("constraint")) {
       String name = tokens.parseIdentifier();
       tokens.expect("on");
-      return new CommentOnPart(tokens.parseRelationName(), false, name, parseCommentText());
+      return new CommentOnPart(tokens.parseQualifiedName(), false, name, parseCommentText());
     }
     return new CommentOnObject(
-        parseObjectType("COMMENT ON"), tokens.parseRelationName(), parseCommentText());
+        parseObjectType("COMMENT ON"), tokens.parseQualifiedName(), parseCommentText());
   }
 
   private @Nullable String parseCommentText() {

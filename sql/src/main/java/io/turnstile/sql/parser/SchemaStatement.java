@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A schema change as written. Expressions are kept as source text, which the catalog stores. */
 public sealed interface SchemaStatement extends Statement {
-  record CreateTable(String name, boolean isIfNotExists, List<TableAction> elements)
+  record CreateTable(QualifiedName name, boolean isIfNotExists, List<TableAction> elements)
       implements SchemaStatement {}
 
-  record AlterTable(String name, boolean isIfExists, List<TableAction> actions)
+  record AlterTable(QualifiedName name, boolean isIfExists, List<TableAction> actions)
       implements SchemaStatement {}
 
   record RefreshTimeZoneRules() implements SchemaStatement {}
 
   record CreateIndex(
       @Nullable String name,
-      String tableName,
+      QualifiedName tableName,
       List<IndexKey> keys,
       List<String> includedColumnNames,
       boolean isUnique,
@@ -35,54 +35,73 @@ public sealed interface SchemaStatement extends Statement {
   record IndexKey(
       String text, @Nullable String operatorClass, boolean isDescending, boolean isNullsFirst) {}
 
-  record CreateSequence(String name, boolean isIfNotExists, SequenceOptions options)
+  record CreateSequence(QualifiedName name, boolean isIfNotExists, SequenceOptions options)
       implements SchemaStatement {}
 
-  record AlterSequence(String name, boolean isIfExists, SequenceOptions options)
+  record AlterSequence(QualifiedName name, boolean isIfExists, SequenceOptions options)
       implements SchemaStatement {}
 
-  record CreateView(String name, boolean isReplacing, List<String> columnNames, String queryText)
+  record CreateView(
+      QualifiedName name, boolean isReplacing, List<String> columnNames, String queryText)
       implements SchemaStatement {}
 
-  record CreatePublicSchema(boolean isIfNotExists) implements SchemaStatement {}
+  /** A statement on schemas themselves. */
+  sealed interface NamespaceStatement extends SchemaStatement {}
 
-  record CreateEnum(String name, List<String> labels) implements SchemaStatement {}
+  record CreateSchema(String name, boolean isIfNotExists) implements NamespaceStatement {}
+
+  record RenameSchema(String name, String newName) implements NamespaceStatement {}
+
+  record ChangeSchemaOwner(String name) implements NamespaceStatement {}
+
+  record CommentOnSchema(String name, @Nullable String text) implements NamespaceStatement {}
+
+  record DropSchemas(List<String> names, boolean isIfExists, boolean isCascade)
+      implements NamespaceStatement {}
+
+  record SetSchema(ObjectType objectType, QualifiedName name, boolean isIfExists, String schemaName)
+      implements SchemaStatement {}
+
+  record ColumnName(QualifiedName tableName, String name) {}
+
+  record CreateEnum(QualifiedName name, List<String> labels) implements SchemaStatement {}
 
   /** Adds {@code label} before or after {@code neighbor}, or last if that is null. */
   record AddEnumLabel(
-      String typeName,
+      QualifiedName typeName,
       String label,
       boolean isIfNotExists,
       @Nullable String neighbor,
       boolean isBefore)
       implements SchemaStatement {}
 
-  record RenameEnumLabel(String typeName, String label, String newLabel)
+  record RenameEnumLabel(QualifiedName typeName, String label, String newLabel)
       implements SchemaStatement {}
 
-  record Rename(ObjectType objectType, String name, boolean isIfExists, String newName)
+  record Rename(ObjectType objectType, QualifiedName name, boolean isIfExists, String newName)
       implements SchemaStatement {}
 
-  record ChangeOwner(ObjectType objectType, String name, boolean isIfExists)
+  record ChangeOwner(ObjectType objectType, QualifiedName name, boolean isIfExists)
       implements SchemaStatement {}
 
   /** {@code COMMENT ON} a whole object; a null {@code text} removes the comment. */
-  record CommentOnObject(ObjectType objectType, String name, @Nullable String text)
+  record CommentOnObject(ObjectType objectType, QualifiedName name, @Nullable String text)
       implements SchemaStatement {}
 
   /** {@code COMMENT ON} a column or, unless {@code isColumn}, a constraint. */
-  record CommentOnPart(String relationName, boolean isColumn, String name, @Nullable String text)
+  record CommentOnPart(
+      QualifiedName relationName, boolean isColumn, String name, @Nullable String text)
       implements SchemaStatement {}
 
   record Drop(
       ObjectType objectType,
-      List<String> names,
+      List<QualifiedName> names,
       boolean isIfExists,
       boolean isCascade,
       boolean isConcurrent)
       implements SchemaStatement {}
 
-  record Truncate(List<String> tableNames, boolean shouldRestartIdentity, boolean isCascade)
+  record Truncate(List<QualifiedName> tableNames, boolean shouldRestartIdentity, boolean isCascade)
       implements SchemaStatement {}
 
   /** A statement on publications. */
@@ -91,12 +110,12 @@ public sealed interface SchemaStatement extends Statement {
   record CreatePublication(
       String name,
       boolean hasAllTables,
-      List<String> tableNames,
+      List<QualifiedName> tableNames,
       List<Publication.Operation> operations)
       implements PublicationStatement {}
 
   /** {@code ALTER PUBLICATION ... ADD}, {@code SET} or {@code DROP TABLE}. */
-  record AlterPublicationTables(String name, TableListChange change, List<String> tableNames)
+  record AlterPublicationTables(String name, TableListChange change, List<QualifiedName> tableNames)
       implements PublicationStatement {}
 
   record AlterPublicationOperations(String name, List<Publication.Operation> operations)
@@ -142,15 +161,15 @@ public sealed interface SchemaStatement extends Statement {
    * The options of a sequence. Those that were not written are null or absent.
    *
    * @param values empty for {@code NO MINVALUE}, {@code NO MAXVALUE} and a bare {@code RESTART}
-   * @param owner a table and a column, or nothing for {@code OWNED BY NONE}
+   * @param owner one column, or nothing for {@code OWNED BY NONE}
    * @param name {@code SEQUENCE NAME}, in the options of an identity column
    */
   record SequenceOptions(
       @Nullable TypeName type,
       Map<SequenceOption, OptionalLong> values,
       @Nullable Boolean isOrdered,
-      @Nullable List<String> owner,
-      @Nullable String name) {
+      @Nullable List<ColumnName> owner,
+      @Nullable QualifiedName name) {
     public static final SequenceOptions DEFAULTS =
         new SequenceOptions(null, Map.of(), null, null, null);
   }
@@ -171,7 +190,7 @@ public sealed interface SchemaStatement extends Statement {
   record Identity(boolean isAlways, SequenceOptions options) {}
 
   /** {@code LIKE tableName}. */
-  record CopyColumns(String tableName) implements TableAction {}
+  record CopyColumns(QualifiedName tableName) implements TableAction {}
 
   record AddUnique(
       @Nullable String name,
@@ -189,7 +208,7 @@ public sealed interface SchemaStatement extends Statement {
   record AddForeignKey(
       @Nullable String name,
       List<String> columnNames,
-      String referencedTableName,
+      QualifiedName referencedTableName,
       List<String> referencedColumnNames,
       ReferentialAction onDelete,
       ReferentialAction onUpdate,

@@ -16,8 +16,8 @@ final class SequenceOptionParser {
     ExpressionSyntax.TypeName type = null;
     Map<SequenceOption, OptionalLong> values = new EnumMap<>(SequenceOption.class);
     Boolean isOrdered = null;
-    List<String> owner = null;
-    String name = null;
+    List<SchemaStatement.ColumnName> owner = null;
+    QualifiedName name = null;
     while (true) {
       tokens.refuse("the sequence option", "cycle", "unlogged");
       if (tokens.accept("as")) {
@@ -27,9 +27,9 @@ final class SequenceOptionParser {
       } else if (tokens.accept("no", "order")) {
         isOrdered = false;
       } else if (tokens.accept("owned", "by")) {
-        owner = tokens.accept("none") ? List.of() : tokens.parseColumnName();
+        owner = tokens.accept("none") ? List.of() : List.of(tokens.parseColumnName());
       } else if (tokens.accept("sequence", "name")) {
-        name = tokens.parseRelationName();
+        name = tokens.parseQualifiedName();
       } else if (!tokens.accept("no", "cycle") && !parseNumericOption(tokens, values)) {
         return new SequenceOptions(type, values, isOrdered, owner, name);
       }

@@ -1,5 +1,6 @@
 package io.turnstile.sql.parser;
 
+import io.turnstile.sql.catalog.ObjectName;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,32 +29,77 @@ public final class StoredText {
     return new StoredText(text, QueryParser::parseQuery);
   }
 
-  /** Returns the distinct names of {@code kind}, in the order of their first use. */
-  public List<String> listNames(NameUse.Kind kind) {
-    return uses.stream().filter(use -> use.kind() == kind).map(NameUse::name).distinct().toList();
+  /** Returns the distinct names of columns, in the order of their first use. */
+  public List<String> listColumnNames() {
+    return uses.stream()
+        .filter(use -> use.kind() == NameUse.Kind.COLUMN)
+        .map(use -> use.name().name())
+        .distinct()
+        .toList();
   }
 
-  public String rename(NameUse.Kind kind, String oldName, String newName) {
+  /** Returns the distinct names of the types and the relation literals. */
+  public List<ObjectName> listObjectNames() {
+    return uses.stream()
+        .filter(StoredText::isTypeOrLiteral)
+        .map(use -> use.name().toStoredName())
+        .distinct()
+        .toList();
+  }
+
+  public String renameColumn(String oldName, String newName) {
     return replaceUses(
         use ->
-            use.kind() == kind && use.name().equals(oldName) ? formatUse(kind, newName, "") : null);
+            use.kind() == NameUse.Kind.COLUMN && use.name().name().equals(oldName)
+                ? Identifiers.quoteIfNeeded(newName)
+                : null);
+  }
+
+  /** Does not change the qualifiers of a relation's columns. */
+  public String renameObject(ObjectName oldName, ObjectName newName) {
+    return replaceUses(
+        use ->
+            use.kind() == NameUse.Kind.COLUMN || !use.name().toStoredName().equals(oldName)
+                ? null
+                : formatUse(
+                    use.kind(),
+                    isTypeOrLiteral(use) ? newName.formatStored() : newName.formatQualified()));
   }
 
   /** Removes the table's name from the columns of a check, an index expression or a predicate. */
   public String removeColumnQualifiers() {
+    return replaceUses(use -> use.kind() == NameUse.Kind.COLUMN ? use.name().format() : null);
+  }
+
+  /** Returns the text with each type and relation literal as its formatter writes it. */
+  public String formatNames(
+      Function<ObjectName, String> typeFormatter, Function<ObjectName, String> relationFormatter) {
     return replaceUses(
-        use -> use.kind() == NameUse.Kind.COLUMN ? formatUse(use.kind(), use.name(), "") : null);
+        use ->
+            isTypeOrLiteral(use)
+                ? formatUse(
+                    use.kind(),
+                    (use.kind() == NameUse.Kind.TYPE ? typeFormatter : relationFormatter)
+                        .apply(use.name().toStoredName()))
+                : null);
   }
 
   /**
-   * Returns the text with {@code qualifier}, and no other, before each type and relation literal.
+   * Turns text as written into stored text: qualifies the types and relation literals outside
+   * {@code public}.
    */
-  public String qualify(String qualifier) {
+  public String resolveNames(Function<NameUse, ObjectName> resolver) {
     return replaceUses(
-        use ->
-            use.kind() == NameUse.Kind.COLUMN
-                ? null
-                : formatUse(use.kind(), use.name(), qualifier));
+        use -> {
+          ObjectName name = isTypeOrLiteral(use) ? resolver.apply(use) : null;
+          return name == null || name.isPublic()
+              ? null
+              : formatUse(use.kind(), name.formatStored());
+        });
+  }
+
+  private static boolean isTypeOrLiteral(NameUse use) {
+    return use.kind() == NameUse.Kind.TYPE || use.kind() == NameUse.Kind.RELATION_LITERAL;
   }
 
   /** Returns the name that PostgreSQL gives the column or expression {@code text} in an index. */
@@ -73,12 +119,11 @@ public final class StoredText {
   }
 
   /** Returns the default of a serial or identity column. */
-  public static String formatNextValue(String sequenceName) {
-    return "nextval(" + formatUse(NameUse.Kind.RELATION_LITERAL, sequenceName, "") + ")";
+  public static String formatNextValue(ObjectName sequenceName) {
+    return "nextval(" + formatUse(NameUse.Kind.RELATION_LITERAL, sequenceName.formatStored()) + ")";
   }
 
-  private static String formatUse(NameUse.Kind kind, String name, String qualifier) {
-    String qualifiedName = qualifier + Identifiers.quoteIfNeeded(name);
+  private static String formatUse(NameUse.Kind kind, String qualifiedName) {
     return kind == NameUse.Kind.RELATION_LITERAL
         ? Identifiers.quoteLiteral(qualifiedName) + "::regclass"
         : qualifiedName;

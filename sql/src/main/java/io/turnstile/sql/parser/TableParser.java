@@ -46,7 +46,7 @@ final class TableParser {
 
   CreateTable parseCreateTable() {
     boolean isIfNotExists = tokens.accept("if", "not", "exists");
-    String name = tokens.parseRelationName();
+    QualifiedName name = tokens.parseQualifiedName();
     tokens.refuse("CREATE TABLE", "as", "of", "partition of");
     List<TableAction> elements =
         tokens.accept("(", ")") ? List.of() : tokens.parseParenthesizedList(this::parseElement);
@@ -58,7 +58,7 @@ final class TableParser {
 
   private TableAction parseElement() {
     if (tokens.accept("like")) {
-      String tableName = tokens.parseRelationName();
+      QualifiedName tableName = tokens.parseQualifiedName();
       tokens.refuse("LIKE", "including", "excluding");
       return new CopyColumns(tableName);
     }
@@ -184,7 +184,7 @@ final class TableParser {
 
   private AddForeignKey parseReferences(@Nullable String name, List<String> columnNames) {
     tokens.expect("references");
-    String tableName = tokens.parseRelationName();
+    QualifiedName tableName = tokens.parseQualifiedName();
     List<String> referencedNames = tokens.parseOptionalNames();
     tokens.refuse("", "match full", "match partial");
     tokens.accept("match", "simple");
@@ -259,7 +259,7 @@ final class TableParser {
     boolean isIfNotExists = tokens.accept("if", "not", "exists");
     String name = isIfNotExists || !tokens.isAt("on") ? tokens.parseIdentifier() : null;
     tokens.expect("on");
-    String tableName = tokens.parseTableName();
+    QualifiedName tableName = tokens.parseTableName();
     if (tokens.accept("using") && !tokens.accept("btree")) {
       throw tokens.createUnsupportedKeyword("index method");
     }

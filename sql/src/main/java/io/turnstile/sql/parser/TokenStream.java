@@ -44,8 +44,8 @@ public final class TokenStream {
   }
 
   /** Records a name that begins at offset {@code start} and ends with the last token read. */
-  void addNameUse(NameUse.Kind kind, Supplier<@Nullable String> nameSupplier, int start) {
-    String name = nameUses == null ? null : nameSupplier.get();
+  void addNameUse(NameUse.Kind kind, Supplier<@Nullable QualifiedName> nameSupplier, int start) {
+    QualifiedName name = nameUses == null ? null : nameSupplier.get();
     if (nameUses != null && name != null) {
       nameUses.add(new NameUse(kind, name, start, peek(-1).end()));
     }
@@ -54,6 +54,11 @@ public final class TokenStream {
   /** Makes the following productions report their nodes to {@code newRewriter}. */
   void recordSpans(TextRewriter newRewriter) {
     rewriter = newRewriter;
+  }
+
+  /** Returns whether unqualified types and relation literals are those of {@code public}. */
+  boolean hasStoredText() {
+    return rewriter != null;
   }
 
   /**
@@ -138,12 +143,7 @@ public final class TokenStream {
     return peek().kind() == Kind.WORD ? next().text() : parseIdentifier();
   }
 
-  /** Parses a name that the only schema, {@code public}, can qualify. */
-  public String parseRelationName() {
-    return parseQualifiedName().requirePublic();
-  }
-
-  QualifiedName parseQualifiedName() {
+  public QualifiedName parseQualifiedName() {
     String first = parseIdentifier();
     if (!accept(".")) {
       return new QualifiedName(null, first);
@@ -156,19 +156,26 @@ public final class TokenStream {
   }
 
   /** Parses a table's name after an optional {@code ONLY}, which is implied without inheritance. */
-  public String parseTableName() {
+  public QualifiedName parseTableName() {
     accept("only");
-    return parseRelationName();
+    return parseQualifiedName();
   }
 
-  /** Parses {@code [public.]table.column} into the two names. */
-  List<String> parseColumnName() {
-    if (peek(3).matches(".")) {
-      acceptQualifier(QualifiedName.PUBLIC_SCHEMA);
-    }
-    String tableName = parseIdentifier();
+  /** Parses {@code [schema.]table.column}. */
+  SchemaStatement.ColumnName parseColumnName() {
+    QualifiedName tableName =
+        peek(3).matches(".")
+            ? new QualifiedName(parseQualifier(), parseLabel())
+            : new QualifiedName(null, parseIdentifier());
     expect(".");
-    return List.of(tableName, parseLabel());
+    return new SchemaStatement.ColumnName(tableName, parseLabel());
+  }
+
+  /** Parses an identifier and a dot. */
+  String parseQualifier() {
+    String name = parseIdentifier();
+    expect(".");
+    return name;
   }
 
   boolean parseCascade() {

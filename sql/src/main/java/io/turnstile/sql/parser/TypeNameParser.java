@@ -2,6 +2,7 @@ package io.turnstile.sql.parser;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.parser.ExpressionSyntax.TypeName;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -67,9 +68,13 @@ public final class TypeNameParser {
   static TypeName parseTypeName(TokenStream tokens, boolean isTypedLiteral) {
     int start = tokens.peek().start();
     boolean isBuiltIn = tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA);
-    boolean isUserDefined = !isBuiltIn && tokens.acceptQualifier(QualifiedName.PUBLIC_SCHEMA);
+    String schemaName = !isBuiltIn && tokens.peek(1).matches(".") ? tokens.parseQualifier() : null;
+    if (QualifiedName.INFORMATION_SCHEMA.equals(schemaName)) {
+      throw SqlException.createUnsupported("a type of schema \"" + schemaName + "\"");
+    }
+    boolean isUserDefined = schemaName != null;
     boolean isKeyword = !isBuiltIn && tokens.peek().kind() == Token.Kind.WORD;
-    String name = isUserDefined ? tokens.parseLabel() : tokens.parseRelationName();
+    String name = isUserDefined ? tokens.parseLabel() : tokens.parseIdentifier();
     SqlType serialType = SERIAL_TYPES.get(name);
     if (serialType != null && !isUserDefined) {
       return new TypeName(serialType.getCatalogName(), serialType, false, TypeModifiers.NONE, true);
@@ -83,8 +88,15 @@ public final class TypeNameParser {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "type \"pg_catalog." + name + "\" does not exist");
     }
-    tokens.addNameUse(NameUse.Kind.TYPE, () -> name, start);
-    return new TypeName(name, null, parseArrayBounds(tokens), TypeModifiers.NONE, false);
+    tokens.addNameUse(NameUse.Kind.TYPE, () -> new QualifiedName(schemaName, name), start);
+    return new TypeName(
+        schemaName == null && tokens.hasStoredText() ? ObjectName.PUBLIC_SCHEMA : schemaName,
+        name,
+        null,
+        parseArrayBounds(tokens),
+        TypeModifiers.NONE,
+        false,
+        null);
   }
 
   /** Returns null, and reads nothing, if {@code firstWord} does not begin a built-in type. */

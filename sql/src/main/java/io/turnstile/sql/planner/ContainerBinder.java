@@ -7,6 +7,7 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.function.ArrayFunctions;
 import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
@@ -101,13 +102,11 @@ final class ContainerBinder {
                               "f" + (i + 1),
                               coercions.resolveUnknown(binder.bind(row.fields().get(i)))))
                   .toList());
-      case ExpressionSyntax.Star(String tableName) when tableName != null ->
+      case ExpressionSyntax.Star(QualifiedName tableName) when tableName != null ->
           bindWholeRow(scope.resolveTable(tableName));
-      case ExpressionSyntax.ColumnReference(String tableName, String name)
-          when tableName == null
-              && scope.findField(name) == null
-              && scope.findTable(name) != null ->
-          bindWholeRow(scope.resolveTable(name));
+      case ExpressionSyntax.ColumnReference(QualifiedName tableName, String name)
+          when tableName == null && scope.findField(name) == null && scope.hasTable(name) ->
+          bindWholeRow(scope.resolveTable(new QualifiedName(null, name)));
       default -> binder.bind(syntax);
     };
   }

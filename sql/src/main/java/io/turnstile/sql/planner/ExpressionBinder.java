@@ -328,7 +328,7 @@ record ExpressionBinder(
   }
 
   private Expression bindCast(TypeCast cast) {
-    SqlType type = state.getCatalog().resolveType(cast.type());
+    SqlType type = state.getNames().resolveType(cast.type());
     if (cast.type().isSerial()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "a serial type exists only in a column definition");

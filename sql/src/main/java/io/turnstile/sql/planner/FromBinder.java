@@ -24,7 +24,9 @@ import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Binds one {@code FROM} clause to a join tree. */
 final class FromBinder {
@@ -61,6 +63,9 @@ final class FromBinder {
   private final PlanningState state;
   private final Scope outerScope;
   private final List<String> subqueryAliases = new ArrayList<>();
+
+  /** Relations of different schemas can share a name. */
+  private final Set<String> storedRelationNames = new HashSet<>();
 
   FromBinder(PlanningState state, Scope outerScope) {
     this.state = state;
@@ -101,11 +106,16 @@ final class FromBinder {
     };
   }
 
-  /** In a view's text, replaces an alias that is absent or that hides an enclosing query's. */
+  /** In a view's text, replaces an alias that is absent or that another relation has too. */
   private From recordAlias(FromItem item, Alias alias, From from) {
     state
         .getViewAnalyzer()
-        .filter(_ -> alias.name().isEmpty() || outerScope.findTable(alias.name()) != null)
+        .filter(
+            _ ->
+                alias.name().isEmpty()
+                    || outerScope.hasTable(alias.name())
+                    || (from.namespace.tables().getFirst().schemaName() != null
+                        && !storedRelationNames.add(alias.name())))
         .ifPresent(
             analyzer ->
                 analyzer.replaceAlias(

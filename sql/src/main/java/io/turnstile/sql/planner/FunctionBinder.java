@@ -207,7 +207,7 @@ final class FunctionBinder {
     if (isRelationArgumentFirst(name)
         && arguments.getFirst() instanceof Leaves.Constant(String text, SqlType type)
         && type == SqlType.UNKNOWN) {
-      state.addSequenceName(Parser.parseRelationName(text));
+      state.addSequenceName(Parser.parseQualifiedName(text));
       // The literal is a regclass, so no cast to text may be written into the stored text.
       arguments.set(0, new Leaves.Constant(text, SqlType.TEXT));
     }

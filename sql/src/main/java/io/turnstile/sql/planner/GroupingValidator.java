@@ -2,6 +2,7 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import java.util.BitSet;
@@ -18,7 +19,7 @@ final class GroupingValidator {
   private final BitSet varyingSlots;
 
   /** The columns that are constant within a group only because of a primary key, by its name. */
-  private final Map<String, BitSet> determinedSlotsByKeyName = new HashMap<>();
+  private final Map<ObjectName, BitSet> determinedSlotsByKeyName = new HashMap<>();
 
   GroupingValidator(PlanningState state, Relation.JoinTree tree, List<Expression> keys) {
     this.state = state;
@@ -35,7 +36,9 @@ final class GroupingValidator {
         BitSet slots = table.getSlots();
         slots.and(varyingSlots);
         determinedSlotsByKeyName.merge(
-            table.getTable().getPrimaryIndex().name(), slots, GroupingValidator::unite);
+            table.getTable().getIndexName(table.getTable().getPrimaryIndex()),
+            slots,
+            GroupingValidator::unite);
         varyingSlots.andNot(table.getSlots());
       }
     }

@@ -21,6 +21,7 @@ import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.expression.Predicates.Comparison;
 import io.turnstile.sql.planner.Relation.JoinTree;
+import io.turnstile.sql.systemcatalog.SystemTableScan;
 import io.turnstile.sql.type.CancellationChecks;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class JoinPlanner {
   private static final int MAX_FIRST_RELATION_CANDIDATES = 8;
   private static final double DERIVED_ROW_COUNT = 100;
+  private static final double CATALOG_SCAN_COST = 10 * DERIVED_ROW_COUNT;
   private static final double EQUALITY_SELECTIVITY = 0.05;
   private static final double FILTER_SELECTIVITY = 0.3;
 
@@ -283,6 +285,16 @@ final class JoinPlanner {
                   stages.afterLookup);
             });
       }
+      case Relation.Derived derived
+          when SystemScanPlanner.findLookup(derived, conditions)
+              instanceof SystemTableScan lookup ->
+          new Step(
+              relation,
+              conjuncts,
+              outerRowCount,
+              outerRowCount,
+              false,
+              () -> Filter.of(lookup, conditions));
       case Relation.Derived derived -> {
         // A volatile relation runs again for each row that it refers to, whatever the row's values.
         boolean isRepeated =
@@ -296,7 +308,8 @@ final class JoinPlanner {
         yield new Step(
             relation,
             conjuncts,
-            DERIVED_ROW_COUNT + rowCount,
+            (SystemScanPlanner.readsAllObjects(derived) ? CATALOG_SCAN_COST : DERIVED_ROW_COUNT)
+                + rowCount,
             rowCount,
             false,
             () -> {

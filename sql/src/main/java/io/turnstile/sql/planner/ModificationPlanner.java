@@ -347,11 +347,13 @@ final class ModificationPlanner {
 
   private TableSource bindTarget(TableReference reference) {
     if (SystemRelations.resolveRelation(reference.name()) != null
-        || state.getRelation(reference.name().requirePublic()) instanceof ViewDefinition) {
+        || state.getRelation(reference.name()) instanceof ViewDefinition) {
       throw SqlException.createUnsupported("writing to a view or a system table");
     }
     return new TableSource(
-        state, state.referenceTable(reference.name().name(), true), reference.alias().name());
+        state,
+        state.referenceTable(state.getRelation(reference.name()), true),
+        reference.alias().name());
   }
 
   private SelectList bindReturning(List<SelectItem> items, Scope scope) {

@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,10 +30,12 @@ record Namespace(List<Table> tables, List<Field> fields) {
   /**
    * A relation, which {@code isNullable} on the inner side of an outer join.
    *
+   * @param schemaName null unless {@code name} is that of a stored relation, which can be qualified
    * @param rowFields the fields under the names that a whole-row reference gives them
    * @param isScalar whether a whole-row reference is the value of its only field, not a record
    */
   record Table(
+      @Nullable String schemaName,
       String name,
       List<Field> fields,
       List<Field> rowFields,
@@ -47,8 +50,30 @@ record Namespace(List<Table> tables, List<Field> fields) {
     return new Namespace(
         tables.stream()
             .map(
-                table -> new Table(table.name, table.fields, table.rowFields, true, table.isScalar))
+                table ->
+                    new Table(
+                        table.schemaName,
+                        table.name,
+                        table.fields,
+                        table.rowFields,
+                        true,
+                        table.isScalar))
             .toList(),
+        fields);
+  }
+
+  /** Declares that the only table is a relation of {@code schemaName}, without an alias. */
+  Namespace withSchema(String schemaName) {
+    Table table = tables.getFirst();
+    return new Namespace(
+        List.of(
+            new Table(
+                schemaName,
+                table.name,
+                table.fields,
+                table.rowFields,
+                table.isNullable,
+                table.isScalar)),
         fields);
   }
 
@@ -56,7 +81,14 @@ record Namespace(List<Table> tables, List<Field> fields) {
   Namespace toScalar() {
     Table table = tables.getFirst();
     return new Namespace(
-        List.of(new Table(table.name, table.fields, table.rowFields, table.isNullable, true)),
+        List.of(
+            new Table(
+                table.schemaName,
+                table.name,
+                table.fields,
+                table.rowFields,
+                table.isNullable,
+                true)),
         fields);
   }
 
@@ -73,7 +105,7 @@ record Namespace(List<Table> tables, List<Field> fields) {
       renamedFields.set(i, new Field(alias.columnNames().get(i), fields.get(i).expression));
     }
     return new Namespace(
-        List.of(new Table(alias.name(), renamedFields, renamedFields, false, false)),
+        List.of(new Table(null, alias.name(), renamedFields, renamedFields, false, false)),
         renamedFields);
   }
 
@@ -81,12 +113,12 @@ record Namespace(List<Table> tables, List<Field> fields) {
   static Namespace ofNamedRowType(Statement.Alias alias, List<Field> fields) {
     List<Field> renamedFields = of(alias, fields).fields;
     return new Namespace(
-        List.of(new Table(alias.name(), renamedFields, fields, false, false)), renamedFields);
+        List.of(new Table(null, alias.name(), renamedFields, fields, false, false)), renamedFields);
   }
 
   Namespace concatenate(Namespace other) {
     for (Table table : other.tables) {
-      if (!table.name.isEmpty() && findTable(table.name) != null) {
+      if (!table.name.isEmpty() && tables.stream().anyMatch(own -> haveSameName(own, table))) {
         throw new SqlException(
             SqlState.DUPLICATE_ALIAS, "table name \"" + table.name + "\" specified more than once");
       }
@@ -96,8 +128,30 @@ record Namespace(List<Table> tables, List<Field> fields) {
         Stream.concat(fields.stream(), other.fields.stream()).toList());
   }
 
-  @Nullable Table findTable(String name) {
-    return tables.stream().filter(table -> table.name.equals(name)).findAny().orElse(null);
+  private static boolean haveSameName(Table first, Table second) {
+    return first.name.equals(second.name)
+        && (first.schemaName == null
+            || second.schemaName == null
+            || first.schemaName.equals(second.schemaName));
+  }
+
+  boolean hasTable(String name) {
+    return tables.stream().anyMatch(table -> table.name.equals(name));
+  }
+
+  @Nullable Table findTable(QualifiedName name) {
+    Table result = null;
+    for (Table table : tables) {
+      if (table.name.equals(name.name())
+          && (name.schemaName() == null || name.schemaName().equals(table.schemaName))) {
+        if (result != null) {
+          throw new SqlException(
+              SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");
+        }
+        result = table;
+      }
+    }
+    return result;
   }
 
   static @Nullable Field findField(List<Field> fields, String name) {

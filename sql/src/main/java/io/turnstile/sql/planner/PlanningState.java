@@ -6,6 +6,9 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.ObjectName;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.PlanNode;
@@ -19,9 +22,11 @@ import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.SyntaxComparison;
 import io.turnstile.sql.systemcatalog.SystemCatalog;
+import io.turnstile.sql.systemcatalog.SystemRelations;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlTimeZone;
@@ -86,13 +91,13 @@ final class PlanningState {
   private final Collations collations = new Collations();
   private final BitSet usedSlots = new BitSet();
   private final BitSet computedSlots = new BitSet();
-  private final Map<String, CatalogEntry> relations = new HashMap<>();
-  private final Set<String> tableNames = new HashSet<>();
-  private final Set<String> repeatedTableNames = new HashSet<>();
-  private final Set<String> writtenTableNames = new HashSet<>();
+  private final Map<QualifiedName, CatalogEntry> relations = new HashMap<>();
+  private final Set<ObjectName> tableNames = new HashSet<>();
+  private final Set<ObjectName> repeatedTableNames = new HashSet<>();
+  private final Set<ObjectName> writtenTableNames = new HashSet<>();
   private final List<CommonTableScan> modifications = new ArrayList<>();
 
-  private final Set<String> sequenceNames = new HashSet<>();
+  private final Set<QualifiedName> sequenceNames = new HashSet<>();
   private final SequencedMap<Integer, Expression> foldedConstants = new LinkedHashMap<>();
   private final IdentityHashMap<PlanNode, Relation.JoinTree> joinTrees = new IdentityHashMap<>();
   private final IdentityHashMap<PlanNode, Function<List<Expression>, PlanNode>> filterPlanners =
@@ -105,6 +110,8 @@ final class PlanningState {
       new IdentityHashMap<>();
   private final IdentityHashMap<Expression, SubquerySource> subquerySources =
       new IdentityHashMap<>();
+  private final NameResolver storedNames;
+  private NameResolver names;
   private boolean canRemoveReferencedKeys;
   private BitSet capturedSlots = new BitSet();
   private @Nullable ViewAnalyzer viewAnalyzer;
@@ -130,6 +137,8 @@ final class PlanningState {
 
   PlanningState(Catalog catalog, List<SqlType> parameterTypes, int tokenCount) {
     this.catalog = catalog;
+    storedNames = new NameResolver(catalog, SearchPath.STORED);
+    names = storedNames;
     this.nodeLimit = BASE_NODE_LIMIT + NODE_LIMIT_PER_TOKEN * tokenCount;
     this.parameterTypes = parameterTypes.toArray(SqlType[]::new);
     this.slotCount = parameterTypes.size();
@@ -197,6 +206,16 @@ final class PlanningState {
     return catalog;
   }
 
+  /** Sets the resolver of the statement's own text. */
+  void setNames(NameResolver resolver) {
+    names = resolver;
+  }
+
+  /** Returns the resolver of the query that is being bound. */
+  NameResolver getNames() {
+    return viewDepth == 0 ? names : storedNames;
+  }
+
   void setEstimates(PlanEstimates estimates) {
     this.estimates = estimates;
   }
@@ -252,20 +271,34 @@ final class PlanningState {
     return systemCatalogSlot;
   }
 
-  /** Resolves one mention of a table in the statement. */
-  TableDefinition referenceTable(String name, boolean isWritten) {
+  /** Records one mention of a table in the statement. */
+  TableDefinition referenceTable(CatalogEntry entry, boolean isWritten) {
+    ObjectName name = entry.fullName();
     if (!tableNames.add(name)) {
       repeatedTableNames.add(name);
     }
     if (isWritten) {
       writtenTableNames.add(name);
     }
-    return getRelation(name) instanceof TableDefinition table ? table : catalog.getTable(name);
+    return Catalog.requireType(entry, TableDefinition.class, "table");
   }
 
   /** Reads a table, view or sequence once for the statement. */
-  CatalogEntry getRelation(String name) {
-    return relations.computeIfAbsent(name, catalog::getRelation);
+  CatalogEntry getRelation(QualifiedName name) {
+    return relations.computeIfAbsent(
+        viewDepth > 0 && name.schemaName() == null
+            ? new QualifiedName(ObjectName.PUBLIC_SCHEMA, name.name())
+            : name,
+        key ->
+            getNames()
+                .findRelation(key)
+                .orElseThrow(
+                    () ->
+                        name.schemaName() == null && name.name().startsWith("pg_")
+                            ? SystemRelations.createUnsupported(name)
+                            : new SqlException(
+                                SqlState.UNDEFINED_TABLE,
+                                "relation \"" + name + "\" does not exist")));
   }
 
   /** Returns whether one part of the statement could see what another part writes. */
@@ -275,10 +308,10 @@ final class PlanningState {
 
   /** Records that the statement deletes rows of {@code table} or assigns {@code columnIndexes}. */
   void recordChangedColumns(TableDefinition table, Collection<Integer> columnIndexes) {
-    for (String name : table.referencingTableNames()) {
+    for (ObjectName name : table.referencingTableNames()) {
       for (TableDefinition.ForeignKey foreignKey : catalog.getTable(name).foreignKeys()) {
         canRemoveReferencedKeys |=
-            foreignKey.referencedTableName().equals(table.name())
+            foreignKey.referencedTableName().equals(table.fullName())
                 && !Collections.disjoint(foreignKey.referencedColumnIndexes(), columnIndexes);
       }
     }
@@ -306,12 +339,12 @@ final class PlanningState {
   }
 
   /** Records a sequence that stored text passes to a sequence function. */
-  void addSequenceName(String name) {
+  void addSequenceName(QualifiedName name) {
     sequenceNames.add(name);
   }
 
   void requireNamedSequences() {
-    sequenceNames.forEach(catalog::getSequence);
+    sequenceNames.forEach(storedNames::getSequence);
   }
 
   List<CommonTableScan> getModifications() {

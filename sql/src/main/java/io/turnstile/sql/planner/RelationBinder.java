@@ -26,6 +26,7 @@ import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -53,23 +54,30 @@ final class RelationBinder {
     }
     SystemRelation systemRelation = SystemRelations.resolveRelation(name);
     if (systemRelation != null) {
-      return switch (systemRelation) {
-        case SystemRelation.Table table -> bindSystemTable(table, alias);
-        case SystemRelation.View view -> bindView(view.queryText(), List.of(), alias);
-      };
+      From from =
+          switch (systemRelation) {
+            case SystemRelation.Table table -> bindSystemTable(table, alias);
+            case SystemRelation.View view -> bindView(view.queryText(), List.of(), alias);
+          };
+      return addSchema(from, reference, Objects.requireNonNull(systemRelation.name().schemaName()));
     }
-    if (name.schemaName() == null
-        && name.name().startsWith("pg_")
-        && state.getCatalog().findEntry(name.name()) == null) {
-      throw SystemRelations.createUnsupported(name);
-    }
-    CatalogEntry entry = state.getRelation(name.requirePublic());
-    state.getViewAnalyzer().ifPresent(analyzer -> analyzer.recordRelation(name));
+    CatalogEntry entry = state.getRelation(name);
+    state.getViewAnalyzer().ifPresent(analyzer -> analyzer.recordRelation(name, entry.fullName()));
+    return addSchema(bindEntry(entry, alias), reference, entry.fullName().schemaName());
+  }
+
+  private static From addSchema(From from, TableReference reference, String schemaName) {
+    return reference.alias().name().equals(reference.name().name())
+        ? new From(from.tree(), from.namespace().withSchema(schemaName))
+        : from;
+  }
+
+  private From bindEntry(CatalogEntry entry, Alias alias) {
     return switch (entry) {
       case ViewDefinition view -> bindView(view.queryText(), view.getColumnNames(), alias);
       case SequenceDefinition sequence -> bindSequence(sequence, alias);
       default -> {
-        var source = new TableSource(state, state.referenceTable(name.name(), false), alias.name());
+        var source = new TableSource(state, state.referenceTable(entry, false), alias.name());
         state.getViewAnalyzer().ifPresent(analyzer -> analyzer.recordTable(source));
         yield new From(
             Relation.JoinTree.of(source), Namespace.ofNamedRowType(alias, source.getFields()));
@@ -138,7 +146,8 @@ final class RelationBinder {
             .map(column -> allocateColumn(column.name(), column.type()))
             .toList();
     var scan =
-        new SystemTableScan(table, FromBinder.getSlots(columns), state.getSystemCatalogSlot());
+        new SystemTableScan(
+            table, FromBinder.getSlots(columns), state.getSystemCatalogSlot(), null);
     From from = From.ofDerived(scan, columns, new BitSet(), alias);
     List<Namespace.Field> fields = new ArrayList<>(from.namespace().fields());
     fields.add(

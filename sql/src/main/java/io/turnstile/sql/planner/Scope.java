@@ -3,6 +3,7 @@ package io.turnstile.sql.planner;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.parser.QualifiedName;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,7 @@ record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTabl
     return table != null || parent == null ? table : parent.findCommonTable(name);
   }
 
-  Namespace.Field resolveColumn(@Nullable String tableName, String columnName) {
+  Namespace.Field resolveColumn(@Nullable QualifiedName tableName, String columnName) {
     Namespace.Field field =
         tableName == null
             ? findField(columnName)
@@ -31,7 +32,7 @@ record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTabl
     if (field != null) {
       return field;
     }
-    if (tableName == null && findTable(columnName) != null) {
+    if (tableName == null && hasTable(columnName)) {
       throw SqlException.createUnsupported("a whole-row reference outside a JSON function");
     }
     if (Identifiers.isSystemColumn(columnName) && !namespace.tables().isEmpty()) {
@@ -41,7 +42,7 @@ record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTabl
     throw new SqlException(SqlState.UNDEFINED_COLUMN, "column " + name + " does not exist");
   }
 
-  Namespace.Table resolveTable(String name) {
+  Namespace.Table resolveTable(QualifiedName name) {
     Namespace.Table table = findTable(name);
     if (table == null) {
       throw new SqlException(
@@ -87,7 +88,11 @@ record Scope(@Nullable Scope parent, Namespace namespace, Map<String, CommonTabl
     return field != null || parent == null ? field : parent.findField(name);
   }
 
-  Namespace.@Nullable Table findTable(String name) {
+  boolean hasTable(String name) {
+    return listScopes().anyMatch(scope -> scope.namespace.hasTable(name));
+  }
+
+  private Namespace.@Nullable Table findTable(QualifiedName name) {
     Namespace.Table table = namespace.findTable(name);
     return table != null || parent == null ? table : parent.findTable(name);
   }

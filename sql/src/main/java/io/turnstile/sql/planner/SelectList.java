@@ -17,6 +17,7 @@ import io.turnstile.sql.parser.ExpressionSyntax.NullLiteral;
 import io.turnstile.sql.parser.ExpressionSyntax.Star;
 import io.turnstile.sql.parser.ExpressionSyntax.Subquery;
 import io.turnstile.sql.parser.ExpressionSyntax.TypeCast;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Statement;
 import io.turnstile.sql.parser.Token;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ record SelectList(List<Expression> expressions, List<String> names) {
     for (Statement.SelectItem item : items) {
       itemListener.accept(list.names.size());
       if (item.expression() instanceof Star star) {
-        String tableName = star.tableName();
+        QualifiedName tableName = star.tableName();
         Namespace namespace = binder.scope().namespace();
         if (tableName == null && namespace.tables().isEmpty()) {
           throw new SqlException(

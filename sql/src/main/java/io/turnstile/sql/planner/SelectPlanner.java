@@ -308,7 +308,7 @@ final class SelectPlanner {
         tree.getTables(true).stream().filter(table -> isLocked.test(table.getAlias())).toList();
     for (String name : names) {
       if (tables.stream().noneMatch(table -> table.getAlias().equals(name))) {
-        throw scope.namespace().findTable(name) != null
+        throw scope.namespace().hasTable(name)
             ? SqlException.createUnsupported("FOR UPDATE of a function or WITH query")
             : new SqlException(
                 SqlState.UNDEFINED_TABLE,

@@ -2,6 +2,8 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.executor.AnalyzedPlan;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.ConstantEvaluation;
@@ -51,6 +53,7 @@ public record StatementPlan(
     List<Token> pinnedLiterals,
     @Nullable SqlTimeZone pinnedZone,
     List<Catalog.Dependency> dependencies,
+    SearchPath.Condition pathCondition,
     List<PlanEstimates.Assumption> assumptions,
     Set<Long> relationIds,
     int slotCount,
@@ -81,11 +84,14 @@ public record StatementPlan(
       List<SqlType> parameterTypes,
       StatementValues values,
       TransactionView view,
+      SearchPath path,
       StatisticsService statistics,
       LongConsumer memoryAccount) {
     Statement statement = Parser.parseStatement(text, tokens).statement();
     var state = new PlanningState(Catalog.createReadOnly(view), parameterTypes, tokens.size());
     state.setMemoryAccount(memoryAccount, tokens.size() * Lexer.RETAINED_BYTES_PER_TOKEN);
+    var names = new NameResolver(state.getCatalog(), path);
+    state.setNames(names);
     state.setLiteralZone(values.literalZone());
     var estimates =
         new PlanEstimates(
@@ -126,6 +132,7 @@ public record StatementPlan(
             .toList(),
         state.findPinnedZone(),
         state.getCatalog().getDependencies(),
+        names.getPathCondition(),
         estimates.getAssumptions(),
         state.listRelationIds(),
         state.getSlotCount(),

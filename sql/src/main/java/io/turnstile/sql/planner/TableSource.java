@@ -66,7 +66,10 @@ final class TableSource implements Relation {
   }
 
   Namespace getNamespace() {
-    return Namespace.of(new Statement.Alias(alias, List.of()), getFields());
+    Namespace namespace = Namespace.of(new Statement.Alias(alias, List.of()), getFields());
+    return alias.equals(table.name())
+        ? namespace.withSchema(table.fullName().schemaName())
+        : namespace;
   }
 
   /** Binds a condition from the catalog to this mention of the table. */
@@ -106,7 +109,9 @@ final class TableSource implements Relation {
   }
 
   ExpressionBinder createStoredTextBinder(String clauseName) {
-    Namespace namespace = Namespace.of(new Statement.Alias(table.name(), List.of()), getFields());
+    Namespace namespace =
+        Namespace.of(new Statement.Alias(table.name(), List.of()), getFields())
+            .withSchema(table.fullName().schemaName());
     return ExpressionBinder.createForStoredText(state, Scope.EMPTY.enter(namespace), clauseName);
   }
 

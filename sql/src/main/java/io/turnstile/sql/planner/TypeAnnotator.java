@@ -5,7 +5,6 @@ import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Identifiers;
-import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.TextRewriter;
 import io.turnstile.sql.type.CastContext;
 import io.turnstile.sql.type.SqlTimeZone;
@@ -151,10 +150,7 @@ final class TypeAnnotator {
     SqlType scalarType = type.getScalarType();
     return "::"
         + (scalarType.getKind() == SqlType.Kind.ENUM
-            ? QualifiedName.PUBLIC_SCHEMA
-                + "."
-                + Identifiers.quoteIfNeeded(scalarType.getCatalogName())
-                + (type.isArray() ? "[]" : "")
+            ? scalarType.getEnumType().fullName().formatQualified() + (type.isArray() ? "[]" : "")
             : TypeModifiers.formatType(type, TypeModifiers.NONE));
   }
 }

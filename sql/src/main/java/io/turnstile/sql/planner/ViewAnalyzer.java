@@ -4,13 +4,15 @@ import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.ObjectName;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Lexer;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Statement;
@@ -48,7 +50,7 @@ public final class ViewAnalyzer {
       List<String> referencedColumns) {}
 
   private final TextRewriter rewriter;
-  private final Map<String, NavigableSet<Integer>> columnIndexesByName = new TreeMap<>();
+  private final Map<ObjectName, NavigableSet<Integer>> columnIndexesByName = new TreeMap<>();
   private final List<TableSource> tables = new ArrayList<>();
   private final List<Expression> usedFields = new ArrayList<>();
 
@@ -61,11 +63,12 @@ public final class ViewAnalyzer {
   private final Set<String> usedNames = new HashSet<>();
   private final QueryPlan query;
 
-  private ViewAnalyzer(Catalog catalog, String text, LiteralContext context) {
+  private ViewAnalyzer(Catalog catalog, NameResolver names, String text, LiteralContext context) {
     rewriter = new TextRewriter(text);
     Lexer.tokenize(text).forEach(token -> usedNames.add(token.text()));
     var annotator = new TypeAnnotator(rewriter);
     var state = new PlanningState(catalog, List.of(), text.length());
+    state.setNames(names);
     state.setViewAnalyzer(this);
     state.setTypeAnnotator(annotator);
     query =
@@ -77,16 +80,31 @@ public final class ViewAnalyzer {
     annotator.writeAnnotations(TypeAnnotator.Level.LITERAL_VALUES, context);
   }
 
-  /** Analyzes the query {@code text}, whose leading columns get the names {@code columnNames}. */
+  /**
+   * Analyzes the stored query {@code text}, whose leading columns get the names {@code
+   * columnNames}.
+   */
   public static Result analyzeQuery(
       Catalog catalog, String text, List<String> columnNames, LiteralContext context) {
-    String resolvedText = new ViewAnalyzer(catalog, text, context).formatQuery(columnNames);
+    return analyzeNewQuery(
+        catalog, new NameResolver(catalog, SearchPath.STORED), text, columnNames, context);
+  }
+
+  /** Like {@link #analyzeQuery}, for a query whose relations {@code names} resolves. */
+  public static Result analyzeNewQuery(
+      Catalog catalog,
+      NameResolver names,
+      String text,
+      List<String> columnNames,
+      LiteralContext context) {
+    String resolvedText = new ViewAnalyzer(catalog, names, text, context).formatQuery(columnNames);
     ViewAnalyzer stored;
     try {
       // The catalog does not have the new labels yet.
       stored =
           new ViewAnalyzer(
               catalog,
+              new NameResolver(catalog, SearchPath.STORED),
               context.relabeledEnum().isPresent() ? text : resolvedText,
               LiteralContext.STORED);
     } catch (SqlException e) {
@@ -132,14 +150,13 @@ public final class ViewAnalyzer {
   }
 
   /** Records that the view needs the catalog entry {@code name}. */
-  void recordEntry(String name) {
+  void recordEntry(ObjectName name) {
     columnIndexesByName.putIfAbsent(name, new TreeSet<>());
   }
 
-  void recordRelation(QualifiedName name) {
-    recordEntry(name.name());
-    rewriter.replaceNode(
-        name, QualifiedName.PUBLIC_SCHEMA + "." + Identifiers.quoteIfNeeded(name.name()));
+  void recordRelation(QualifiedName writtenName, ObjectName name) {
+    recordEntry(name);
+    rewriter.replaceNode(writtenName, name.formatQualified());
   }
 
   void recordTable(TableSource table) {
@@ -208,17 +225,15 @@ public final class ViewAnalyzer {
   }
 
   private List<ViewDefinition.Dependency> listDependencies() {
-    StoredText storedText = StoredText.ofQuery(rewriter.getText());
-    Stream.of(NameUse.Kind.TYPE, NameUse.Kind.RELATION_LITERAL)
-        .flatMap(kind -> storedText.listNames(kind).stream())
-        .forEach(this::recordEntry);
+    StoredText.ofQuery(rewriter.getText()).listObjectNames().forEach(this::recordEntry);
     var usedSlots = new BitSet();
     usedFields.forEach(field -> field.collectSlots(usedSlots));
     for (TableSource source : tables) {
       source.getTable().getVisibleColumnIndexes().stream()
           .filter(columnIndex -> usedSlots.get(source.getFirstSlot() + columnIndex))
           .forEach(
-              columnIndexesByName.computeIfAbsent(source.getTable().name(), _ -> new TreeSet<>())
+              columnIndexesByName.computeIfAbsent(
+                      source.getTable().fullName(), _ -> new TreeSet<>())
                   ::add);
     }
     return columnIndexesByName.entrySet().stream()

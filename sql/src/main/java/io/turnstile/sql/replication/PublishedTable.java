@@ -4,10 +4,10 @@ import io.turnstile.log.RowChanges;
 import io.turnstile.runtime.Codec;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
-import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
@@ -39,6 +39,7 @@ public record PublishedTable(
       String name,
       int typeOid,
       Optional<Integer> typeModifier,
+      String enumSchemaName,
       String enumTypeName,
       boolean isKey) {
     /** Returns the type of the logged values. */
@@ -65,17 +66,22 @@ public record PublishedTable(
               column.name(),
               column.type().oid(),
               Optional.of(column.typeModifier()).filter(modifier -> modifier != TypeModifiers.NONE),
+              column.type().enumType().map(type -> type.fullName().schemaName()).orElse(""),
               column.type().enumType().isPresent() ? column.getType().getCatalogName() : "",
               keyIndexes.contains(columnIndex)));
     }
     return new PublishedTable(
         table.getOid(),
         table.getPrimaryIndex().relationId(),
-        QualifiedName.PUBLIC_SCHEMA,
+        table.fullName().schemaName(),
         table.name(),
         identity,
         columns,
         table.replication().publications());
+  }
+
+  public ObjectName getFullName() {
+    return new ObjectName(schemaName, name);
   }
 
   /** Returns whether the log has the table's changes of every kind. */

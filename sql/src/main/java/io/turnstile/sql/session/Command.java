@@ -3,6 +3,7 @@ package io.turnstile.sql.session;
 import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.copy.CopyOptions;
 import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.QualifiedName;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,10 +40,10 @@ sealed interface Command {
   record Execute(String name, List<String> argumentTexts) implements Command {}
 
   /** Without names, sets the mode of all constraints. */
-  record SetConstraints(List<String> names, boolean isDeferred) implements Command {}
+  record SetConstraints(List<QualifiedName> names, boolean isDeferred) implements Command {}
 
   /** {@code LOCK} in {@code ACCESS SHARE} mode, whose promise a snapshot keeps without a lock. */
-  record LockTables(List<String> names) implements Command {}
+  record LockTables(List<QualifiedName> names) implements Command {}
 
   record Begin(String tag, List<Assignment> modes) implements Command {}
 
@@ -72,13 +73,13 @@ sealed interface Command {
   record Deallocate(Optional<String> name) implements Command {}
 
   /** {@code VACUUM} or {@code ANALYZE}, of all tables if {@code tableNames} is empty. */
-  record Maintain(String tag, List<String> tableNames, boolean isFull, boolean shouldAnalyze)
+  record Maintain(String tag, List<QualifiedName> tableNames, boolean isFull, boolean shouldAnalyze)
       implements Command {}
 
-  record CopyFrom(String tableName, List<String> columnNames, CopyOptions options)
+  record CopyFrom(QualifiedName tableName, List<String> columnNames, CopyOptions options)
       implements Command {}
 
-  record CopyTo(Optional<String> tableName, SqlStatement query, CopyOptions options)
+  record CopyTo(Optional<QualifiedName> tableName, SqlStatement query, CopyOptions options)
       implements Command {}
 
   /** Without a value, restores the setting's default. */

@@ -14,6 +14,8 @@ import io.turnstile.sql.StatementRepeater;
 import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.Schemas;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.copy.CopyFormatter;
 import io.turnstile.sql.copy.CopyLoader;
@@ -73,7 +75,7 @@ final class CommandExecutor {
       return StatementRepeater.runStep(
           transaction,
           context,
-          () -> statement.withLiteralZone(context.getTimeZone()).describe(transaction));
+          () -> statement.withLiteralZone(context.getTimeZone()).describe(transaction, context));
     }
     List<SqlType> parameterTypes = new ArrayList<>(declaredTypes);
     if (command instanceof Command.DeclareCursor declare) {
@@ -128,12 +130,12 @@ final class CommandExecutor {
       case Command.Prepare prepare -> runCommand("PREPARE", () -> prepareStatement(prepare));
       case Command.Execute execute -> executeNamedStatement(execute, isLastStatement, rowLimit);
       case Command.SetConstraints set -> runCommand("SET CONSTRAINTS", () -> setConstraints(set));
-      case Command.LockTables(List<String> names) ->
+      case Command.LockTables(List<QualifiedName> names) ->
           runCommand(
               "LOCK TABLE",
               () -> {
                 requireTransactionBlock("LOCK TABLE", isInImplicitBlock);
-                readCatalog(catalog -> names.stream().map(catalog::getRelation).toList());
+                resolveNames(resolver -> names.stream().map(resolver::getRelation).toList());
               });
       case Command.Begin begin ->
           runCommand(
@@ -292,7 +294,7 @@ final class CommandExecutor {
             () ->
                 engine.createInserter(
                     transaction, copy.tableName(), copy.columnNames(), context))) {
-      var loader = new CopyLoader(copy.tableName(), inserter, copy.options(), context);
+      var loader = new CopyLoader(copy.tableName().name(), inserter, copy.options(), context);
       client.startCopyIn(inserter.getColumns().size(), copy.options().isBinary());
       return loader.loadRows(client::readCopyData, client::reserveMemory);
     }
@@ -304,11 +306,10 @@ final class CommandExecutor {
       var _ = block.getWriteTransaction();
     }
     List<TableDefinition> tables =
-        readCatalog(
-            catalog ->
-                command.tableNames().isEmpty()
-                    ? catalog.listTables()
-                    : command.tableNames().stream().map(catalog::getTable).toList());
+        command.tableNames().isEmpty()
+            ? readCatalog(Catalog::listTables)
+            : resolveNames(
+                resolver -> command.tableNames().stream().map(resolver::getTable).toList());
     // VACUUM FULL also removes the keys of deleted rows from the statistics.
     if (command.isFull() || command.shouldAnalyze()) {
       if (role.includes(Role.READ_WRITE)) {
@@ -334,11 +335,11 @@ final class CommandExecutor {
     }
   }
 
-  private void requireCopyableTable(String name) {
-    SystemRelation systemRelation = SystemRelations.resolveRelation(new QualifiedName(null, name));
+  private void requireCopyableTable(QualifiedName name) {
+    SystemRelation systemRelation = SystemRelations.resolveRelation(name);
     if (systemRelation != null
         ? systemRelation instanceof SystemRelation.View
-        : !(readCatalog(catalog -> catalog.getRelation(name)) instanceof TableDefinition)) {
+        : !(resolveNames(resolver -> resolver.getRelation(name)) instanceof TableDefinition)) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "cannot copy from \"" + name + "\", which is not a table")
           .withHint("Use COPY (SELECT ...) TO.");
@@ -453,10 +454,10 @@ final class CommandExecutor {
 
   private void prepareStatement(Command.Prepare prepare) {
     List<SqlType> declaredTypes =
-        readCatalog(
-            catalog ->
+        resolveNames(
+            resolver ->
                 prepare.parameterTypes().stream()
-                    .map(catalog::resolveType)
+                    .map(resolver::resolveType)
                     .map(SqlType::toParameterType)
                     .toList());
     StatementDescription description =
@@ -555,21 +556,12 @@ final class CommandExecutor {
   }
 
   private void setConstraints(Command.SetConstraints set) {
-    List<TableDefinition> tables =
-        set.names().isEmpty()
-            ? List.of()
-            : readCatalog(
-                catalog ->
-                    catalog.inspectEntries().stream()
-                        .filter(
-                            entry ->
-                                entry instanceof TableDefinition table
-                                    && set.names().stream().anyMatch(table::hasConstraint))
-                        .map(entry -> catalog.getTable(entry.name()))
-                        .toList());
     List<ConstraintName> foreignKeys = new ArrayList<>();
-    for (String name : set.names()) {
-      if (tables.stream().noneMatch(table -> table.hasConstraint(name))) {
+    for (QualifiedName writtenName : set.names()) {
+      String name = writtenName.name();
+      List<TableDefinition> tables =
+          readCatalog(catalog -> listTablesWithConstraint(catalog, writtenName));
+      if (tables.isEmpty()) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" does not exist");
       }
@@ -582,7 +574,7 @@ final class CommandExecutor {
       }
       tables.stream()
           .filter(table -> table.findForeignKey(name).isPresent())
-          .forEach(table -> foreignKeys.add(new ConstraintName(table.name(), name)));
+          .forEach(table -> foreignKeys.add(new ConstraintName(table.fullName(), name)));
     }
     if (set.names().isEmpty()) {
       context.getDeferredConstraints().setModeOfAll(set.isDeferred());
@@ -590,6 +582,28 @@ final class CommandExecutor {
       context.getDeferredConstraints().setMode(foreignKeys, set.isDeferred());
     }
     block.checkDueConstraints();
+  }
+
+  /** Returns those of the first schema that has any. */
+  private List<TableDefinition> listTablesWithConstraint(Catalog catalog, QualifiedName name) {
+    Catalog inspected = catalog.toInspection();
+    String writtenSchemaName = name.schemaName();
+    return (writtenSchemaName == null
+            ? context.getSearchPath().schemaNames()
+            : List.of(Schemas.getSchema(inspected.getReader(), writtenSchemaName).name()))
+        .stream()
+            .map(
+                schemaName ->
+                    inspected.listMemberNames(schemaName).stream()
+                        .filter(
+                            member ->
+                                inspected.findEntry(member) instanceof TableDefinition table
+                                    && table.hasConstraint(name.name()))
+                        .map(catalog::getTable)
+                        .toList())
+            .filter(tables -> !tables.isEmpty())
+            .findFirst()
+            .orElse(List.of());
   }
 
   private void discardAll() {
@@ -605,5 +619,9 @@ final class CommandExecutor {
     Transaction transaction = block.getReadTransaction();
     return StatementRepeater.runStep(
         transaction, context, () -> reader.apply(new Catalog(transaction)));
+  }
+
+  private <T> T resolveNames(Function<NameResolver, T> reader) {
+    return readCatalog(catalog -> reader.apply(new NameResolver(catalog, context.getSearchPath())));
   }
 }

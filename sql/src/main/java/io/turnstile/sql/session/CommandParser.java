@@ -3,6 +3,8 @@ package io.turnstile.sql.session;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
 import io.turnstile.sql.type.Interval;
@@ -18,6 +20,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses transaction control and the other session commands, and passes the rest to the engine. */
@@ -131,7 +135,7 @@ final class CommandParser {
 
   private Command parseLock() {
     stream.accept("table");
-    List<String> names = stream.parseList(stream::parseTableName);
+    List<QualifiedName> names = stream.parseList(stream::parseTableName);
     if (!stream.accept("in", "access", "share", "mode")) {
       throw SqlException.createUnsupported("LOCK in a mode other than ACCESS SHARE");
     }
@@ -140,8 +144,8 @@ final class CommandParser {
   }
 
   private Command parseSetConstraints() {
-    List<String> names =
-        stream.accept("all") ? List.of() : stream.parseList(stream::parseRelationName);
+    List<QualifiedName> names =
+        stream.accept("all") ? List.of() : stream.parseList(stream::parseQualifiedName);
     boolean isDeferred = stream.accept("deferred");
     if (!isDeferred) {
       stream.expect("immediate");
@@ -250,7 +254,13 @@ final class CommandParser {
     Optional<String> value =
         stream.accept("default") || (name.equals("timezone") && stream.accept("local"))
             ? Optional.empty()
-            : Optional.of(String.join(", ", stream.parseList(() -> parseOptionValue(stream))));
+            : Optional.of(
+                stream.parseList(() -> parseOptionValue(stream)).stream()
+                    .map(
+                        name.equals("search_path")
+                            ? Identifiers::quoteIfNeeded
+                            : UnaryOperator.<String>identity())
+                    .collect(Collectors.joining(", ")));
     return new Command.ChangeSettings("SET", List.of(new Command.Assignment(name, value)), isLocal);
   }
 
@@ -308,7 +318,7 @@ final class CommandParser {
     }
     return new Command.Maintain(
         tag,
-        isAtEnd() ? List.of() : stream.parseList(stream::parseRelationName),
+        isAtEnd() ? List.of() : stream.parseList(stream::parseQualifiedName),
         tag.equals("VACUUM") && isEnabled(options, "full"),
         tag.equals("ANALYZE") || isEnabled(options, "analyze") || isEnabled(options, "analyse"));
   }

@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.copy.CopyOptions;
 import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ final class CopyParser {
       stream.expect(")", "to");
       return createCopyTo(Optional.empty(), query);
     }
-    String tableName = stream.parseRelationName();
+    QualifiedName tableName = stream.parseQualifiedName();
     List<String> columnNames = stream.parseOptionalNames();
     if (stream.accept("from")) {
       return new Command.CopyFrom(tableName, columnNames, parseOptions(true));
@@ -44,10 +45,10 @@ final class CopyParser {
             ? "*"
             : columnNames.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
     return createCopyTo(
-        Optional.of(tableName), "SELECT " + selectList + " FROM " + Identifiers.quote(tableName));
+        Optional.of(tableName), "SELECT " + selectList + " FROM " + tableName.format());
   }
 
-  private Command createCopyTo(Optional<String> tableName, String queryText) {
+  private Command createCopyTo(Optional<QualifiedName> tableName, String queryText) {
     CopyOptions copyOptions = parseOptions(false);
     SqlStatement query = engine.prepare(queryText, List.of());
     if (!query.returnsRows()) {

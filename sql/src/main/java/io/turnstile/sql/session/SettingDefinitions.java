@@ -3,6 +3,7 @@ package io.turnstile.sql.session;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.sort.TemporaryFileLimit;
@@ -107,9 +108,10 @@ final class SettingDefinitions {
         "search_path",
         "\"$user\", public",
         false,
-        value ->
-            requireSupported(
-                "search_path", value, "|\"\"|pg_catalog|(.*,)?\\s*\"?public\"?\\s*(,.*)?", value));
+        value -> {
+          var _ = SearchPath.parse(value, "");
+          return value;
+        });
     addDuration("statement_timeout");
     addDuration("lock_timeout");
     addDuration("turnstile.idle_lock_timeout", "10s");

@@ -2,6 +2,7 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
 import io.turnstile.sql.function.SettingErrors;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -81,6 +83,7 @@ final class Settings {
   private Optional<Duration> lockTimeout = Optional.empty();
   private Optional<Duration> idleLockTimeout;
   private Optional<Duration> idleInTransactionTimeout = Optional.empty();
+  private SearchPath searchPath;
   private boolean isReadOnly;
   private boolean hasUnreportedChange = true;
 
@@ -97,6 +100,7 @@ final class Settings {
         Map.of(
             "session_authorization", userName, "is_superuser", role == Role.ADMIN ? "on" : "off");
     state = new State(identity, identity);
+    searchPath = parseSearchPath();
     minLoggedDuration.ifPresent(
         duration ->
             setValue(SettingDefinitions.MIN_LOGGED_DURATION, duration.toMillis() + "ms", false));
@@ -218,6 +222,9 @@ final class Settings {
     if (newState.equals(state)) {
       return;
     }
+    boolean hasNewSearchPath =
+        !Objects.equals(
+            state.currentValues.get("search_path"), newState.currentValues.get("search_path"));
     state = newState;
     hasChangedInTransaction = true;
     hasUnreportedChange = true;
@@ -234,6 +241,17 @@ final class Settings {
     idleInTransactionTimeout = findTimeout("idle_in_transaction_session_timeout");
     idleLockTimeout = findTimeout("turnstile.idle_lock_timeout");
     isReadOnly = getValue("transaction_read_only").equals("on");
+    if (hasNewSearchPath) {
+      searchPath = parseSearchPath();
+    }
+  }
+
+  private SearchPath parseSearchPath() {
+    return SearchPath.parse(getValue("search_path"), getValue("session_authorization"));
+  }
+
+  SearchPath getSearchPath() {
+    return searchPath;
   }
 
   /** Follows an update of the cluster's rules. */

@@ -4,8 +4,8 @@ import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.activity.StatementStatistics;
 import io.turnstile.sql.activity.StatementStatistics.Counters;
-import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Lexer;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
@@ -57,8 +57,8 @@ final class StatementTracker {
   }
 
   /** Calls {@code load}, which returns the row count of a {@code COPY FROM}. */
-  long trackLoad(String tableName, Supplier<Long> load) {
-    String text = "COPY " + Identifiers.quoteIfNeeded(tableName) + " FROM STDIN";
+  long trackLoad(QualifiedName tableName, Supplier<Long> load) {
+    String text = "COPY " + tableName.format() + " FROM STDIN";
     Counters counters = addExecution(StatementShape.create(text, Lexer.tokenize(text)), _ -> true);
     long startNanos = System.nanoTime();
     long rowCount = countFailure(counters, startNanos, load);

@@ -352,7 +352,7 @@ public final class StatisticsService implements AutoCloseable {
 
   private static @Nullable TableDefinition findTable(Transaction transaction, CachedTable cached) {
     TableDefinition known = cached.definition;
-    return new Catalog(transaction).findEntry(known.name()) instanceof TableDefinition table
+    return new Catalog(transaction).findEntry(known.fullName()) instanceof TableDefinition table
             && table.id() == known.id()
         ? table
         : null;

@@ -109,6 +109,12 @@ public final class CatalogFunctions {
                         (type == SqlType.VARCHAR || type == SqlType.CHAR)
                             && arguments.getNumber(1) != TypeModifiers.NONE)
                 .map(_ -> (long) TypeModifiers.getLength((int) arguments.getNumber(1))));
+    add(
+        "current_schema",
+        List.of(),
+        NAME,
+        (catalog, _) -> catalog.createResolver().listSchemaNames().stream().findFirst());
+    add("current_schemas", List.of(BOOL), NAME.getArrayType(), CatalogFunctions::listSchemaNames);
     add("format_type", List.of(OID, INT4), TEXT, CatalogFunctions::formatType);
     add(
         "pg_table_is_visible",
@@ -117,15 +123,13 @@ public final class CatalogFunctions {
         (catalog, arguments) ->
             catalog
                 .findRelation(arguments.getNumber(0))
-                .map(relation -> catalog.isVisible(relation.getSchemaName())));
+                .map(relation -> catalog.isRelationVisible(relation.name())));
     add(
         "pg_type_is_visible",
         List.of(OID),
         BOOL,
         (catalog, arguments) ->
-            catalog
-                .findType(arguments.getNumber(0))
-                .map(type -> catalog.isVisible(TypeRows.getSchemaName(type))));
+            catalog.findType(arguments.getNumber(0)).map(catalog::isTypeVisible));
     add(
         "pg_get_userbyid",
         List.of(OID),
@@ -206,7 +210,7 @@ public final class CatalogFunctions {
         List.of(OID, INT4),
         TEXT,
         (catalog, arguments) ->
-            findDescription(
+            Descriptions.findComment(
                 catalog,
                 ObjectAddress.ofRelation(arguments.getNumber(0))
                     .withAttribute((int) arguments.getNumber(1))));
@@ -218,7 +222,8 @@ public final class CatalogFunctions {
             Stream.of("pg_class", "pg_type", "pg_constraint", "pg_namespace")
                 .flatMap(
                     table ->
-                        findDescription(catalog, ObjectAddress.of(table, arguments.getNumber(0)))
+                        Descriptions.findComment(
+                            catalog, ObjectAddress.of(table, arguments.getNumber(0)))
                             .stream())
                 .findFirst());
     add(
@@ -230,7 +235,7 @@ public final class CatalogFunctions {
                     SystemRelations.findRelation(new QualifiedName(null, arguments.getText(1))))
                 .flatMap(
                     table ->
-                        findDescription(
+                        Descriptions.findComment(
                             catalog, new ObjectAddress(table.oid(), arguments.getNumber(0), 0))));
   }
 
@@ -258,6 +263,15 @@ public final class CatalogFunctions {
     add("pg_function_is_visible", List.of(OID), BOOL, absent);
 
     add("pg_is_other_temp_schema", List.of(OID), BOOL, (_, _) -> Optional.of(false));
+  }
+
+  private static Optional<List<String>> listSchemaNames(
+      SystemCatalog catalog, Arguments arguments) {
+    List<String> names = catalog.createResolver().listSchemaNames();
+    return Optional.of(
+        arguments.isTrue(0) && !names.contains(QualifiedName.CATALOG_SCHEMA)
+            ? Stream.concat(Stream.of(QualifiedName.CATALOG_SCHEMA), names.stream()).toList()
+            : names);
   }
 
   private static Optional<String> formatType(SystemCatalog catalog, Arguments arguments) {
@@ -301,10 +315,6 @@ public final class CatalogFunctions {
         .map(RelationEntry::owner)
         .filter(type::isInstance)
         .map(type::cast);
-  }
-
-  private static Optional<String> findDescription(SystemCatalog catalog, ObjectAddress address) {
-    return Optional.ofNullable(Descriptions.getAll(catalog).get(address));
   }
 
   private static String getRoleName(SystemCatalog catalog, long oid) {

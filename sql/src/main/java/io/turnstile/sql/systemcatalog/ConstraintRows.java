@@ -1,7 +1,6 @@
 package io.turnstile.sql.systemcatalog;
 
 import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.SchemaStatement.Deferral;
 import io.turnstile.sql.parser.SchemaStatement.ReferentialAction;
 import io.turnstile.sql.parser.StoredText;
@@ -11,14 +10,14 @@ import java.util.List;
 final class ConstraintRows {
   private ConstraintRows() {}
 
-  static void addConstraints(SystemCatalog catalog, Rows rows) {
-    for (ConstraintEntry constraint : catalog.getConstraints()) {
+  static void addConstraints(SystemCatalog catalog, ObjectSet objects, Rows rows) {
+    for (ConstraintEntry constraint : catalog.listConstraints(objects)) {
       TableDefinition table = constraint.table();
       Rows.Row row =
           rows.addRow()
               .set("oid", constraint.oid())
               .set("conname", constraint.getName())
-              .set("connamespace", ServerRows.PUBLIC_SCHEMA_OID)
+              .set("connamespace", catalog.getSchemaOid(table.fullName().schemaName()))
               .set("convalidated", table.isValidated(constraint.getName()))
               .set("conrelid", table.getOid())
               .set("conislocal", true)
@@ -37,7 +36,7 @@ final class ConstraintRows {
         case ConstraintEntry.Check check -> {
           String text = check.check().expression();
           List<Integer> columnIndexes =
-              StoredText.ofExpression(text).listNames(NameUse.Kind.COLUMN).stream()
+              StoredText.ofExpression(text).listColumnNames().stream()
                   .map(table::getColumnIndex)
                   .toList();
           row.set("contype", "c")

@@ -2,6 +2,7 @@ package io.turnstile.sql.systemcatalog;
 
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.ExpressionSyntax;
@@ -31,19 +32,28 @@ final class Definitions {
     this.catalog = catalog;
   }
 
-  String formatName(String schemaName, String name) {
-    return formatQualifier(schemaName) + Identifiers.quoteIfNeeded(name);
+  String formatRelationName(QualifiedName name) {
+    return catalog.isRelationVisible(name) ? Identifiers.quoteIfNeeded(name.name()) : name.format();
   }
 
-  private String formatQualifier(String schemaName) {
-    return catalog.isVisible(schemaName) ? "" : schemaName + ".";
+  private String formatRelationName(ObjectName name) {
+    return formatRelationName(new QualifiedName(name.schemaName(), name.name()));
+  }
+
+  private String formatTypeName(ObjectName name) {
+    return catalog.isTypeVisible(name)
+        ? Identifiers.quoteIfNeeded(name.name())
+        : name.formatQualified();
+  }
+
+  private String formatNames(StoredText text) {
+    return text.formatNames(this::formatTypeName, this::formatRelationName);
   }
 
   String formatType(SqlType type, int modifier) {
     SqlType scalarType = type.getScalarType();
     return scalarType.getKind() == SqlType.Kind.ENUM
-        ? formatName(QualifiedName.PUBLIC_SCHEMA, scalarType.getCatalogName())
-            + (type.isArray() ? "[]" : "")
+        ? formatTypeName(scalarType.getEnumType().fullName()) + (type.isArray() ? "[]" : "")
         : TypeModifiers.formatType(type, modifier);
   }
 
@@ -53,19 +63,17 @@ final class Definitions {
 
   private TableDefinition resolveTable(TableDefinition table) {
     return catalog.getCachedValue(
-        "resolved " + table.name(), () -> createResolver().resolveTable(table));
+        "resolved " + table.id(), () -> createResolver().resolveTable(table));
   }
 
   /** Formats one expression, or a list of them. */
   String formatExpression(String text, boolean isPretty) {
-    return StoredText.ofExpression(isPretty ? stripParentheses(text) : text)
-        .qualify(formatQualifier(QualifiedName.PUBLIC_SCHEMA));
+    return formatNames(StoredText.ofExpression(isPretty ? stripParentheses(text) : text));
   }
 
   String formatView(ViewDefinition view) {
     return " "
-        + StoredText.ofQuery(createResolver().resolveView(view).queryText())
-            .qualify(formatQualifier(QualifiedName.PUBLIC_SCHEMA))
+        + formatNames(StoredText.ofQuery(createResolver().resolveView(view).queryText()))
         + ";";
   }
 
@@ -102,8 +110,7 @@ final class Definitions {
   }
 
   String formatIndex(TableDefinition table, IndexDefinition index, boolean isPretty) {
-    String qualifier =
-        isPretty ? formatQualifier(QualifiedName.PUBLIC_SCHEMA) : QualifiedName.PUBLIC_SCHEMA + ".";
+
     var keys = new StringJoiner(", ", "(", ")");
     for (int i = 0; i < index.columnIndexes().size(); i++) {
       IndexDefinition.ColumnOptions options = index.getColumnOptions(i);
@@ -119,7 +126,7 @@ final class Definitions {
         .formatted(
             index.isUnique() ? "UNIQUE " : "",
             Identifiers.quoteIfNeeded(index.name()),
-            qualifier + Identifiers.quoteIfNeeded(table.name()),
+            isPretty ? formatRelationName(table.fullName()) : table.fullName().formatQualified(),
             keys + formatIncludedColumns(table, index),
             resolveTable(table)
                 .findIndex(index.name())
@@ -167,7 +174,7 @@ final class Definitions {
               "FOREIGN KEY "
                   + formatColumns(table, key.columnIndexes())
                   + " REFERENCES "
-                  + formatName(QualifiedName.PUBLIC_SCHEMA, referencedTable.name())
+                  + formatRelationName(referencedTable.fullName())
                   + formatColumns(referencedTable, key.referencedColumnIndexes())
                   + formatAction("UPDATE", key.onUpdate())
                   + formatAction("DELETE", key.onDelete())

@@ -3,13 +3,12 @@ package io.turnstile.sql.systemcatalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
-import io.turnstile.sql.parser.NameUse;
 import io.turnstile.sql.parser.StoredText;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The rows of {@code pg_depend}, by which clients order objects and find the owners of sequences.
@@ -27,16 +26,17 @@ final class DependencyRows {
     this.rows = rows;
   }
 
-  void addDependencies() {
-    for (EnumDefinition definition : catalog.getEnums()) {
+  void addDependencies(ObjectSet objects) {
+
+    for (EnumDefinition definition : objects.getEnums()) {
       addRow(
           ObjectAddress.of("pg_type", definition.getOid() + 1),
           ObjectAddress.of("pg_type", definition.getOid()),
           INTERNAL);
     }
-    catalog.listUserObjects(TableDefinition.class).forEach(this::addTable);
-    catalog.listUserObjects(ViewDefinition.class).forEach(this::addView);
-    catalog.getConstraints().forEach(this::addConstraint);
+    objects.listUserObjects(TableDefinition.class).forEach(this::addTable);
+    objects.listUserObjects(ViewDefinition.class).forEach(this::addView);
+    catalog.listConstraints(objects).forEach(this::addConstraint);
   }
 
   private void addTable(TableDefinition table) {
@@ -46,7 +46,7 @@ final class DependencyRows {
       if (column.type().enumType().isPresent()) {
         addRow(address, ObjectAddress.of("pg_type", column.type().oid()), NORMAL);
       }
-      for (String name : column.ownedSequenceNames()) {
+      for (ObjectName name : column.ownedSequenceNames()) {
         findAddress(name)
             .ifPresent(
                 sequence ->
@@ -57,7 +57,7 @@ final class DependencyRows {
       }
       if (RelationRows.hasDefault(column)) {
         var defaultAddress =
-            ObjectAddress.of("pg_attrdef", catalog.getDefaultOid(table, address.attributeNumber()));
+            ObjectAddress.of("pg_attrdef", catalog.getDefaultOid(table, columnIndex));
         addRow(defaultAddress, address, AUTOMATIC);
         addNamesOf(defaultAddress, column.expression().orElseThrow());
       }
@@ -115,21 +115,20 @@ final class DependencyRows {
   }
 
   private void addNamesOf(ObjectAddress dependent, String expression) {
-    StoredText text = StoredText.ofExpression(expression);
-    Stream.of(NameUse.Kind.TYPE, NameUse.Kind.RELATION_LITERAL)
-        .flatMap(kind -> text.listNames(kind).stream())
+    StoredText.ofExpression(expression).listObjectNames().stream()
         .flatMap(name -> findAddress(name).stream())
         .forEach(address -> addRow(dependent, address, NORMAL));
   }
 
-  private Optional<ObjectAddress> findAddress(String name) {
+  private Optional<ObjectAddress> findAddress(ObjectName name) {
     return catalog
         .findUserRelation(name)
         .map(this::getAddress)
         .or(
             () ->
                 catalog
-                    .findEnum(name)
+                    .findObjects(name)
+                    .flatMap(objects -> objects.getEnums().stream().findAny())
                     .map(definition -> ObjectAddress.of("pg_type", definition.getOid())));
   }
 
@@ -137,7 +136,7 @@ final class DependencyRows {
   private ObjectAddress getAddress(RelationEntry relation) {
     return relation.index() != null && relation.owner() instanceof TableDefinition table
         ? ObjectAddress.of(
-            "pg_constraint", catalog.deriveOid(table, "constraint", relation.index().name()))
+            "pg_constraint", catalog.getConstraintOid(table, relation.index().name()))
         : ObjectAddress.ofRelation(relation.oid());
   }
 

@@ -3,6 +3,7 @@ package io.turnstile.sql.systemcatalog;
 import io.turnstile.sql.catalog.Comment;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.OrderMarker;
+import io.turnstile.sql.catalog.Schema;
 import io.turnstile.sql.catalog.SchemaObject;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import java.util.LinkedHashMap;
@@ -13,38 +14,60 @@ import java.util.Optional;
 final class Descriptions {
   private Descriptions() {}
 
-  static void addDescriptions(SystemCatalog catalog, Rows rows) {
-    getAll(catalog)
-        .forEach(
-            (address, text) ->
-                rows.addRow()
-                    .set("objoid", address.oid())
-                    .set("classoid", address.classOid())
-                    .set("objsubid", address.attributeNumber())
-                    .set("description", text));
+  static void addRows(Map<ObjectAddress, String> texts, Rows rows) {
+    texts.forEach(
+        (address, text) ->
+            rows.addRow()
+                .set("objoid", address.oid())
+                .set("classoid", address.classOid())
+                .set("objsubid", address.attributeNumber())
+                .set("description", text));
   }
 
-  static Map<ObjectAddress, String> getAll(SystemCatalog catalog) {
-    return catalog.getCachedValue("descriptions", () -> collectAll(catalog));
+  static Optional<String> findComment(SystemCatalog catalog, ObjectAddress address) {
+    return Optional.ofNullable(
+        (address.classOid() == SystemRelations.getOid("pg_namespace")
+                ? getSchemaComments(catalog)
+                : catalog.getCachedValue(
+                    "comments " + address.oid(),
+                    () ->
+                        catalog
+                            .findObjects(address.oid())
+                            .map(objects -> collectComments(catalog, objects))
+                            .orElse(Map.of())))
+            .get(address));
   }
 
-  private static Map<ObjectAddress, String> collectAll(SystemCatalog catalog) {
+  static Map<ObjectAddress, String> getSchemaComments(SystemCatalog catalog) {
+    return catalog.getCachedValue(
+        "schema comments",
+        () -> {
+          Map<ObjectAddress, String> texts = new LinkedHashMap<>();
+          for (Schema schema : catalog.listSchemas()) {
+            schema
+                .comment()
+                .ifPresent(
+                    text -> texts.put(ObjectAddress.of("pg_namespace", schema.getOid()), text));
+          }
+          return texts;
+        });
+  }
+
+  static Map<ObjectAddress, String> collectComments(SystemCatalog catalog, ObjectSet objects) {
     Map<ObjectAddress, String> texts = new LinkedHashMap<>();
-    texts.put(
-        ObjectAddress.of("pg_namespace", ServerRows.PUBLIC_SCHEMA_OID), "standard public schema");
-    for (EnumDefinition definition : catalog.getEnums()) {
+    for (EnumDefinition definition : objects.getEnums()) {
       definition
           .comments()
           .forEach(
               comment ->
                   texts.put(ObjectAddress.of("pg_type", definition.getOid()), comment.text()));
     }
-    for (SchemaObject owner : catalog.listUserObjects(SchemaObject.class)) {
+    for (SchemaObject owner : objects.listUserObjects(SchemaObject.class)) {
       owner
           .comments()
           .forEach(comment -> texts.put(getAddress(catalog, owner, comment), comment.text()));
     }
-    for (SequenceDefinition sequence : catalog.listUserObjects(SequenceDefinition.class)) {
+    for (SequenceDefinition sequence : objects.listUserObjects(SequenceDefinition.class)) {
       if (sequence.parameters().isOrdered()) {
         texts.compute(
             ObjectAddress.ofRelation(sequence.getOid()),
@@ -63,9 +86,10 @@ final class Descriptions {
           ObjectAddress.ofRelation(owner.getOid())
               .withAttribute(
                   catalog.findRelation(owner.getOid()).orElseThrow().findAttributeNumber(name));
-      case INDEX -> ObjectAddress.ofRelation(catalog.findUserRelation(name).orElseThrow().oid());
-      case CONSTRAINT ->
-          ObjectAddress.of("pg_constraint", catalog.deriveOid(owner, "constraint", name));
+      case INDEX ->
+          ObjectAddress.ofRelation(
+              catalog.findUserRelation(owner.fullName().withName(name)).orElseThrow().oid());
+      case CONSTRAINT -> ObjectAddress.of("pg_constraint", catalog.getConstraintOid(owner, name));
     };
   }
 }

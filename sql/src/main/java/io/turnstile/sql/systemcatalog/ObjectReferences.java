@@ -2,8 +2,10 @@ package io.turnstile.sql.systemcatalog;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.ObjectReference;
@@ -55,12 +57,14 @@ final class ObjectReferences {
           .or(
               () ->
                   catalog
-                      .findEnum(name.name())
+                      .createResolver()
+                      .findType(name.getQualifiedName())
+                      .filter(EnumDefinition.class::isInstance)
+                      .map(EnumDefinition.class::cast)
                       .map(definition -> SqlType.ofEnum(definition.toEnumType())))
           .map(found -> (long) (name.isArray() ? found.getArrayType() : found).getOid());
     }
-    QualifiedName name =
-        Parser.parseQualifiedName(DATABASE_QUALIFIER.matcher(text).replaceFirst(""));
+    QualifiedName name = parseName(text);
     return type == SqlType.REGCLASS
         ? catalog.findRelation(name).map(RelationEntry::oid)
         : Optional.ofNullable(listSimpleNames().get(name.name()));
@@ -71,15 +75,18 @@ final class ObjectReferences {
     if (type == SqlType.REGCLASS) {
       return catalog
           .findRelation(oid)
-          .map(
-              relation -> definitions.formatName(relation.getSchemaName(), relation.name().name()));
+          .map(relation -> definitions.formatRelationName(relation.name()));
     }
     if (type == SqlType.REGTYPE) {
       return catalog.findType(oid).map(found -> formatWithoutModifier(definitions, found));
     }
     return listSimpleNames().entrySet().stream()
         .filter(entry -> entry.getValue() == oid)
-        .map(Map.Entry::getKey)
+        .map(
+            entry ->
+                type == SqlType.REGROLE || type == SqlType.REGNAMESPACE
+                    ? Identifiers.quoteIfNeeded(entry.getKey())
+                    : entry.getKey())
         .findAny();
   }
 
@@ -100,7 +107,9 @@ final class ObjectReferences {
               Collectors.toMap(
                   this::formatInputFunction, name -> TypeRows.referToFunction(name).oid()));
     }
-    return type == SqlType.REGROLE ? ServerRows.listRoles(catalog) : ServerRows.SCHEMA_OIDS;
+    return type == SqlType.REGROLE
+        ? ServerRows.listRoles(catalog)
+        : ServerRows.listSchemas(catalog);
   }
 
   private String formatInputFunction(String name) {
@@ -127,17 +136,19 @@ final class ObjectReferences {
     if (type == SqlType.REGPROC || type == SqlType.REGPROCEDURE) {
       return SqlException.createUnsupported("the " + type + " \"" + text + "\"");
     }
+    if (type == SqlType.REGCLASS) {
+      return catalog
+          .createResolver()
+          .createUndefined(parseName(text), SqlState.UNDEFINED_TABLE, "relation");
+    }
     SqlState state =
-        type == SqlType.REGCLASS
-            ? SqlState.UNDEFINED_TABLE
-            : type == SqlType.REGNAMESPACE
-                ? SqlState.INVALID_SCHEMA_NAME
-                : SqlState.UNDEFINED_OBJECT;
+        type == SqlType.REGNAMESPACE ? SqlState.INVALID_SCHEMA_NAME : SqlState.UNDEFINED_OBJECT;
     return new SqlException(
         state,
-        (type == SqlType.REGCLASS ? "relation" : type.getCatalogName().substring("reg".length()))
-            + " \""
-            + text
-            + "\" does not exist");
+        type.getCatalogName().substring("reg".length()) + " \"" + text + "\" does not exist");
+  }
+
+  private static QualifiedName parseName(String text) {
+    return Parser.parseQualifiedName(DATABASE_QUALIFIER.matcher(text).replaceFirst(""));
   }
 }

@@ -82,7 +82,7 @@ record RelationEntry(
             .toList();
     return new RelationEntry(
         index.getOid(),
-        new QualifiedName(QualifiedName.PUBLIC_SCHEMA, index.name()),
+        new QualifiedName(table.fullName().schemaName(), index.name()),
         Kind.INDEX,
         attributes,
         table,
@@ -130,7 +130,7 @@ record RelationEntry(
   private static RelationEntry create(SchemaObject object, Kind kind, List<Attribute> attributes) {
     return new RelationEntry(
         object.getOid(),
-        new QualifiedName(QualifiedName.PUBLIC_SCHEMA, object.name()),
+        new QualifiedName(object.fullName().schemaName(), object.fullName().name()),
         kind,
         attributes,
         object,

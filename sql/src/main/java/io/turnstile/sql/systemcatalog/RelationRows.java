@@ -18,14 +18,14 @@ final class RelationRows {
 
   private RelationRows() {}
 
-  static void addRelations(SystemCatalog catalog, Rows rows) {
-    for (RelationEntry relation : catalog.getRelations()) {
+  static void addRelations(SystemCatalog catalog, ObjectSet objects, Rows rows) {
+    for (RelationEntry relation : objects.getRelations()) {
       RelationEntry.Kind kind = relation.kind();
       Rows.Row row =
           rows.addRow()
               .set("oid", relation.oid())
               .set("relname", relation.name().name())
-              .set("relnamespace", ServerRows.getSchemaOid(relation.getSchemaName()))
+              .set("relnamespace", catalog.getSchemaOid(relation.getSchemaName()))
               .set("reltype", catalog.getRowTypeOid(relation))
               .set("relowner", ServerRows.OWNER_OID)
               .set(
@@ -57,8 +57,8 @@ final class RelationRows {
     }
   }
 
-  static void addAttributes(SystemCatalog catalog, Rows rows) {
-    for (RelationEntry relation : catalog.getRelations()) {
+  static void addAttributes(ObjectSet objects, Rows rows) {
+    for (RelationEntry relation : objects.getRelations()) {
       int number = 0;
       for (RelationEntry.Attribute attribute : relation.attributes()) {
         ColumnDefinition column = attribute.column();
@@ -99,14 +99,14 @@ final class RelationRows {
     return column.getDefaultExpression().isPresent() && !column.isIdentity();
   }
 
-  static void addDefaults(SystemCatalog catalog, Rows rows) {
-    for (TableDefinition table : catalog.listUserObjects(TableDefinition.class)) {
+  static void addDefaults(SystemCatalog catalog, ObjectSet objects, Rows rows) {
+    for (TableDefinition table : objects.listUserObjects(TableDefinition.class)) {
       for (int columnIndex : table.getVisibleColumnIndexes()) {
         ColumnDefinition column = table.columns().get(columnIndex);
         if (hasDefault(column)) {
           int number = RelationEntry.getAttributeNumber(table, columnIndex);
           rows.addRow()
-              .set("oid", catalog.getDefaultOid(table, number))
+              .set("oid", catalog.getDefaultOid(table, columnIndex))
               .set("adrelid", table.getOid())
               .set("adnum", number)
               .set("adbin", new Definitions(catalog).formatDefault(table, columnIndex));
@@ -115,8 +115,8 @@ final class RelationRows {
     }
   }
 
-  static void addIndexes(SystemCatalog catalog, Rows rows) {
-    for (RelationEntry relation : catalog.getRelations()) {
+  static void addIndexes(ObjectSet objects, Rows rows) {
+    for (RelationEntry relation : objects.getRelations()) {
       IndexDefinition index = relation.index();
       if (index != null && relation.owner() instanceof TableDefinition table) {
         List<Long> operatorClasses = new ArrayList<>();
@@ -166,8 +166,8 @@ final class RelationRows {
     }
   }
 
-  static void addSequences(SystemCatalog catalog, Rows rows) {
-    for (SequenceDefinition sequence : catalog.listUserObjects(SequenceDefinition.class)) {
+  static void addSequences(ObjectSet objects, Rows rows) {
+    for (SequenceDefinition sequence : objects.listUserObjects(SequenceDefinition.class)) {
       SequenceDefinition.Parameters parameters = sequence.parameters();
       rows.addRow()
           .set("seqrelid", sequence.getOid())
@@ -181,8 +181,8 @@ final class RelationRows {
   }
 
   /** In PostgreSQL a view is a relation with one rule, which has its dependencies. */
-  static void addViewRules(SystemCatalog catalog, Rows rows) {
-    for (ViewDefinition view : catalog.listUserObjects(ViewDefinition.class)) {
+  static void addViewRules(ObjectSet objects, Rows rows) {
+    for (ViewDefinition view : objects.listUserObjects(ViewDefinition.class)) {
       rows.addRow()
           .set("oid", getRuleOid(view))
           .set("rulename", "_RETURN")

@@ -176,7 +176,7 @@ public final class ReplicationFunctions {
   private static List<List<@Nullable Object>> listTables(SystemCatalog catalog, String name) {
     long publicationId = Publications.getPublication(catalog.getFrame().getView(), name).id();
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (TableDefinition table : catalog.listUserObjects(TableDefinition.class)) {
+    for (TableDefinition table : catalog.getAllObjects().listUserObjects(TableDefinition.class)) {
       if (table.replication().isPublishedBy(publicationId)) {
         rows.add(Arrays.asList(new @Nullable Object[] {table.getOid(), null, null}));
       }

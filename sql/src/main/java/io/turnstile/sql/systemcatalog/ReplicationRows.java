@@ -30,8 +30,8 @@ final class ReplicationRows {
     }
   }
 
-  static void addPublicationTables(SystemCatalog catalog, Rows rows) {
-    for (TableDefinition table : catalog.listUserObjects(TableDefinition.class)) {
+  static void addPublicationTables(SystemCatalog catalog, ObjectSet objects, Rows rows) {
+    for (TableDefinition table : objects.listUserObjects(TableDefinition.class)) {
       for (Publication publication : table.replication().publications()) {
         if (!publication.hasAllTables()) {
           rows.addRow()

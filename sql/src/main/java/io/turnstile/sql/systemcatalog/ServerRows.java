@@ -1,30 +1,28 @@
 package io.turnstile.sql.systemcatalog;
 
+import io.turnstile.sql.catalog.Schema;
 import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.parser.QualifiedName;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** The rows of the system tables that do not depend on the schema. */
 final class ServerRows {
   static final long OWNER_OID = 10;
   static final long CATALOG_SCHEMA_OID = 11;
-  static final long PUBLIC_SCHEMA_OID = 2200;
+
   static final long HEAP_OID = 2;
   static final long BTREE_OID = 403;
   static final long DEFAULT_COLLATION_OID = 100;
   static final long C_COLLATION_OID = 950;
   static final long UTF8_ENCODING = 6;
   static final long DATABASE_OID = 5;
-  static final Map<String, Long> SCHEMA_OIDS =
+  static final Map<String, Long> SYSTEM_SCHEMA_OIDS =
       new TreeMap<>(
           Map.of(
               QualifiedName.CATALOG_SCHEMA,
               CATALOG_SCHEMA_OID,
-              QualifiedName.PUBLIC_SCHEMA,
-              PUBLIC_SCHEMA_OID,
               QualifiedName.INFORMATION_SCHEMA,
               13_000L));
 
@@ -37,8 +35,14 @@ final class ServerRows {
 
   private ServerRows() {}
 
-  static long getSchemaOid(String schemaName) {
-    return Objects.requireNonNull(SCHEMA_OIDS.get(schemaName));
+  static Map<String, Long> listSchemas(SystemCatalog catalog) {
+    return catalog.getCachedValue(
+        "schema OIDs",
+        () -> {
+          Map<String, Long> oids = new TreeMap<>(SYSTEM_SCHEMA_OIDS);
+          catalog.listSchemas().forEach(schema -> oids.put(schema.name(), schema.getOid()));
+          return oids;
+        });
   }
 
   /** Returns the OIDs by name of the nominal owner of all objects, and of the session's user. */
@@ -75,16 +79,19 @@ final class ServerRows {
             });
   }
 
-  static void addSchemas(Rows rows) {
-    SCHEMA_OIDS.forEach(
-        (name, oid) -> {
-          Rows.Row row =
-              rows.addRow().set("oid", oid).set("nspname", name).set("nspowner", OWNER_OID);
-          if (oid == PUBLIC_SCHEMA_OID) {
-            row.set("nspowner", SCHEMA_OWNER_OID)
-                .set("nspacl", List.of(SCHEMA_OWNER + "=UC/" + SCHEMA_OWNER, "=U/" + SCHEMA_OWNER));
-          }
-        });
+  static void addSchemas(SystemCatalog catalog, Rows rows) {
+    listSchemas(catalog)
+        .forEach(
+            (name, oid) -> {
+              Rows.Row row =
+                  rows.addRow().set("oid", oid).set("nspname", name).set("nspowner", OWNER_OID);
+              if (oid == Schema.INITIAL.getOid()) {
+                row.set("nspowner", SCHEMA_OWNER_OID)
+                    .set(
+                        "nspacl",
+                        List.of(SCHEMA_OWNER + "=UC/" + SCHEMA_OWNER, "=U/" + SCHEMA_OWNER));
+              }
+            });
   }
 
   static void addDatabase(Rows rows) {

@@ -4,24 +4,27 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
-import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.ObjectIds;
+import io.turnstile.sql.catalog.ObjectName;
+import io.turnstile.sql.catalog.Schema;
 import io.turnstile.sql.catalog.SchemaObject;
+import io.turnstile.sql.catalog.Schemas;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
-import io.turnstile.sql.function.SessionFunctions;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -29,36 +32,32 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The whole schema as one statement sees it, by OID and by name. Used by that statement's thread.
+ * The schema as one statement sees it, by OID and by name. It reads an entry when that is first
+ * needed. Used by that statement's thread.
  */
 public final class SystemCatalog {
   private static final int BYTES_PER_ATTRIBUTE = 320;
   private static final int BYTES_PER_ENTRY = 512;
-  private static final long FIRST_DERIVED_OID = 1L << 30;
+  private static final int BYTES_PER_OID = 96;
 
   private final Frame frame;
-  private final Map<Long, RelationEntry> relationsByOid = new LinkedHashMap<>();
-  private final Map<QualifiedName, RelationEntry> relationsByName = new HashMap<>();
-  private final Map<Long, ConstraintEntry> constraintsByOid = new LinkedHashMap<>();
-  private final Map<String, EnumDefinition> enumsByName = new LinkedHashMap<>();
-  private final Map<Long, SqlType> typesByOid = new LinkedHashMap<>();
-  private final Map<String, Long> derivedOids = new HashMap<>();
-  private final Set<Long> usedOids = new HashSet<>();
-  private final Map<String, List<@Nullable Object[]>> rowsByTableName = new HashMap<>();
+  private final Catalog stored;
+  private final Map<ObjectName, ObjectSet> objectsByName = new HashMap<>();
+
+  /** By {@link ObjectIds#getIndexedOid} for a user's object. */
+  private final Map<Long, Optional<ObjectSet>> objectsByOid = new HashMap<>();
+
+  private final Map<String, Long> unindexedOids = new HashMap<>();
+  private final Set<Long> usedUnindexedOids = new HashSet<>();
   private final Map<String, Object> cachedValues = new HashMap<>();
+  private @Nullable ObjectSet allObjects;
 
   private SystemCatalog(Frame frame) {
     this.frame = frame;
-    SqlType.getBuiltInTypes().forEach(this::addType);
-    SystemRelations.getAll()
-        .forEach(relation -> addRelation(RelationEntry.ofSystemRelation(relation)));
-    List<CatalogEntry> entries = createStoredCatalog().inspectEntries();
-    entries.forEach(this::addEntry);
-    listUserObjects(TableDefinition.class).forEach(this::addPendingPrimaryKey);
-    listUserObjects(TableDefinition.class).forEach(this::addConstraints);
+    stored = createStoredCatalog();
   }
 
-  /** Returns the catalog that {@code slot} keeps, and reads it first if the slot is empty. */
+  /** Returns the catalog that {@code slot} keeps, and creates it first if the slot is empty. */
   static SystemCatalog getInstance(Frame frame, int slot) {
     if (frame.getSlots()[slot] instanceof SystemCatalog catalog) {
       return catalog;
@@ -79,110 +78,211 @@ public final class SystemCatalog {
         RelationEntry.getAttributeNumber(table, columnIndex));
   }
 
-  private void addEntry(CatalogEntry entry) {
-    frame.countRow();
-    frame.reserveMemory(BYTES_PER_ENTRY);
-    switch (entry) {
-      case TableDefinition table -> {
-        frame.reserveMemory((long) BYTES_PER_ATTRIBUTE * table.columns().size());
-        addRelation(RelationEntry.ofTable(table));
-        table.indexes().stream()
-            .filter(index -> index.kind() != IndexDefinition.Kind.ROW_ID)
-            .forEach(index -> addRelation(RelationEntry.ofIndex(table, index)));
+  /** Reads the whole catalog. */
+  ObjectSet getAllObjects() {
+    if (allObjects == null) {
+      var objects = new ObjectSet();
+      SqlType.getBuiltInTypes().forEach(type -> objects.addAll(ObjectSet.ofBuiltInType(type)));
+      SystemRelations.getAll()
+          .forEach(relation -> objects.addAll(ObjectSet.ofSystemRelation(relation)));
+      for (CatalogEntry entry : stored.listEntries()) {
+        if (!(entry instanceof CatalogEntry.IndexName)) {
+          objects.addAll(getObjects(entry));
+        }
       }
-      case ViewDefinition view -> {
-        frame.reserveMemory(
-            MemoryPool.estimateSizeBytes(view.queryText())
-                + (long) BYTES_PER_ATTRIBUTE * view.getColumnNames().size());
-        addRelation(RelationEntry.ofView(view));
-      }
-      case SequenceDefinition sequence -> addRelation(RelationEntry.ofSequence(sequence));
-      case EnumDefinition definition -> {
-        enumsByName.put(definition.name(), definition);
-        SqlType type = SqlType.ofEnum(definition.toEnumType());
-        addType(type);
-        addType(type.getArrayType());
-      }
-      case CatalogEntry.IndexName _ -> {}
+      allObjects = objects;
     }
+    return allObjects;
   }
 
-  private void addRelation(RelationEntry relation) {
-    relationsByOid.put(relation.oid(), relation);
-    relationsByName.put(relation.name(), relation);
-    // Assigned here so that a collision is resolved alike in every statement.
-    getRowTypeOid(relation);
+  /** Returns the objects of {@code entry}, or for an index those of its table. */
+  ObjectSet getObjects(CatalogEntry entry) {
+    if (entry instanceof CatalogEntry.IndexName index) {
+      return findObjects(index.tableName()).orElseThrow();
+    }
+    ObjectSet known = objectsByName.get(entry.fullName());
+    if (known != null) {
+      return known;
+    }
+    frame.countRow();
+    frame.reserveMemory(
+        BYTES_PER_ENTRY
+            + switch (entry) {
+              case TableDefinition table -> (long) BYTES_PER_ATTRIBUTE * table.columns().size();
+              case ViewDefinition view ->
+                  MemoryPool.estimateSizeBytes(view.queryText())
+                      + (long) BYTES_PER_ATTRIBUTE * view.columns().size();
+              default -> 0;
+            });
+    ObjectSet objects = ObjectSet.ofEntry(entry);
+    objectsByName.put(entry.fullName(), objects);
+    ObjectIds.listOids(entry).forEach(oid -> objectsByOid.put(oid, Optional.of(objects)));
+    return objects;
+  }
+
+  Optional<ObjectSet> findObjects(ObjectName name) {
+    return Optional.ofNullable(objectsByName.get(name))
+        .or(() -> Optional.ofNullable(createStoredCatalog().findEntry(name)).map(this::getObjects));
+  }
+
+  /** Returns the objects among which one may have {@code oid}. */
+  Optional<ObjectSet> findObjects(long oid) {
+    boolean isBuiltIn = oid < SqlType.FIRST_USER_OID;
+    long key = isBuiltIn ? oid : ObjectIds.getIndexedOid(oid);
+    Optional<ObjectSet> objects = objectsByOid.get(key);
+    if (objects == null) {
+      objects = isBuiltIn ? findBuiltInObjects(oid) : readObjects(key);
+      frame.reserveMemory(BYTES_PER_OID);
+      objectsByOid.put(key, objects);
+    }
+    return objects;
+  }
+
+  private static Optional<ObjectSet> findBuiltInObjects(long oid) {
+    var objects = new ObjectSet();
+    SqlType.getBuiltInTypes().stream()
+        .filter(type -> type.getOid() == oid)
+        .forEach(type -> objects.addAll(ObjectSet.ofBuiltInType(type)));
+    SystemRelations.getAll().stream()
+        .filter(relation -> relation.oid() == oid)
+        .forEach(relation -> objects.addAll(ObjectSet.ofSystemRelation(relation)));
+    return Optional.of(objects);
+  }
+
+  private Optional<ObjectSet> readObjects(long oid) {
+    return getCachedValue("is indexed", stored::isIndexComplete)
+        ? stored.findIndexedOwnerName(oid).flatMap(this::findObjects)
+        : Optional.ofNullable(getCachedValue("unindexed entries", this::indexAllObjects).get(oid));
+  }
+
+  /** Stands in for the stored index, until that has the entries of earlier releases. */
+  private Map<Long, ObjectSet> indexAllObjects() {
+    Map<Long, ObjectSet> index = new HashMap<>();
+    for (CatalogEntry entry : stored.listEntries()) {
+      ObjectIds.listOids(entry).forEach(oid -> index.put(oid, getObjects(entry)));
+      ObjectIds.listPartKeys(entry)
+          .forEach(partKey -> index.put(stored.getPartOid(partKey), getObjects(entry)));
+    }
+    return index;
+  }
+
+  /**
+   * Returns the objects among which relations or types of any schema may be called {@code name}.
+   */
+  List<ObjectSet> listObjectsNamed(String name) {
+    return getCachedValue(
+        "named " + name,
+        () ->
+            Stream.of(
+                    SqlType.getBuiltInTypes().stream()
+                        .filter(type -> type.getCatalogName().equals(name))
+                        .map(ObjectSet::ofBuiltInType),
+                    SystemRelations.getAll().stream()
+                        .filter(relation -> relation.name().name().equals(name))
+                        .map(ObjectSet::ofSystemRelation),
+                    // The second name is that of an array type's element.
+                    Stream.of(name, name.replaceFirst("^_", ""))
+                        .distinct()
+                        .flatMap(entryName -> stored.listEntriesNamed(entryName).stream())
+                        .map(this::getObjects),
+                    listTablesWithPendingKey(name).stream())
+                .flatMap(objects -> objects)
+                .distinct()
+                .toList());
   }
 
   /** The name of an unfinished primary key is not reserved, so another relation can have it. */
-  private void addPendingPrimaryKey(TableDefinition table) {
-    table
-        .findPendingPrimaryKey()
-        .map(key -> RelationEntry.ofIndex(table, key))
-        .ifPresent(
-            relation -> {
-              relationsByOid.put(relation.oid(), relation);
-              relationsByName.putIfAbsent(relation.name(), relation);
-            });
+  private List<ObjectSet> listTablesWithPendingKey(String name) {
+    return stored.listTablesWithPendingKey(name).stream().map(this::getObjects).toList();
   }
 
-  private void addType(SqlType type) {
-    typesByOid.put((long) type.getOid(), type);
+  /** Returns the objects that may own or refer to the one with {@code oid}, including that one. */
+  List<ObjectSet> listRelatedObjects(long oid, boolean needsReferrers) {
+    ObjectSet objects = findObjects(oid).orElse(null);
+    if (objects == null) {
+      return List.of();
+    }
+    Set<ObjectName> names = new LinkedHashSet<>();
+    objects
+        .listUserObjects(SequenceDefinition.class)
+        .forEach(sequence -> sequence.ownerTableName().ifPresent(names::add));
+    if (needsReferrers) {
+      objects
+          .listUserObjects(TableDefinition.class)
+          .forEach(table -> names.addAll(table.referencingTableNames()));
+      Stream.<SchemaObject>concat(
+              objects.listUserObjects(SchemaObject.class).stream(), objects.getEnums().stream())
+          .flatMap(
+              object ->
+                  createStoredCatalog()
+                      .listReferrers(object.fullName(), CatalogEntry.class)
+                      .stream())
+          .forEach(referrer -> names.add(referrer.fullName()));
+    }
+    return Stream.concat(
+            Stream.of(objects), names.stream().flatMap(name -> findObjects(name).stream()))
+        .toList();
   }
 
-  private void addConstraints(TableDefinition table) {
+  List<ConstraintEntry> listConstraints(ObjectSet objects) {
+    return objects.listUserObjects(TableDefinition.class).stream()
+        .flatMap(
+            table ->
+                getCachedValue("constraints " + table.id(), () -> createConstraints(table))
+                    .stream())
+        .toList();
+  }
+
+  private List<ConstraintEntry> createConstraints(TableDefinition table) {
     List<ConstraintEntry> constraints = new ArrayList<>();
     Stream.concat(table.indexes().stream(), table.findPendingPrimaryKey().stream())
         .filter(IndexDefinition::isConstraint)
         .forEach(
             index ->
                 constraints.add(
-                    new ConstraintEntry.Key(
-                        deriveOid(table, "constraint", index.name()), table, index)));
+                    new ConstraintEntry.Key(getConstraintOid(table, index.name()), table, index)));
     table
         .checks()
         .forEach(
             check ->
                 constraints.add(
                     new ConstraintEntry.Check(
-                        deriveOid(table, "constraint", check.name()), table, check)));
+                        getConstraintOid(table, check.name()), table, check)));
     for (TableDefinition.ForeignKey key : table.foreignKeys()) {
       constraints.add(
           new ConstraintEntry.Reference(
-              deriveOid(table, "constraint", key.name()),
+              getConstraintOid(table, key.name()),
               table,
               key,
               getTable(key.referencedTableName())));
     }
-    constraints.forEach(constraint -> constraintsByOid.put(constraint.oid(), constraint));
-    // Assigned here so that a collision is resolved alike in every statement.
-    table
-        .getVisibleColumnIndexes()
-        .forEach(
-            columnIndex ->
-                getDefaultOid(table, RelationEntry.getAttributeNumber(table, columnIndex)));
+    return constraints;
   }
 
   /** Returns the OID of the composite type of a user's table or view, and otherwise 0. */
   long getRowTypeOid(RelationEntry relation) {
     boolean hasRowType =
         relation.kind() == RelationEntry.Kind.TABLE || relation.kind() == RelationEntry.Kind.VIEW;
-    return hasRowType && relation.owner() != null ? deriveOid(relation.owner(), "type", "") : 0;
+    return hasRowType && relation.owner() != null
+        ? stored.getPartOid(ObjectIds.getRowTypeKey(relation.owner()))
+        : 0;
   }
 
-  long getDefaultOid(SchemaObject table, int attributeNumber) {
-    return deriveOid(table, "default", Integer.toString(attributeNumber));
+  long getDefaultOid(SchemaObject table, int columnIndex) {
+    return stored.getPartOid(ObjectIds.getDefaultKey(table, columnIndex));
   }
 
-  /** Returns an OID for a part of {@code owner} that has no ID: a hash of its name, made unique. */
+  long getConstraintOid(SchemaObject table, String name) {
+    return stored.getPartOid(ObjectIds.getConstraintKey(table, name));
+  }
+
+  /** Returns an OID for a part that no other table refers to. It is unique within the statement. */
   long deriveOid(SchemaObject owner, String partKind, String partName) {
-    return derivedOids.computeIfAbsent(
-        partKind + " " + owner.id() + " " + partName,
+    return unindexedOids.computeIfAbsent(
+        ObjectIds.getPartKey(owner, partKind, partName),
         key -> {
-          long oid =
-              FIRST_DERIVED_OID
-                  + Math.floorMod(key.hashCode() * 0x9E3779B9L, FIRST_DERIVED_OID - 1);
-          while (!usedOids.add(oid)) {
+          long oid = ObjectIds.hashPartKey(key);
+          while (!usedUnindexedOids.add(oid)) {
             oid++;
           }
           return oid;
@@ -202,78 +302,112 @@ public final class SystemCatalog {
     frame.reserveMemory(sizeBytes);
   }
 
+  /** A catalog retains each entry that it has read, so every use gets a new one. */
   Catalog createStoredCatalog() {
-    return Catalog.createReadOnly(frame.getView());
+    return Catalog.createReadOnly(frame.getView()).toInspection();
   }
 
-  Collection<RelationEntry> getRelations() {
-    return relationsByOid.values();
+  NameResolver createResolver() {
+    return new NameResolver(createStoredCatalog(), getContext().getSearchPath());
   }
 
   Optional<RelationEntry> findRelation(long oid) {
-    return Optional.ofNullable(relationsByOid.get(oid));
+    return findObjects(oid).stream()
+        .flatMap(objects -> objects.getRelations().stream())
+        .filter(relation -> relation.oid() == oid)
+        .findAny();
   }
 
+  /** Resolves {@code name} under the session's {@code search_path}. */
   Optional<RelationEntry> findRelation(QualifiedName name) {
-    return Stream.of(
-            QualifiedName.CATALOG_SCHEMA,
-            QualifiedName.PUBLIC_SCHEMA,
-            QualifiedName.INFORMATION_SCHEMA)
-        .filter(name::canBeIn)
-        .flatMap(
-            schemaName ->
-                Stream.ofNullable(relationsByName.get(new QualifiedName(schemaName, name.name()))))
+    SystemRelation systemRelation = SystemRelations.findRelation(name);
+    if (systemRelation != null) {
+      return findRelation(systemRelation.oid());
+    }
+    List<String> schemaNames =
+        name.schemaName() == null
+            ? getContext().getSearchPath().schemaNames()
+            : List.of(name.schemaName());
+    return createResolver()
+        .findRelation(name)
+        .flatMap(entry -> findUserRelation(entry.fullName()))
+        .or(
+            () ->
+                listTablesWithPendingKey(name.name()).stream()
+                    .map(objects -> objects.getRelations().getLast())
+                    .filter(key -> schemaNames.contains(key.getSchemaName()))
+                    .findFirst());
+  }
+
+  Optional<RelationEntry> findUserRelation(ObjectName name) {
+    return findObjects(name).stream()
+        .flatMap(objects -> objects.getRelations().stream())
+        .filter(relation -> relation.name().name().equals(name.name()))
         .findFirst();
   }
 
-  Optional<RelationEntry> findUserRelation(String name) {
-    return findRelation(new QualifiedName(QualifiedName.PUBLIC_SCHEMA, name));
-  }
-
-  TableDefinition getTable(String name) {
+  TableDefinition getTable(ObjectName name) {
     return (TableDefinition) findUserRelation(name).map(RelationEntry::owner).orElseThrow();
   }
 
-  /** Returns the tables, views or sequences. */
-  <T extends SchemaObject> List<T> listUserObjects(Class<T> type) {
-    return getRelations().stream()
-        .filter(relation -> relation.index() == null)
-        .map(RelationEntry::owner)
-        .filter(type::isInstance)
-        .map(type::cast)
-        .toList();
-  }
-
-  Collection<ConstraintEntry> getConstraints() {
-    return constraintsByOid.values();
-  }
-
   Optional<ConstraintEntry> findConstraint(long oid) {
-    return Optional.ofNullable(constraintsByOid.get(oid));
-  }
-
-  Collection<EnumDefinition> getEnums() {
-    return enumsByName.values();
-  }
-
-  Optional<EnumDefinition> findEnum(String name) {
-    return Optional.ofNullable(enumsByName.get(name));
-  }
-
-  Collection<SqlType> getTypes() {
-    return typesByOid.values();
+    return findObjects(oid).stream()
+        .flatMap(objects -> listConstraints(objects).stream())
+        .filter(constraint -> constraint.oid() == oid)
+        .findAny();
   }
 
   Optional<SqlType> findType(long oid) {
-    return Optional.ofNullable(typesByOid.get(oid));
+    return findObjects(oid).stream()
+        .flatMap(objects -> objects.getTypes().stream())
+        .filter(type -> type.getOid() == oid)
+        .findAny();
   }
 
-  /** Returns whether {@code search_path} finds the objects of the schema without its name. */
-  boolean isVisible(String schemaName) {
+  List<Schema> listSchemas() {
+    return getCachedValue("schemas", () -> Schemas.listSchemas(stored.getReader()));
+  }
+
+  Optional<Long> findSchemaOid(String name) {
+    return getCachedValue(
+        "schema " + name,
+        () ->
+            Optional.ofNullable(ServerRows.SYSTEM_SCHEMA_OIDS.get(name))
+                .or(() -> Schemas.findSchema(stored.getReader(), name).map(Schema::getOid)));
+  }
+
+  long getSchemaOid(String name) {
+    return findSchemaOid(name).orElseThrow();
+  }
+
+  /** Returns whether {@code search_path} finds the relation without the name of its schema. */
+  boolean isRelationVisible(QualifiedName name) {
+    var simpleName = new QualifiedName(null, name.name());
+    String schemaName = Objects.requireNonNull(name.schemaName());
     return schemaName.equals(QualifiedName.CATALOG_SCHEMA)
-        || (schemaName.equals(QualifiedName.PUBLIC_SCHEMA)
+        || (getContext().getSearchPath().schemaNames().contains(schemaName)
             && getCachedValue(
-                "visibility", () -> SessionFunctions.isPublicSchemaVisible(getContext())));
+                    "relation " + name.name(),
+                    () -> findRelation(simpleName).map(RelationEntry::name))
+                .equals(Optional.of(name)));
+  }
+
+  boolean isTypeVisible(SqlType type) {
+    if (type.getOid() < SqlType.FIRST_USER_OID) {
+      return true;
+    }
+    ObjectName name = type.getScalarType().getEnumType().fullName();
+    return isTypeVisible(name);
+  }
+
+  boolean isTypeVisible(ObjectName name) {
+    return getCachedValue(
+            "type " + name.name(),
+            () ->
+                createResolver()
+                    .findType(new QualifiedName(null, name.name()))
+                    .map(CatalogEntry::fullName))
+        .equals(Optional.of(name));
   }
 
   /** Computes a value once for the statement. Each {@code key} has values of one type. */
@@ -286,16 +420,5 @@ public final class SystemCatalog {
       cachedValues.put(key, value);
     }
     return (T) value;
-  }
-
-  List<@Nullable Object[]> getRows(SystemRelation.Table table) {
-    return rowsByTableName.computeIfAbsent(
-        table.name().name(),
-        name -> {
-          var rows = new Rows(table, frame);
-          SystemTableScan.addRows(name, this, rows);
-
-          return rows.toList();
-        });
   }
 }

@@ -35,7 +35,9 @@ public final class SystemRelations {
   /** Returns null if {@code name} can only be a user's, and fails for an absent system relation. */
   public static @Nullable SystemRelation resolveRelation(QualifiedName name) {
     SystemRelation relation = findRelation(name);
-    if (relation == null && !name.canBeIn(QualifiedName.PUBLIC_SCHEMA)) {
+    if (relation == null
+        && name.schemaName() != null
+        && QualifiedName.isSystemSchema(name.schemaName())) {
       throw createUnsupported(name);
     }
     return relation;
@@ -47,7 +49,7 @@ public final class SystemRelations {
 
   static @Nullable SystemRelation findRelation(QualifiedName name) {
     if (name.schemaName() != null) {
-      return name.canBeIn(QualifiedName.PUBLIC_SCHEMA) ? null : Definitions.BY_NAME.get(name);
+      return QualifiedName.isSystemSchema(name.schemaName()) ? Definitions.BY_NAME.get(name) : null;
     }
     return name.name().startsWith("pg_")
         ? findRelation(new QualifiedName(QualifiedName.CATALOG_SCHEMA, name.name()))

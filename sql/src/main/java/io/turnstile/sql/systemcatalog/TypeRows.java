@@ -42,19 +42,19 @@ final class TypeRows {
 
   private TypeRows() {}
 
-  static String getSchemaName(SqlType type) {
+  private static String getSchemaName(SqlType type) {
     return type.getOid() < SqlType.FIRST_USER_OID
         ? QualifiedName.CATALOG_SCHEMA
-        : QualifiedName.PUBLIC_SCHEMA;
+        : type.getScalarType().getEnumType().fullName().schemaName();
   }
 
-  static void addTypes(SystemCatalog catalog, Rows rows) {
-    for (SqlType type : catalog.getTypes()) {
+  static void addTypes(SystemCatalog catalog, ObjectSet objects, Rows rows) {
+    for (SqlType type : objects.getTypes()) {
       String kind =
           type.getKind() == SqlType.Kind.ENUM
               ? "e"
               : type == SqlType.VOID || type == SqlType.UNKNOWN ? "p" : "b";
-      addType(rows, type.getOid(), type.getCatalogName(), getSchemaName(type))
+      addType(rows, type.getOid(), type.getCatalogName(), catalog.getSchemaOid(getSchemaName(type)))
           .set("typlen", type.getSizeBytes())
           .set("typbyval", isPassedByValue(type))
           .set("typtype", kind)
@@ -71,13 +71,13 @@ final class TypeRows {
           .set("typstorage", getStorage(type))
           .set("typcollation", getCollationOid(type));
     }
-    for (RelationEntry relation : catalog.getRelations()) {
+    for (RelationEntry relation : objects.getRelations()) {
       if (catalog.getRowTypeOid(relation) != 0) {
         addType(
                 rows,
                 catalog.getRowTypeOid(relation),
                 relation.name().name(),
-                relation.getSchemaName())
+                catalog.getSchemaOid(relation.getSchemaName()))
             .set("typlen", -1)
             .set("typtype", "c")
             .set("typcategory", "C")
@@ -89,11 +89,11 @@ final class TypeRows {
     }
   }
 
-  private static Rows.Row addType(Rows rows, long oid, String name, String schemaName) {
+  private static Rows.Row addType(Rows rows, long oid, String name, long schemaOid) {
     return rows.addRow()
         .set("oid", oid)
         .set("typname", name)
-        .set("typnamespace", ServerRows.getSchemaOid(schemaName))
+        .set("typnamespace", schemaOid)
         .set("typowner", ServerRows.OWNER_OID)
         .set("typisdefined", true)
         .set("typdelim", ",")
@@ -142,8 +142,8 @@ final class TypeRows {
     return new ObjectReference(FIRST_FUNCTION_OID + INPUT_FUNCTIONS.indexOf(name), name);
   }
 
-  static void addEnumLabels(SystemCatalog catalog, Rows rows) {
-    for (EnumDefinition definition : catalog.getEnums()) {
+  static void addEnumLabels(SystemCatalog catalog, ObjectSet objects, Rows rows) {
+    for (EnumDefinition definition : objects.getEnums()) {
       // Clients order labels by OID, as PostgreSQL assigns them within one CREATE TYPE.
       long[] oids =
           definition.labels().stream()

@@ -2,6 +2,7 @@ package io.turnstile.sql.type;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.ObjectName;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.List;
  *
  * @param labels in the order of their ranks
  */
-public record EnumType(int oid, String name, List<Label> labels) {
+public record EnumType(int oid, ObjectName fullName, List<Label> labels) {
   /** A value of an enum. */
   public record Label(String name, long rank) {}
 
@@ -31,7 +32,7 @@ public record EnumType(int oid, String name, List<Label> labels) {
     if (index < 0) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
-          "invalid input value for enum " + name + ": \"" + text + "\"");
+          "invalid input value for enum " + fullName + ": \"" + text + "\"");
     }
     return labels.get(index).rank;
   }

@@ -253,8 +253,8 @@ public final class SqlType {
             Kind.ENUM,
             enumType.oid(),
             enumType.oid() + 1,
-            enumType.name(),
-            enumType.name(),
+            enumType.fullName().name(),
+            enumType.fullName().name(),
             4,
             enumType));
   }

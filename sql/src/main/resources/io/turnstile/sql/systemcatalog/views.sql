@@ -8,12 +8,12 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'r';
 
 pg_catalog.pg_publication_tables
-SELECT p.pubname, 'public'::name AS schemaname, c.relname AS tablename,
+SELECT p.pubname, n.nspname AS schemaname, c.relname AS tablename,
   ARRAY(SELECT a.attname FROM pg_attribute a
     WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum) AS attnames,
   NULL::text AS rowfilter
-FROM pg_publication p, pg_get_publication_tables(p.pubname) t, pg_class c
-WHERE c.oid = t.relid;
+FROM pg_publication p, pg_get_publication_tables(p.pubname) t, pg_class c, pg_namespace n
+WHERE c.oid = t.relid AND n.oid = c.relnamespace;
 
 pg_catalog.pg_views
 SELECT n.nspname AS schemaname, c.relname AS viewname, pg_get_userbyid(c.relowner) AS viewowner,
@@ -22,17 +22,18 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'v';
 
 pg_catalog.pg_indexes
-SELECT 'public'::name AS schemaname, t.relname AS tablename, c.relname AS indexname,
+SELECT n.nspname AS schemaname, t.relname AS tablename, c.relname AS indexname,
   NULL::name AS tablespace, pg_get_indexdef(c.oid) AS indexdef
-FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid JOIN pg_class t ON t.oid = i.indrelid;
+FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid JOIN pg_class t ON t.oid = i.indrelid
+JOIN pg_namespace n ON n.oid = c.relnamespace;
 
 pg_catalog.pg_sequences
-SELECT 'public'::name AS schemaname, c.relname AS sequencename,
+SELECT n.nspname AS schemaname, c.relname AS sequencename,
   pg_get_userbyid(c.relowner) AS sequenceowner, s.seqtypid::regtype AS data_type,
   s.seqstart AS start_value, s.seqmin AS min_value, s.seqmax AS max_value,
   s.seqincrement AS increment_by, s.seqcycle AS cycle, s.seqcache AS cache_size,
   pg_sequence_last_value(c.oid) AS last_value
-FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid;
+FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid JOIN pg_namespace n ON n.oid = c.relnamespace;
 
 pg_catalog.pg_user
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
@@ -49,7 +50,7 @@ FROM pg_namespace;
 information_schema.tables
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
   (CASE c.relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END)::varchar AS table_type,
-  (CASE WHEN c.relkind = 'r' AND n.nspname = 'public' THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_insertable_into,
+  (CASE WHEN c.relkind = 'r' AND n.nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_insertable_into,
   'NO'::varchar(3) AS is_typed
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind IN ('r', 'v');
@@ -86,7 +87,7 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   (CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_identity,
   (CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar AS identity_generation,
   'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
-  (CASE WHEN c.relkind = 'r' AND n.nspname = 'public' THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_updatable
+  (CASE WHEN c.relkind = 'r' AND n.nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_updatable
 FROM pg_attribute a
 JOIN pg_class c ON c.oid = a.attrelid
 JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -96,18 +97,19 @@ LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
 WHERE c.relkind IN ('r', 'v');
 
 information_schema.sequences
-SELECT current_database() AS sequence_catalog, 'public'::name AS sequence_schema,
+SELECT current_database() AS sequence_catalog, n.nspname AS sequence_schema,
   c.relname AS sequence_name, format_type(s.seqtypid, NULL)::varchar AS data_type,
   8 * t.typlen AS numeric_precision, 2 AS numeric_precision_radix, 0 AS numeric_scale,
   s.seqstart::varchar AS start_value, s.seqmin::varchar AS minimum_value,
   s.seqmax::varchar AS maximum_value, s.seqincrement::varchar AS increment,
   'NO'::varchar(3) AS cycle_option
 FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid JOIN pg_type t ON t.oid = s.seqtypid
+JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'i');
 
 information_schema.table_constraints
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema,
-  k.conname AS constraint_name, current_database() AS table_catalog, 'public'::name AS table_schema,
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+  k.conname AS constraint_name, current_database() AS table_catalog, n.nspname AS table_schema,
   c.relname AS table_name,
   (CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY'
     ELSE 'CHECK' END)::varchar AS constraint_type,
@@ -117,33 +119,35 @@ SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_sc
 FROM (
   SELECT conname, conrelid, contype, condeferrable, condeferred FROM pg_constraint
   UNION ALL
-  SELECT concat_ws('_', 2200, attrelid, attnum, 'not_null')::name, attrelid, 'c', false, false
-  FROM pg_attribute WHERE attnotnull) k
+  SELECT concat_ws('_', c.relnamespace, attrelid, attnum, 'not_null')::name, attrelid, 'c', false, false
+  FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attnotnull) k
 JOIN pg_class c ON c.oid = k.conrelid
-WHERE c.relkind = 'r' AND c.relnamespace = 'public'::regnamespace;
+JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE c.relkind = 'r' AND n.nspname <> 'pg_catalog';
 
 information_schema.check_constraints
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema,
-  conname AS constraint_name, substr(pg_get_constraintdef(oid), 7)::varchar AS check_clause
-FROM pg_constraint
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+  conname AS constraint_name, substr(pg_get_constraintdef(k.oid), 7)::varchar AS check_clause
+FROM pg_constraint k JOIN pg_namespace n ON n.oid = k.connamespace
 WHERE contype = 'c';
 
 information_schema.key_column_usage
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema,
-  k.conname AS constraint_name, current_database() AS table_catalog, 'public'::name AS table_schema,
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+  k.conname AS constraint_name, current_database() AS table_catalog, n.nspname AS table_schema,
   c.relname AS table_name, a.attname AS column_name, u.ordinal::int AS ordinal_position,
   array_position(i.indkey, k.confkey[u.ordinal]) + 1 AS position_in_unique_constraint
 FROM pg_constraint k
 JOIN pg_class c ON c.oid = k.conrelid
+JOIN pg_namespace n ON n.oid = k.connamespace
 JOIN pg_index i ON i.indexrelid = k.conindid
 CROSS JOIN unnest(k.conkey) WITH ORDINALITY u (attnum, ordinal)
 JOIN pg_attribute a ON a.attrelid = k.conrelid AND a.attnum = u.attnum;
 
 information_schema.referential_constraints
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema,
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
   k.conname AS constraint_name,
   CASE WHEN u.oid IS NOT NULL THEN current_database() END AS unique_constraint_catalog,
-  CASE WHEN u.oid IS NOT NULL THEN 'public'::name END AS unique_constraint_schema,
+  un.nspname AS unique_constraint_schema,
   u.conname AS unique_constraint_name, 'NONE'::varchar AS match_option,
   on_update.rule::varchar AS update_rule, on_delete.rule::varchar AS delete_rule
 FROM pg_constraint k
@@ -151,14 +155,18 @@ JOIN (VALUES ('a', 'NO ACTION'), ('r', 'RESTRICT'), ('c', 'CASCADE'), ('n', 'SET
   ON on_update.code = k.confupdtype
 JOIN (VALUES ('a', 'NO ACTION'), ('r', 'RESTRICT'), ('c', 'CASCADE'), ('n', 'SET NULL')) on_delete (code, rule)
   ON on_delete.code = k.confdeltype
-LEFT JOIN pg_constraint u ON u.conindid = k.conindid AND u.contype IN ('p', 'u');
+JOIN pg_namespace n ON n.oid = k.connamespace
+LEFT JOIN pg_constraint u ON u.conindid = k.conindid AND u.contype IN ('p', 'u')
+LEFT JOIN pg_namespace un ON un.oid = u.connamespace;
 
 information_schema.constraint_column_usage
-SELECT current_database() AS table_catalog, 'public'::name AS table_schema, c.relname AS table_name,
+SELECT current_database() AS table_catalog, tn.nspname AS table_schema, c.relname AS table_name,
   a.attname AS column_name, current_database() AS constraint_catalog,
-  'public'::name AS constraint_schema, k.conname AS constraint_name
+  n.nspname AS constraint_schema, k.conname AS constraint_name
 FROM pg_constraint k
 JOIN pg_class c ON c.oid = CASE k.contype WHEN 'f' THEN k.confrelid ELSE k.conrelid END
+JOIN pg_namespace n ON n.oid = k.connamespace
+JOIN pg_namespace tn ON tn.oid = c.relnamespace
 JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (coalesce(k.confkey, k.conkey));
 
 pg_catalog.pg_statio_all_tables

@@ -7,6 +7,7 @@ import io.turnstile.sql.catalog.ColumnType;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.IndexDefinition.Kind;
 import io.turnstile.sql.catalog.IndexLayout;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec.Entry;
@@ -33,7 +34,7 @@ final class IndexFormatTest {
       IndexLayout layout, Long number, String note, String expectedKey, String expectedValue) {
     TableDefinition table =
         TableBuilder.modify(
-            TableDefinition.createEmpty("t", 16),
+            TableDefinition.createEmpty(ObjectName.ofPublic("t"), 16),
             builder -> {
               for (SqlType type : List.of(SqlType.TEXT, SqlType.INT8, SqlType.TEXT)) {
                 builder
