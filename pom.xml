@@ -22,6 +22,7 @@
     <module>transaction</module>
     <module>sql</module>
     <module>changefeed</module>
+    <module>subscriber</module>
     <module>pgwire</module>
     <module>server</module>
     <module>backup</module>

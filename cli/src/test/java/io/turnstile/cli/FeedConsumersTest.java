@@ -82,11 +82,8 @@ final class FeedConsumersTest {
 
   @Test
   void everyConsumerEndsWithExactlyTheRowsOfTheCluster() throws Exception {
-    Path binaryDirectory =
-        Path.of(
-            TestCluster.requireProgram(
-                    "command -v haproxy >/dev/null && ls -d /usr/lib/postgresql/*/bin | sort -V | tail -n 1 | grep .")
-                .strip());
+    TestCluster.requireProgram("command -v haproxy");
+    Path binaryDirectory = PostgresProcess.findBinaryDirectory();
     Future<String> build =
         Tasks.start(
             "build",
@@ -98,7 +95,7 @@ final class FeedConsumersTest {
     TableCopies received = createSlotAndCopyTables("receiver");
     try (var debezium = startDebezium();
         var receiver = startReceiver(binaryDirectory);
-        var subscriber = new PostgresSubscriber(postgresDirectory, binaryDirectory)) {
+        var subscriber = new PostgresProcess(postgresDirectory)) {
       subscribe(subscriber);
       waitUntilAllConsumersAdvance();
 
@@ -294,7 +291,7 @@ final class FeedConsumersTest {
   }
 
   /** Creates the tables with {@code pg_dump}, and returns once their copies have ended. */
-  private void subscribe(PostgresSubscriber subscriber) throws Exception {
+  private void subscribe(PostgresProcess subscriber) throws Exception {
     List<String> command =
         new ArrayList<>(
             List.of(

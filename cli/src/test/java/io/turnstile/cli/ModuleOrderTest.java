@@ -17,6 +17,7 @@ final class ModuleOrderTest {
           "backup",
           "server",
           "pgwire",
+          "subscriber",
           "changefeed",
           "sql",
           "transaction",

@@ -34,6 +34,7 @@ import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
+import io.turnstile.subscriber.SubscriptionService;
 import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.NettyNetwork;
@@ -83,6 +84,7 @@ public final class Node {
   private volatile @Nullable PgServer sqlServer;
   private volatile @Nullable IndexBuildService indexBuilds;
   private volatile @Nullable StatisticsService plannerStatistics;
+  private volatile @Nullable SubscriptionService subscriptions;
   private volatile boolean isShuttingDown;
 
   private Node(NodeConfiguration configuration, Optional<SecretsDirectory> secrets) {
@@ -178,6 +180,7 @@ public final class Node {
     isShuttingDown = true;
     transferLeadership();
     drainClients();
+    Optional.ofNullable(subscriptions).ifPresent(SubscriptionService::close);
     Optional.ofNullable(indexBuilds).ifPresent(IndexBuildService::close);
     Optional.ofNullable(plannerStatistics).ifPresent(StatisticsService::close);
     core.getStore().close();
@@ -265,6 +268,11 @@ public final class Node {
     indexBuilds = sqlEngine.getIndexBuilds();
     sqlEngine.getStatistics().start();
     plannerStatistics = sqlEngine.getStatistics();
+    var subscriptionService =
+        new SubscriptionService(
+            sqlEngine, core.getOrigin(), () -> core.getLifecycle().getStatus().nodeId());
+    subscriptionService.start();
+    subscriptions = subscriptionService;
     var verifyService =
         new VerifyService(environment, network, core, sqlEngine.createIndexChecker());
     verifyService.start();

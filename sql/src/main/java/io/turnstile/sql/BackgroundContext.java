@@ -39,10 +39,15 @@ public final class BackgroundContext implements ExecutionContext {
 
   /** For work that outlasts the session of {@code userName}. */
   public BackgroundContext(MemoryPool pool, String userName) {
+    this(pool, userName, 0);
+  }
+
+  /** For writes whose defaults read the time {@code timestamp}. */
+  public BackgroundContext(MemoryPool pool, String userName, long timestamp) {
     this.userName = userName;
     outputStyle = OutputStyle.CANONICAL;
-    transactionTimestamp = 0;
-    statementTimestamp = 0;
+    transactionTimestamp = timestamp;
+    statementTimestamp = timestamp;
     this.pool = pool;
     deferredConstraints = new DeferredConstraints(pool);
   }
@@ -113,7 +118,7 @@ public final class BackgroundContext implements ExecutionContext {
 
   @Override
   public SessionSequenceValues getSequenceValues() {
-    throw createSessionAccessError();
+    return new SessionSequenceValues();
   }
 
   @Override

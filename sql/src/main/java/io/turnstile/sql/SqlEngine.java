@@ -22,6 +22,9 @@ import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.statistics.StatisticsService;
+import io.turnstile.sql.subscription.ReplicaTransaction;
+import io.turnstile.sql.subscription.Subscriber;
+import io.turnstile.sql.subscription.SubscriptionStatement;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
@@ -35,6 +38,7 @@ public final class SqlEngine {
   private final EngineServices services;
   private final IndexBuildService indexBuilds;
   private final StatementCache cache = new StatementCache();
+  private volatile Subscriber subscriber = Subscriber.NONE;
 
   /** Creates an engine whose statements plan, sort and buffer within {@code memoryBudget}. */
   public SqlEngine(TransactionManager transactionManager, MemoryBudget memoryBudget) {
@@ -58,6 +62,15 @@ public final class SqlEngine {
             new StatisticsService(transactionManager),
             this::runNested);
     indexBuilds = new IndexBuildService(services, spillLimits.files());
+  }
+
+  /** The subscriber writes through this engine, and is therefore created after it. */
+  public void setSubscriber(Subscriber newSubscriber) {
+    subscriber = newSubscriber;
+  }
+
+  public ReplicaTransaction createReplicaTransaction(Transaction transaction, String userName) {
+    return new ReplicaTransaction(transaction, services, userName);
   }
 
   public IndexBuildService getIndexBuilds() {
@@ -103,6 +116,9 @@ public final class SqlEngine {
 
   private SqlStatement createStatement(
       String text, List<Token> tokens, List<SqlType> parameterTypes) {
+    if (SubscriptionStatement.matches(tokens)) {
+      return new SubscriptionStatement(text, tokens, services, subscriber);
+    }
     if (Parser.isSchemaChange(tokens)) {
       return new SchemaChangeStatement(
           (SchemaStatement) Parser.parseStatement(text, tokens).statement(),

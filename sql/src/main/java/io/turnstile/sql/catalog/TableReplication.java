@@ -1,5 +1,7 @@
 package io.turnstile.sql.catalog;
 
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -13,9 +15,13 @@ import java.util.stream.Stream;
  * @param identityIndexName empty unless {@code identity} is {@link Identity#INDEX}. The index can
  *     have been dropped.
  * @param publications copies of those that have the table, in name order
+ * @param isReadOnly whether only a subscription changes the rows
  */
 public record TableReplication(
-    Identity identity, String identityIndexName, List<Publication> publications) {
+    Identity identity,
+    String identityIndexName,
+    List<Publication> publications,
+    boolean isReadOnly) {
   /** {@code REPLICA IDENTITY}. The ordinal is part of the catalog's format and of the log's. */
   public enum Identity {
     DEFAULT('d'),
@@ -36,7 +42,7 @@ public record TableReplication(
   }
 
   public static final TableReplication DEFAULT =
-      new TableReplication(Identity.DEFAULT, "", List.of());
+      new TableReplication(Identity.DEFAULT, "", List.of(), false);
 
   /** Returns the unique index that identifies a row of {@code table} to a consumer. */
   public static Optional<IndexDefinition> findIdentityIndex(TableDefinition table) {
@@ -66,7 +72,20 @@ public record TableReplication(
   }
 
   public TableReplication withIdentity(Identity newIdentity, String indexName) {
-    return new TableReplication(newIdentity, indexName, publications);
+    return new TableReplication(newIdentity, indexName, publications, isReadOnly);
+  }
+
+  public TableReplication withReadOnly(boolean newIsReadOnly) {
+    return new TableReplication(identity, identityIndexName, publications, newIsReadOnly);
+  }
+
+  /** Fails if a statement must not change the rows of {@code table}. */
+  public static void requireWritable(TableDefinition table) {
+    if (table.replication().isReadOnly) {
+      throw new SqlException(
+              SqlState.READ_ONLY_SQL_TRANSACTION, "table \"" + table.name() + "\" is read-only")
+          .withHint("A migration or ALTER TABLE ... READ ONLY has stopped its writes.");
+    }
   }
 
   /** Adds {@code publication}, or replaces its earlier version. */
@@ -77,13 +96,15 @@ public record TableReplication(
         Stream.concat(
                 withoutPublication(publication.id()).publications.stream(), Stream.of(publication))
             .sorted(Comparator.comparing(Publication::name))
-            .toList());
+            .toList(),
+        isReadOnly);
   }
 
   public TableReplication withoutPublication(long publicationId) {
     return new TableReplication(
         identity,
         identityIndexName,
-        publications.stream().filter(publication -> publication.id() != publicationId).toList());
+        publications.stream().filter(publication -> publication.id() != publicationId).toList(),
+        isReadOnly);
   }
 }

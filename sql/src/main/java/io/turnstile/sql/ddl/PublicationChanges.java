@@ -63,7 +63,8 @@ final class PublicationChanges {
         "",
         Publications.listPublications(transaction).stream()
             .filter(Publication::hasAllTables)
-            .toList());
+            .toList(),
+        false);
   }
 
   void setReplicaIdentity(TableDefinition table, SchemaStatement.SetReplicaIdentity set) {

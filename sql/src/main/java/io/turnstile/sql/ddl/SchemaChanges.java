@@ -3,6 +3,7 @@ package io.turnstile.sql.ddl;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.ObjectName;
+import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddEnumLabel;
 import io.turnstile.sql.parser.SchemaStatement.AlterSequence;
@@ -53,6 +54,11 @@ public final class SchemaChanges {
       case SchemaStatement.RefreshTimeZoneRules _ -> TimeZoneRefresh.refreshRules(editor);
     }
     return getCommandTag(statement);
+  }
+
+  /** Empties a subscription's table, whatever refers to it. */
+  public static void truncateReplica(TableDefinition table, SchemaEditor editor) {
+    new TableChanges(editor).truncateTable(table, new Truncate(List.of(), false, false));
   }
 
   static String getCommandTag(SchemaStatement statement) {

@@ -8,6 +8,7 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.KeyCodec;
 import io.turnstile.sql.encoding.RowCodec;
+import io.turnstile.sql.subscription.SubscriptionStore;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.Strings;
 import io.turnstile.storage.KeyValueIterator;
@@ -101,6 +102,10 @@ public final class StoredTables {
 
   /** Returns the row, or the bytes of a value that is none. */
   public String describeValue(byte[] key, byte[] value) {
+    if (Keys.getRelationId(key) == SubscriptionStore.RELATION_ID) {
+      // It can have a password.
+      return "a subscription record of sizeBytes=" + value.length;
+    }
     Relation relation = findRelation(key).orElse(null);
     if (relation != null && relation.index().isPrimary()) {
       TableDefinition table = relation.table();

@@ -9,6 +9,7 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddCheck;
@@ -223,6 +224,9 @@ final class TableChanges {
       case DropConstraint drop -> constraints.dropConstraint(table, drop);
       case SchemaStatement.SetReplicaIdentity set ->
           new PublicationChanges(editor).setReplicaIdentity(table, set);
+      case SchemaStatement.SetReadOnly set ->
+          catalog.putEntry(
+              table.withReplication(table.replication().withReadOnly(set.isReadOnly())));
       case AddColumn _, CopyColumns _, SetType _ ->
           throw new IllegalArgumentException("action=" + action + " cannot be applied on its own");
     }
@@ -250,10 +254,8 @@ final class TableChanges {
           names.add(referencingName);
         }
       }
-      // New relation IDs make every concurrent user of the table conflict on its definition.
-      table.indexes().forEach(catalog::deleteIndexEntries);
-      editor.assignNewRelationIds(table);
-      new PublicationChanges(editor).logTruncation(table, truncate);
+      TableReplication.requireWritable(table);
+      truncateTable(table, truncate);
       if (truncate.shouldRestartIdentity()) {
         table
             .columns()
@@ -264,6 +266,13 @@ final class TableChanges {
                         .forEach(new SequenceChanges(editor)::restartSequence));
       }
     }
+  }
+
+  void truncateTable(TableDefinition table, Truncate truncate) {
+    // New relation IDs make every concurrent user of the table conflict on its definition.
+    table.indexes().forEach(catalog::deleteIndexEntries);
+    editor.assignNewRelationIds(table);
+    new PublicationChanges(editor).logTruncation(table, truncate);
   }
 
   void dropTables(List<ObjectName> names, boolean isCascade) {

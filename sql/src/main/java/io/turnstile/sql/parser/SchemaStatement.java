@@ -240,6 +240,8 @@ public sealed interface SchemaStatement extends Statement {
   record SetReplicaIdentity(TableReplication.Identity identity, String indexName)
       implements TableAction {}
 
+  record SetReadOnly(boolean isReadOnly) implements TableAction {}
+
   record RenameColumn(String name, String newName) implements TableAction {}
 
   record RenameConstraint(String name, String newName) implements TableAction {}

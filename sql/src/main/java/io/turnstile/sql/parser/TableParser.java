@@ -363,6 +363,10 @@ final class TableParser {
       return new SchemaStatement.ValidateConstraint(tokens.parseIdentifier());
     } else if (tokens.accept("replica", "identity")) {
       return parseReplicaIdentity();
+    } else if (tokens.accept("read", "only")) {
+      return new SchemaStatement.SetReadOnly(true);
+    } else if (tokens.accept("read", "write")) {
+      return new SchemaStatement.SetReadOnly(false);
     } else if (!tokens.accept("alter")) {
       throw tokens.createUnsupportedKeyword("ALTER TABLE");
     }

@@ -60,7 +60,7 @@ final class QueryTracker {
    * of the query that has just been parsed or bound.
    */
   void startQuery(String text) {
-    String query = StatementShape.truncateText(text);
+    String query = formatQuery(text);
     Status previous = status;
     if (isRetrying
         || (previous.state == State.ACTIVE && !hasExecuted && query.equals(previous.query))) {
@@ -139,6 +139,11 @@ final class QueryTracker {
           Json.format(context.getSettings().getValue("application_name")),
           Json.format(finished.query));
     }
+  }
+
+  /** Returns as much of {@code text} as a session shows and retains. */
+  static String formatQuery(String text) {
+    return QueryRedaction.removeSecrets(StatementShape.truncateText(text));
   }
 
   private static Optional<Long> toOptional(long timestamp) {

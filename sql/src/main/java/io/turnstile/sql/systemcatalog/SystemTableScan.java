@@ -99,7 +99,10 @@ public record SystemTableScan(
       case "pg_stat_database" -> StatisticsRows.addDatabase(catalog, rows);
       case "pg_locks" -> ActivityRows.addLocks(catalog, rows);
       case "pg_publication" -> ReplicationRows.addPublications(catalog, rows);
-
+      case "pg_read_only_tables" -> SubscriptionRows.addReadOnlyTables(catalog, rows);
+      case "pg_subscription" -> SubscriptionRows.addSubscriptions(catalog, rows);
+      case "pg_subscription_rel" -> SubscriptionRows.addTables(catalog, rows);
+      case "pg_stat_subscription" -> SubscriptionRows.addWorkers(catalog, rows);
       case "pg_replication_slots" -> ReplicationRows.addSlots(catalog, rows);
       case "pg_stat_replication" -> ReplicationRows.addSenders(catalog, rows);
       case "pg_am" -> ServerRows.addAccessMethods(rows);

@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.runtime.SystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -10,14 +11,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A PostgreSQL server from Debian's package, as the user {@code nobody} if the caller is root. */
-final class PostgresSubscriber implements AutoCloseable {
+final class PostgresProcess implements AutoCloseable {
+  /** The user {@code test} needs no password, and every other user does. */
+  private static final String ACCESS_RULES =
+      "host all test 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 scram-sha-256\n";
+
   private final Path directory;
   private final Path binaryDirectory;
   private final int port = LocalCluster.findFreeBasePort(1);
 
-  PostgresSubscriber(Path directory, Path binaryDirectory) throws Exception {
+  PostgresProcess(Path directory) throws Exception {
     this.directory = directory;
-    this.binaryDirectory = binaryDirectory;
+    binaryDirectory = findBinaryDirectory();
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     runProgram(
         "initdb",
@@ -26,7 +31,45 @@ final class PostgresSubscriber implements AutoCloseable {
         "--auth=trust",
         "--locale=C.UTF-8",
         "--no-sync");
+    Files.writeString(directory.resolve("data/pg_hba.conf"), ACCESS_RULES);
     startServer();
+  }
+
+  /** Returns {@code POSTGRES_BIN}, or the directory of Debian's newest version. */
+  static Path findBinaryDirectory() throws Exception {
+    return Path.of(
+        TestCluster.requireProgram(
+                "ls -d ${POSTGRES_BIN:-/usr/lib/postgresql/*/bin} | sort -V | tail -n 1 | grep .")
+            .strip());
+  }
+
+  int getPort() {
+    return port;
+  }
+
+  /** Continues on a new timeline, as a standby with a copy of the slots does. */
+  void restartAndPromote() throws Exception {
+    stopServer();
+    Files.createFile(directory.resolve("data/standby.signal"));
+    startServer();
+    runProgram("pg_ctl", "promote", "--pgdata=data");
+  }
+
+  /** Saves the data directory for {@link #restoreData}. */
+  void saveData() throws Exception {
+    stopServer();
+    TestCluster.copyDirectory(directory.resolve("data"), directory.resolve("saved"));
+    startServer();
+  }
+
+  /** Discards everything since {@link #saveData}, and leaves the server on a new timeline. */
+  void restoreData() throws Exception {
+    stopServer();
+    new SystemDisk().deleteRecursively(directory.resolve("data"));
+    Files.move(directory.resolve("saved"), directory.resolve("data"));
+    Files.createFile(directory.resolve("data/standby.signal"));
+    startServer();
+    runProgram("pg_ctl", "promote", "--pgdata=data");
   }
 
   Connection connect() throws SQLException {
@@ -48,7 +91,7 @@ final class PostgresSubscriber implements AutoCloseable {
         "--log=server.log",
         "--options=-p "
             + port
-            + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off"
+            + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c wal_level=logical"
             + " -c wal_retrieve_retry_interval=200ms -c wal_receiver_status_interval=1s");
   }
 

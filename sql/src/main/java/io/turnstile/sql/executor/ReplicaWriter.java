@@ -1,0 +1,207 @@
+package io.turnstile.sql.executor;
+
+import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.expression.DeferredActions;
+import io.turnstile.sql.expression.EngineServices;
+import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.planner.TablePlanner;
+import io.turnstile.sql.type.OutputStyle;
+import io.turnstile.sql.type.SqlTimeZone;
+import io.turnstile.sql.type.SqlType;
+import io.turnstile.sql.type.TypeModifiers;
+import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.Transaction;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies another database's rows to one table. Checks and unique indexes hold. Foreign keys are
+ * neither checked nor acted on, because the source sends the effects of its own.
+ *
+ * <p>A row has one <em>field</em> for each of the source's columns: its text, null, or {@link
+ * #UNCHANGED}. Used by one thread.
+ */
+public final class ReplicaWriter implements AutoCloseable {
+  /** The field of a large value that an update has not changed. */
+  public static final Object UNCHANGED = new Object();
+
+  private record StoredRow(byte[] key, @Nullable Object[] values) {}
+
+  private final TableWriter writer;
+  private final Frame frame;
+  private final int columnCount;
+  private final int[] columnIndexes;
+  private final SqlType[] types;
+  private final int[] typeModifiers;
+  private final int[] keyFieldIndexes;
+  private final int[] defaultedColumnIndexes;
+  private final List<Expression> defaults;
+
+  /** A unique index on some of the key columns. Without one, each search scans the table. */
+  private final @Nullable BoundIndex keyIndex;
+
+  /** Creates a writer; {@code keyColumnNames} are those that identify an old row. */
+  public ReplicaWriter(
+      TableDefinition table,
+      List<String> columnNames,
+      List<String> keyColumnNames,
+      Transaction transaction,
+      ExecutionContext context,
+      EngineServices services) {
+    var planner = new TablePlanner(new Catalog(transaction));
+    List<Integer> suppliedIndexes = table.getColumnIndexes(columnNames);
+    columnCount = table.columns().size();
+    columnIndexes = suppliedIndexes.stream().mapToInt(Integer::intValue).toArray();
+    types =
+        suppliedIndexes.stream().map(i -> table.columns().get(i).getType()).toArray(SqlType[]::new);
+    typeModifiers =
+        suppliedIndexes.stream().mapToInt(i -> table.columns().get(i).typeModifier()).toArray();
+    keyFieldIndexes = keyColumnNames.stream().mapToInt(columnNames::indexOf).toArray();
+    defaultedColumnIndexes =
+        IntStream.range(0, columnCount).filter(i -> !suppliedIndexes.contains(i)).toArray();
+    defaults =
+        Arrays.stream(defaultedColumnIndexes)
+            .mapToObj(i -> planner.bindDefault(table.columns().get(i)))
+            .toList();
+    writer =
+        planner.createWriter(
+            table
+                .retainConstraints(name -> table.findForeignKey(name).isEmpty())
+                .withReplication(table.replication().withReadOnly(false)),
+            false);
+    keyIndex =
+        writer.getIndexes().stream()
+            .filter(index -> isKeyWithin(table, index.getDefinition(), keyColumnNames))
+            .findFirst()
+            .orElse(null);
+    frame = planner.createFrame(transaction, context, services, DeferredActions.create(false));
+  }
+
+  /** Returns whether an index finds the row of {@code table} with given {@code columnNames}. */
+  public static boolean hasKeyWithin(TableDefinition table, List<String> columnNames) {
+    return table.indexes().stream().anyMatch(index -> isKeyWithin(table, index, columnNames));
+  }
+
+  private static boolean isKeyWithin(
+      TableDefinition table, IndexDefinition index, List<String> columnNames) {
+    return index.isUnique()
+        && index.isPublished()
+        && index.predicate().isEmpty()
+        && table.getColumnIndexes(columnNames).containsAll(index.columnIndexes());
+  }
+
+  public void insertRow(@Nullable Object[] fields) {
+    @Nullable Object[] row = new Object[columnCount];
+    parseFields(fields, row);
+    for (int i = 0; i < defaultedColumnIndexes.length; i++) {
+      row[defaultedColumnIndexes[i]] = defaults.get(i).evaluate(frame);
+    }
+    writer.checkRow(frame, row);
+    writer.insertRow(frame, row);
+  }
+
+  public boolean containsRow(@Nullable Object[] keyFields) {
+    return findRow(keyFields) != null;
+  }
+
+  /** Returns false if no row has the key of {@code keyFields}. */
+  public boolean updateRow(@Nullable Object[] keyFields, @Nullable Object[] newFields) {
+    StoredRow old = findRow(keyFields);
+    if (old != null) {
+      @Nullable Object[] row = old.values.clone();
+      parseFields(newFields, row);
+      writer.updateRow(frame, old.key, old.values, row);
+    }
+    return old != null;
+  }
+
+  /** Returns false if no row has the key of {@code keyFields}. */
+  public boolean deleteRow(@Nullable Object[] keyFields) {
+    StoredRow old = findRow(keyFields);
+    if (old != null) {
+      writer.deleteRow(frame, old.key, old.values);
+    }
+    return old != null;
+  }
+
+  private void parseFields(@Nullable Object[] fields, @Nullable Object[] row) {
+    for (int i = 0; i < fields.length; i++) {
+      parseField(fields, i, row);
+    }
+  }
+
+  private void parseField(@Nullable Object[] fields, int fieldIndex, @Nullable Object[] row) {
+    if (fields[fieldIndex] instanceof String text) {
+      Object value = types[fieldIndex].parseText(text, SqlTimeZone.UTC);
+      row[columnIndexes[fieldIndex]] =
+          typeModifiers[fieldIndex] == TypeModifiers.NONE
+              ? value
+              : TypeModifiers.apply(types[fieldIndex], typeModifiers[fieldIndex], value, false);
+    } else if (fields[fieldIndex] == null) {
+      row[columnIndexes[fieldIndex]] = null;
+    }
+  }
+
+  private @Nullable StoredRow findRow(@Nullable Object[] keyFields) {
+    @Nullable Object[] keyRow = new Object[columnCount];
+    for (int fieldIndex : keyFieldIndexes) {
+      parseField(keyFields, fieldIndex, keyRow);
+    }
+    if (keyIndex == null || hasNull(keyRow, keyIndex.getDefinition())) {
+      return scanForRow(keyRow);
+    }
+    byte[] key =
+        keyIndex.getDefinition().isPrimary()
+            ? writer.getCodec().getPrimaryIndex().encodeKey(keyRow)
+            : keyIndex.findConflictingRow(frame, keyRow);
+    byte[] value = key == null ? null : frame.getWrites().get(key);
+    return key == null || value == null
+        ? null
+        : new StoredRow(key, writer.getCodec().decodeRow(key, value));
+  }
+
+  private static boolean hasNull(@Nullable Object[] row, IndexDefinition index) {
+    for (int columnIndex : index.columnIndexes()) {
+      if (row[columnIndex] == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable StoredRow scanForRow(@Nullable Object[] keyRow) {
+    try (KeyValueIterator rows =
+        frame.getTransaction().scan(writer.getCodec().getPrimaryIndex().getRange(), false)) {
+      while (rows.advance()) {
+        @Nullable Object[] row = writer.getCodec().decodeRow(rows.getKey(), rows.getValue());
+        if (Arrays.stream(keyFieldIndexes).allMatch(i -> isIdentical(i, row, keyRow))) {
+          return new StoredRow(rows.getKey(), row);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Unlike {@code =}, this tells 1.0 from 1.00, and applies to nulls and to every type. */
+  private boolean isIdentical(int fieldIndex, @Nullable Object[] row, @Nullable Object[] other) {
+    Object value = row[columnIndexes[fieldIndex]];
+    Object otherValue = other[columnIndexes[fieldIndex]];
+    return (value == null || otherValue == null || value instanceof Long || value instanceof String)
+        ? Objects.equals(value, otherValue)
+        : types[fieldIndex]
+            .formatText(value, OutputStyle.CANONICAL)
+            .equals(types[fieldIndex].formatText(otherValue, OutputStyle.CANONICAL));
+  }
+
+  @Override
+  public void close() {
+    frame.close();
+  }
+}

@@ -1,0 +1,98 @@
+package io.turnstile.sql.subscription;
+
+import io.turnstile.sql.BackgroundContext;
+import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.ddl.SchemaChanges;
+import io.turnstile.sql.ddl.SchemaEditor;
+import io.turnstile.sql.executor.ReplicaWriter;
+import io.turnstile.sql.expression.EngineServices;
+import io.turnstile.sql.type.DateTimes;
+import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.transaction.Transaction;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The writes of a subscription's worker in one transaction. Used by one thread. */
+public final class ReplicaTransaction implements AutoCloseable {
+  private final Transaction transaction;
+  private final EngineServices services;
+  private final ExecutionContext context;
+  private final Catalog catalog;
+  private final List<ReplicaWriter> writers = new ArrayList<>();
+
+  public ReplicaTransaction(Transaction transaction, EngineServices services, String userName) {
+    this.transaction = transaction;
+    this.services = services;
+    context =
+        new BackgroundContext(
+            services.memoryPool(), userName, DateTimes.fromInstant(Instant.now()));
+    catalog = new Catalog(transaction);
+  }
+
+  /** Returns the table with the name of {@code source}. */
+  static TableDefinition getTarget(Catalog catalog, SubscribedTable.Source source) {
+    return catalog.getTable(source.getFullName());
+  }
+
+  public static Optional<TableDefinition> findTarget(Catalog catalog, SubscribedTable table) {
+    return catalog.findById(TableDefinition.class, table.targetId(), table.source().getFullName());
+  }
+
+  /** A copy skips the rows that exist, so each of them must have come from the source. */
+  public static void requireEmpty(Transaction transaction, TableDefinition table) {
+    try (KeyValueIterator rows = transaction.scan(table.getPrimaryIndex().getKeyRange(), false)) {
+      if (rows.advance()) {
+        throw new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot copy into table \"" + table.name() + "\", because it is not empty")
+            .withHint("Truncate it, or use copy_data = false.");
+      }
+    }
+  }
+
+  public Transaction getTransaction() {
+    return transaction;
+  }
+
+  public TableDefinition getTarget(SubscribedTable table) {
+    return findTarget(catalog, table)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                        SqlState.UNDEFINED_TABLE,
+                        "the target of table \"" + table.source() + "\" was dropped")
+                    .withHint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION."));
+  }
+
+  /** Returns a writer, which is valid until {@link #truncateTable}. */
+  public ReplicaWriter createWriter(
+      SubscribedTable table, List<String> columnNames, List<String> keyColumnNames) {
+    var writer =
+        new ReplicaWriter(
+            getTarget(table), columnNames, keyColumnNames, transaction, context, services);
+    writers.add(writer);
+    return writer;
+  }
+
+  public void truncateTable(SubscribedTable table) {
+    closeWriters();
+    SchemaChanges.truncateReplica(
+        getTarget(table), new SchemaEditor(transaction, context, services));
+  }
+
+  private void closeWriters() {
+    writers.forEach(ReplicaWriter::close);
+    writers.clear();
+  }
+
+  @Override
+  public void close() {
+    closeWriters();
+  }
+}

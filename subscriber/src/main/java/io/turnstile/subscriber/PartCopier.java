@@ -1,0 +1,158 @@
+package io.turnstile.subscriber;
+
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.copy.TextRowParser;
+import io.turnstile.sql.executor.ReplicaWriter;
+import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.subscription.CopyPart;
+import io.turnstile.sql.subscription.ReplicaTransaction;
+import io.turnstile.sql.subscription.SubscribedTable;
+import io.turnstile.subscriber.source.SourceTable;
+import io.turnstile.subscriber.source.SqlConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies parts through one connection. Each transaction stores its rows together with the key of
+ * the last. Used by one thread.
+ */
+final class PartCopier implements AutoCloseable {
+  /**
+   * A part to copy.
+   *
+   * @param canHaveRows whether the tail may have added rows of its range. They equal the source's.
+   */
+  record Task(SourceTable source, SubscribedTable table, CopyPart part, boolean canHaveRows) {}
+
+  /** Well below the size at which a transaction is staged, and so written twice. */
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** The heap of a row in a transaction, beyond its bytes. */
+  private static final int OVERHEAD_BYTES_PER_ROW = 100;
+
+  /** One thread of the process at a time has a row of more than a batch in memory. */
+  private static final Semaphore LARGE_ROW_PERMIT = new Semaphore(1, true);
+
+  private final WorkerContext worker;
+  private final SqlConnection connection;
+
+  /** The large rows that have begun to arrive, and are not committed. */
+  private int largeRowCount;
+
+  PartCopier(WorkerContext worker, SqlConnection connection) {
+    this.worker = worker;
+    this.connection = connection;
+    if (!connection.isTurnstile()) {
+      // The planner could otherwise scan and sort the whole table for each part.
+      connection.execute("SET enable_sort = off; SET enable_seqscan = off; SET jit = off");
+    }
+    connection.setMessageListener(
+        sizeBytes -> {
+          if (sizeBytes > BATCH_BYTES && largeRowCount++ == 0) {
+            LARGE_ROW_PERMIT.acquireUninterruptibly();
+          }
+        });
+  }
+
+  /**
+   * Returns false, and leaves the connection unusable, if it has stopped at {@code shouldPause}.
+   */
+  boolean copyPart(Task task, BooleanSupplier shouldPause) {
+    try {
+      // The rollback releases the lock, behind which a schema change would block the table's users.
+      connection.execute("SAVEPOINT part");
+      task.source.lockAndRequireUnchanged(connection);
+      SqlConnection.RowReader rows = connection.copyRows(formatQuery(task));
+      for (CopyPart part = task.part; !part.isComplete(); ) {
+        if (shouldPause.getAsBoolean()) {
+          return false;
+        }
+        part = copyBatch(task, part, rows);
+      }
+      connection.execute("ROLLBACK TO part; RELEASE part");
+      return true;
+    } catch (SqlException e) {
+      throw e.withContext("the copy of table \"" + task.source.source() + "\"");
+    }
+  }
+
+  private CopyPart copyBatch(Task task, CopyPart part, SqlConnection.RowReader rows) {
+    List<byte[]> lines = new ArrayList<>();
+    long sizeBytes = 0;
+    for (byte[] line; sizeBytes < BATCH_BYTES && (line = rows.readRow()) != null; ) {
+      lines.add(line);
+      sizeBytes += line.length + OVERHEAD_BYTES_PER_ROW;
+    }
+    boolean isLast = sizeBytes < BATCH_BYTES;
+    CopyPart advanced =
+        worker.runTransaction(replica -> writeRows(replica, task, part, lines, isLast));
+    worker.recordProgress();
+    if (!lines.isEmpty() && lines.getLast().length > BATCH_BYTES && --largeRowCount == 0) {
+      LARGE_ROW_PERMIT.release();
+    }
+    return advanced;
+  }
+
+  private CopyPart writeRows(
+      ReplicaTransaction replica, Task task, CopyPart part, List<byte[]> lines, boolean isLast) {
+    List<String> columnNames = task.source.columnNames();
+    List<String> keyColumnNames = task.table.keyColumnNames();
+    ReplicaWriter writer = replica.createWriter(task.table, columnNames, keyColumnNames);
+    var parser = new TextRowParser(columnNames.size());
+    @Nullable String[] fields = null;
+    for (byte[] line : lines) {
+      fields = parser.parseRow(line);
+      if (!task.canHaveRows || !writer.containsRow(fields)) {
+        writer.insertRow(fields);
+      }
+    }
+    List<String> afterKey = part.afterKey();
+    if (fields != null) {
+      afterKey = new ArrayList<>();
+      for (String name : keyColumnNames) {
+        afterKey.add(Objects.requireNonNull(fields[columnNames.indexOf(name)]));
+      }
+    }
+    var advanced =
+        new CopyPart(
+            part.sourceOid(),
+            part.index(),
+            afterKey,
+            part.lastKey(),
+            part.rowCount() + lines.size(),
+            isLast);
+    worker.getStore().putPart(replica.getTransaction(), advanced);
+    return advanced;
+  }
+
+  private static String formatQuery(Task task) {
+    String key = SourceTable.formatColumns(task.table.keyColumnNames());
+    return task.source.formatQuery()
+        + formatBound(key, ">", task.part.afterKey())
+        + formatBound(key, "<=", task.part.lastKey())
+        + (key.isEmpty() ? "" : " ORDER BY " + key);
+  }
+
+  private static String formatBound(String key, String operator, List<String> values) {
+    return values.isEmpty()
+        ? ""
+        : " AND (%s) %s (%s)"
+            .formatted(
+                key,
+                operator,
+                values.stream().map(Identifiers::quoteLiteral).collect(Collectors.joining(", ")));
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+    if (largeRowCount > 0) {
+      LARGE_ROW_PERMIT.release();
+    }
+  }
+}

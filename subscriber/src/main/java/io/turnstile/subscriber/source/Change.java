@@ -1,0 +1,33 @@
+package io.turnstile.subscriber.source;
+
+import io.turnstile.sql.catalog.Publication;
+import io.turnstile.sql.executor.ReplicaWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of one table. The fields are those of {@link ReplicaWriter}.
+ *
+ * @param oldFields null unless the source has sent the old key or row
+ * @param newFields empty for a deletion or a truncation
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Change(
+    Publication.Operation operation,
+    Relation relation,
+    @Nullable Object @Nullable [] oldFields,
+    @Nullable Object[] newFields,
+    long commitLsn) {
+  /** A table as the stream has last described it. */
+  public record Relation(
+      long oid,
+      String schemaName,
+      String name,
+      List<String> columnNames,
+      List<String> identityColumnNames) {}
+
+  /** Returns the fields that identify the row of an update or a deletion. */
+  public @Nullable Object[] getKeyFields() {
+    return oldFields != null ? oldFields : newFields;
+  }
+}

@@ -1,0 +1,229 @@
+package io.turnstile.subscriber.source;
+
+import static io.turnstile.sql.parser.Identifiers.quoteLiteral;
+
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
+import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.subscription.SourcePosition;
+import io.turnstile.sql.type.UnsignedValues;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/** A subscription's replication slot on its source. The methods block. */
+public record SourceSlot(Connector connector, String name) {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration BUSY_RETRY_INTERVAL = Duration.ofMillis(50);
+  private static final int BUSY_ATTEMPT_COUNT = 60;
+
+  /**
+   * An open stream, which continues exactly at {@code start}; {@code serverLsn} ends its backlog.
+   */
+  public record Stream(
+      SqlConnection connection,
+      PGReplicationStream messages,
+      SourcePosition start,
+      long serverLsn) {}
+
+  public SourcePosition create() {
+    try (SqlConnection connection = connector.connectForReplication(Connector.LONG_TIMEOUT)) {
+      SourcePosition server = identifySystem(connection);
+      return server.withLsn(
+          UnsignedValues.parseLsn(
+              connection
+                  .queryRows(
+                      "CREATE_REPLICATION_SLOT %s LOGICAL pgoutput NOEXPORT_SNAPSHOT"
+                          .formatted(Identifiers.quote(name)))
+                  .getFirst()
+                  .get(1)));
+    }
+  }
+
+  /** Waits until the slot is free, and drops it if it exists. */
+  public void drop() {
+    try (SqlConnection connection = connector.connectForReplication(Connector.LONG_TIMEOUT)) {
+      dropIfExists(connection, name);
+      dropIfExists(connection, getSnapshotSlotName());
+    }
+  }
+
+  /** Exports a snapshot, and imports it into {@code connectionCount} new connections. */
+  public SourceSnapshot openSnapshot(int connectionCount) {
+    try (SqlConnection exporter = connector.connectForReplication(Connector.LONG_TIMEOUT)) {
+      // Turnstile has no temporary slots, so a fixed name lets the next attempt remove a leftover.
+      boolean isTemporary = !exporter.isTurnstile();
+      String slotName =
+          isTemporary
+              ? "turnstile_" + UUID.randomUUID().toString().replace("-", "")
+              : getSnapshotSlotName();
+      if (!isTemporary) {
+        dropIfExists(exporter, slotName);
+      }
+      List<String> slot =
+          exporter
+              .queryRows(
+                  "CREATE_REPLICATION_SLOT %s %s LOGICAL pgoutput EXPORT_SNAPSHOT"
+                      .formatted(slotName, isTemporary ? "TEMPORARY" : ""))
+              .getFirst();
+      var snapshot =
+          SourceSnapshot.open(
+              connector,
+              connectionCount,
+              UnsignedValues.parseLsn(slot.get(1)),
+              "SET TRANSACTION SNAPSHOT " + quoteLiteral(slot.get(2)));
+      dropIfExists(exporter, slotName);
+      return snapshot;
+    }
+  }
+
+  private String getSnapshotSlotName() {
+    return "turnstile_snapshot_"
+        + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).toString().replace("-", "");
+  }
+
+  private static void dropIfExists(SqlConnection connection, String slotName) {
+    try {
+      connection.execute("DROP_REPLICATION_SLOT " + Identifiers.quote(slotName) + " WAIT");
+    } catch (SqlException e) {
+      if (e.getState() != SqlState.UNDEFINED_OBJECT) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Starts the stream at {@code position}, or at the slot's if that is unknown. Fails if the source
+   * cannot continue there, because it would otherwise skip the gap without an error.
+   */
+  public Stream startStream(List<String> publicationNames, SourcePosition position) {
+    // With a read timeout, pgjdbc would return from the middle of a message, and lose its start.
+    SqlConnection connection = connector.connectForReplication(Duration.ZERO);
+    try {
+      SourcePosition server = identifySystem(connection);
+      boolean isKnown = !position.equals(SourcePosition.UNKNOWN);
+      if (isKnown) {
+        requireSameHistory(connection, server, position);
+      }
+      PGReplicationStream messages = acquireSlot(connection, publicationNames, position.lsn());
+      // Only now can nothing else advance the slot.
+      long confirmedLsn = UnsignedValues.parseLsn(queryColumn("confirmed_flush_lsn"));
+      if (isKnown && confirmedLsn > position.lsn()) {
+        throw createGapError(
+            "slot \"%s\" has confirmed_flush_lsn=%s, which is after the applied lsn=%s"
+                .formatted(
+                    name,
+                    UnsignedValues.formatLsn(confirmedLsn),
+                    UnsignedValues.formatLsn(position.lsn())));
+      }
+      return new Stream(
+          connection,
+          messages,
+          server.withLsn(isKnown ? position.lsn() : confirmedLsn),
+          server.lsn());
+    } catch (RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** The source releases the slot of a closed connection shortly afterwards. */
+  private PGReplicationStream acquireSlot(
+      SqlConnection connection, List<String> publicationNames, long startLsn) {
+    String publications =
+        publicationNames.stream().map(Identifiers::quote).collect(Collectors.joining(","));
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return connection.call(
+            () ->
+                connection
+                    .getDriverConnection()
+                    .getReplicationAPI()
+                    .replicationStream()
+                    .logical()
+                    .withSlotName(Identifiers.quote(name))
+                    .withStartPosition(LogSequenceNumber.valueOf(startLsn))
+                    .withSlotOption("proto_version", 1)
+                    .withSlotOption("publication_names", publications.replace("'", "''"))
+                    .withAutomaticFlush(false)
+                    // With 0, the driver looks for input only once a second.
+                    .withStatusInterval(1, TimeUnit.HOURS)
+                    .start());
+      } catch (SqlException e) {
+        if (e.getState() != SqlState.OBJECT_IN_USE || attempt == BUSY_ATTEMPT_COUNT) {
+          throw e;
+        }
+        LockSupport.parkNanos(BUSY_RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** Asks on a new connection, so that it also fails if the source is unreachable. */
+  public boolean isActive() {
+    return queryColumn("active").equals("t");
+  }
+
+  private String queryColumn(String columnName) {
+    try (SqlConnection connection = connector.connect(QUERY_TIMEOUT)) {
+      return connection.queryValue(
+          "SELECT %s FROM pg_replication_slots WHERE slot_name = %s"
+              .formatted(columnName, quoteLiteral(name)));
+    }
+  }
+
+  private static SourcePosition identifySystem(SqlConnection connection) {
+    List<String> row = connection.queryRows("IDENTIFY_SYSTEM").getFirst();
+    return new SourcePosition(
+        row.get(0), Long.parseLong(row.get(1)), UnsignedValues.parseLsn(row.get(2)));
+  }
+
+  /** A standby that was promoted, or a restored server, can lack transactions that were applied. */
+  private static void requireSameHistory(
+      SqlConnection connection, SourcePosition server, SourcePosition applied) {
+    if (!server.systemId().equals(applied.systemId())) {
+      throw createGapError(
+          "the source has systemid=%s; expected %s"
+              .formatted(server.systemId(), applied.systemId()));
+    }
+    long endLsn =
+        server.timeline() == applied.timeline()
+            ? server.lsn()
+            : server.timeline() < applied.timeline()
+                ? 0
+                : findTimelineEnd(connection, server.timeline(), applied.timeline());
+    if (endLsn < applied.lsn()) {
+      throw createGapError(
+          "the source has timeline=%d only until lsn=%s, which is before the applied lsn=%s"
+              .formatted(
+                  applied.timeline(),
+                  UnsignedValues.formatLsn(endLsn),
+                  UnsignedValues.formatLsn(applied.lsn())));
+    }
+  }
+
+  /** Returns 0 if {@code timeline} is no ancestor of {@code serverTimeline}. */
+  private static long findTimelineEnd(
+      SqlConnection connection, long serverTimeline, long timeline) {
+    return connection
+        .queryRows("TIMELINE_HISTORY " + serverTimeline)
+        .getFirst()
+        .get(1)
+        .lines()
+        .map(line -> line.split("\t", -1))
+        .filter(fields -> fields[0].equals(Long.toString(timeline)))
+        .mapToLong(fields -> UnsignedValues.parseLsn(fields[1]))
+        .findAny()
+        .orElse(0);
+  }
+
+  private static SqlException createGapError(String message) {
+    return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .withHint("Drop the subscription, empty its tables, and create it again.");
+  }
+}
