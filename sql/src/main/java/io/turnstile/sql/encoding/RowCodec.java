@@ -60,7 +60,7 @@ public final class RowCodec {
     for (int columnIndex : storedColumnIndexes) {
       Object value = row[columnIndex];
       if (value != null) {
-        ValueCodec.writeValue(output, value);
+        ValueCodec.writePackedValue(output, value);
       }
     }
     return output.toByteArray();

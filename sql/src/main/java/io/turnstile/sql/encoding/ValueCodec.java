@@ -28,6 +28,19 @@ public final class ValueCodec {
     return output.toByteArray();
   }
 
+  /**
+   * Like {@link #writeValue}, but packs the tokens of a text. The result can differ between
+   * releases, so it does not suit an index entry, which {@code verify} computes again.
+   */
+  static void writePackedValue(BinaryWriter output, Object value) {
+    if (value instanceof String text) {
+      Limits.reserveForCopy(output.getSizeBytes(), text);
+      output.writeBytes(TokenPacker.packText(text.getBytes(StandardCharsets.UTF_8)));
+    } else {
+      writeValue(output, value);
+    }
+  }
+
   public static void writeValue(BinaryWriter output, Object value) {
     Limits.reserveForCopy(output.getSizeBytes(), value);
     switch (value) {
@@ -59,7 +72,7 @@ public final class ValueCodec {
       case INT2, INT4, INT8, OID, PG_LSN, XID8, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           readSigned(input);
       case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, JSON, JSONB ->
-          new String(input.readBytes(), StandardCharsets.UTF_8);
+          TokenPacker.unpackText(input.readBytes());
       case UUID -> new UUID(input.readLong(), input.readLong());
       case BOOL -> input.readUnsignedByte() != 0;
       case BYTEA -> input.readBytes();

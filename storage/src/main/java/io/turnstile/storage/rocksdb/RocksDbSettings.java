@@ -43,6 +43,13 @@ final class RocksDbSettings implements AutoCloseable {
   static final CompressionType COMPRESSION_TYPE = CompressionType.ZSTD_COMPRESSION;
 
   /**
+   * A block holds only about ten wide rows, so each file has a dictionary, sampled from its first
+   * blocks. See journal/stored-bytes.md.
+   */
+  private static final String WIDE_COMPRESSION_OPTIONS =
+      "{level=1;max_dict_bytes=8192;max_dict_buffer_bytes=262144}";
+
+  /**
    * The filters also hold this much of each longer key: a relation ID and a UUID. The entry of a
    * unique index ends with the primary key, so only a filter of prefixes can show that a value is
    * unused. Each file records its own length. See journal/cold-reads.md.
@@ -153,7 +160,7 @@ final class RocksDbSettings implements AutoCloseable {
             "compression",
             "kZSTD",
             "compression_opts",
-            "{level=1}"));
+            family == Family.WIDE ? WIDE_COMPRESSION_OPTIONS : "{level=1}"));
     properties.put("num_levels", family == Family.WIDE ? WIDE_LEVEL_COUNT : "7");
     if (family == Family.WIDE) {
       // A tiered run's file with rows on both sides of a static table would have that rewritten.
